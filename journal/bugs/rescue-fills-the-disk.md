@@ -1,6 +1,6 @@
 # One bad byte on a disk that was over half full kept its server out for good
 
-Status: partly fixed
+Status: fixed
 Kind: crash or hang
 
 **Found by** a tester of the operator's tools, from a lead of a tester of storage.
@@ -15,9 +15,10 @@ A rescue that frees the old files as it goes was rejected: every blob file mixes
 
 A tester of that fix found a rescue that just fitted, and left no room for the new copies. A store that has been rescued is deleted on the same terms, if it takes more of the disk than is free.
 
-**What is left.** A third tester found that at 65% the disk still fills after the damaged store is deleted, in 2 of 2 runs. The failed rescue's rows are dropped, but keep their room until a compaction, which is the likely cause. Deleting that store too was not tried.
-`UnfinishedRescueTest` shows that room, and is a known bug.
+A third tester found that at 65% the disk filled again after the damaged store was deleted. The failed rescue's rows were dropped, but kept their room until a compaction.
+So a rescue that fails now deletes the files of the store that it was filling. It does so only while its source is still marked as unrescued, and the new store provably has no stamp.
+Emptying every store without a stamp was rejected: if an operator has deleted the source, those rows may be the last copy.
 
-**Test.** `DamagedStoresIT.aDamagedStoreThatCannotBeReadBackIsDeletedOnceTwoOthersHaveItAll` and `RescueTest.aStoreThatWasRescuedIsInTheWayOnlyOnAFullDisk`.
+**Test.** `DamagedStoresIT.aDamagedStoreThatCannotBeReadBackIsDeletedOnceTwoOthersHaveItAll`, `RescueTest.aStoreThatWasRescuedIsInTheWayOnlyOnAFullDisk` and `UnfinishedRescueTest`.
 
-**Cost.** The first try still fills the disk for a moment. Each retry reads the damaged files once more.
+**Cost.** Each try still fills the disk for a moment. Each retry reads the damaged files once more.

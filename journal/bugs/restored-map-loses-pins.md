@@ -1,17 +1,23 @@
-# A restored map can lose the pins that were made after its backup
+# A restored map lost the pins that were made after its backup
 
-Status: open
+Status: fixed
 Kind: other
 
-**Found by** a reading of `MapMerger`.
+**Found by** a reading of `MapMerger`, and then shown on a cluster.
 
-**How it shows.** The coordinators go on from a backup or an old disk. A word that was pinned since is missing from `evenkeel pin`, and one that was unpinned is back. No listing and no answer changes,
-but the word is kept level only if it is among the commonest.
+**How it showed.** The coordinators went on from a backup while the servers were stopped. A word that had been pinned since was missing from `evenkeel pin`, and one that had been unpinned was back.
 
-**Cause.** Pins have no version of their own. A merge takes those of the map with the higher version, which the restored one can have reached by other changes. `covers` does not compare pins,
-so maps that differ only in them are not merged at all.
+**Cause.** Pins had no version of their own. A merge took those of the map with the higher version, which the restored one can reach by other changes. `covers` did not compare pins,
+so maps that differed only in them were not merged at all.
 
-**Rejected.** Joining the two lists. It would undo every later removal, also when the servers' map has the higher version, which comes out right as it is. It could pass the limit of 1,000 words, and would not help maps that are never merged.
-A fix needs a number that rises with each change of the pins, and so new formats of `map.log` and of the servers' stored maps. That was not made.
+**Fix.** The map's `Lineage` has the version that last changed the pins. `covers` and the fingerprint include it, and a merge takes the pins with the later one.
+A leader whose map could be from a backup changes no pin until the servers have confirmed it, so the two sides cannot both have changed them.
 
-**Test.** `MapMergerTest.aPinThatWasMadeAfterTheBackupOutlivesARestoredMapThatRanAhead` is expected to fail.
+The change is a new command, `ChangePins`. The old `PinWords` notes no version, or a coordinator that replays it would differ from one that has it in a checkpoint.
+So between two lists that were both last changed before format 7, the higher version of the map still decides: nothing stored says which is newer.
+
+**Rejected.** Joining the two lists, which would undo every later removal.
+
+**Test.** `LostMapTest.pinsOutlastAnOlderMapThatRanAhead` and two in `MapMergerTest`. For the formats, `RescueTest.aStoreOfFormat3KeepsItsMapAndListings`, and `EarlierReleasesIT` with a folder that 0eb594f wrote.
+
+**Cost.** `map.log` is format 7 and the record store format 4, which needs only a new stamp. After a restart of most coordinators at once, a pin waits for every server, as a change to an index does.

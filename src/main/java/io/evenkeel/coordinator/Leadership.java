@@ -64,7 +64,10 @@ final class Leadership {
     return vouchers;
   }
 
-  /** Whether it defines an index or numbers a server, which a lost map may have done otherwise. */
+  /**
+   * Whether it defines an index, changes the pins or numbers a server, which a lost map may have
+   * done otherwise.
+   */
   private boolean couldFork(Command command) {
     ClusterMap map = runner.map();
     return map.laidOut()
@@ -74,7 +77,9 @@ final class Leadership {
           case Command.ChangeIndexes change ->
               change.created() != null || !change.redefined().isEmpty();
           default ->
-              command instanceof Command.CreateIndex || command instanceof Command.UpdateIndex;
+              command instanceof Command.CreateIndex
+                  || command instanceof Command.UpdateIndex
+                  || command instanceof Command.ChangePins;
         };
   }
 

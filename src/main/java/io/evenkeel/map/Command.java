@@ -104,6 +104,12 @@ public sealed interface Command {
   record Filled(Replica replica) implements Command {}
 
   /** Adds words to the pinned ones, and removes others. */
+  record ChangePins(List<String> pin, List<String> unpin) implements Order {}
+
+  /**
+   * As {@link ChangePins}, but the {@link Lineage} does not note it. Logs up to format 6 hold it,
+   * and must replay to the same map as a checkpoint of theirs.
+   */
   record PinWords(List<String> pin, List<String> unpin) implements Order {}
 
   /** The leading coordinator's finding that a run of a server does or does not answer. */

@@ -13,6 +13,7 @@ final class Draft {
   private final TreeMap<Integer, Group> groups = new TreeMap<>();
   List<IndexInfo> indexes;
   List<String> pinnedWords;
+  boolean datesPins;
   private long founding;
 
   Draft(ClusterMap base) {
@@ -103,6 +104,7 @@ final class Draft {
             .filter(id -> indexes.stream().noneMatch(index -> index.id() == id))
             .toList(),
         pinsChanged ? pinnedWords : null,
+        pinsChanged && datesPins,
         founding);
   }
 }

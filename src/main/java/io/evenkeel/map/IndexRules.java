@@ -115,10 +115,15 @@ final class IndexRules {
     draft.indexes = next;
   }
 
-  void pin(Command.PinWords command) {
+  void changePins(Command.ChangePins command) {
+    pin(command.pin(), command.unpin());
+    draft.datesPins = true;
+  }
+
+  void pin(List<String> added, List<String> removed) {
     var words = new TreeSet<>(draft.pinnedWords);
-    command.unpin().forEach(words::remove);
-    words.addAll(command.pin());
+    removed.forEach(words::remove);
+    words.addAll(added);
     unless(
         words.size() <= MAX_PINNED_WORDS
             && words.stream().allMatch(word -> word.length() <= MAX_WORD_CHARS),

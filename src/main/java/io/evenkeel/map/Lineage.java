@@ -1,6 +1,8 @@
 package io.evenkeel.map;
 
+import io.evenkeel.wire.Since;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -9,8 +11,10 @@ import java.util.stream.Stream;
  * @param founding drawn at random before the groups are laid out, so that two clusters made from
  *     the same settings differ. It is 0 until then, and in a cluster that d0e3946 or 47c6f86 made
  * @param deleted the indexes that were deleted, which a map that merely lacks them does not prove
+ * @param pinnedAt the version that last changed the pinned words. It is 0 if none did, or only one
+ *     from before format 7 of {@code map.log}
  */
-public record Lineage(long founding, List<Deleted> deleted) {
+public record Lineage(long founding, List<Deleted> deleted, @Since(7) Long pinnedAt) {
   public static final Lineage NONE = new Lineage(0, List.of());
 
   /** That of a map that was lost, and may have had any founding. No drawn one is even. */
@@ -30,6 +34,11 @@ public record Lineage(long founding, List<Deleted> deleted) {
 
   public Lineage {
     deleted = List.copyOf(deleted);
+    pinnedAt = Objects.requireNonNullElse(pinnedAt, 0L);
+  }
+
+  public Lineage(long founding, List<Deleted> deleted) {
+    this(founding, deleted, 0L);
   }
 
   /** The last version that a release which recorded no deletions made, or 0 if none is known. */
@@ -50,6 +59,14 @@ public record Lineage(long founding, List<Deleted> deleted) {
     return with(List.of(new Deleted(version, Deleted.UNRECORDED)));
   }
 
+  Lineage pinnedAt(long version) {
+    return new Lineage(founding, deleted, version);
+  }
+
+  Lineage founded(long drawn) {
+    return new Lineage(drawn, deleted, pinnedAt);
+  }
+
   /** Whether an index of that id, which the map lacks, is known to have been deleted. */
   public boolean explainsAbsence(long indexId) {
     return indexId <= upgradedAt() || deleted.stream().anyMatch(each -> each.id == indexId);
@@ -62,6 +79,7 @@ public record Lineage(long founding, List<Deleted> deleted) {
   Lineage with(List<Deleted> more) {
     return more.isEmpty()
         ? this
-        : new Lineage(founding, Stream.concat(deleted.stream(), more.stream()).distinct().toList());
+        : new Lineage(
+            founding, Stream.concat(deleted.stream(), more.stream()).distinct().toList(), pinnedAt);
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param advanced a bit for each group, set if its only change is that its generation rose by one
  * @param indexes those that are new or changed
  * @param pinnedWords the new list, or null if it is unchanged
+ * @param datesPins whether this version is noted as the last that changed that list
  * @param founding 0 unless this version draws it
  */
 public record MapDelta(
@@ -23,6 +24,7 @@ public record MapDelta(
     List<IndexInfo> indexes,
     List<Long> deletedIndexes,
     @Nullable List<String> pinnedWords,
+    boolean datesPins,
     long founding) {
 
   /** The map of this version, given the one before. */
@@ -40,8 +42,8 @@ public record MapDelta(
   }
 
   private Lineage lineageAfter(ClusterMap before) {
-    Lineage lineage =
-        founding == 0 ? before.lineage() : new Lineage(founding, before.lineage().deleted());
+    Lineage founded = founding == 0 ? before.lineage() : before.lineage().founded(founding);
+    Lineage lineage = datesPins ? founded.pinnedAt(version) : founded;
     return deletedIndexes.isEmpty()
         ? lineage
         : lineage.with(

@@ -47,6 +47,7 @@ public final class MapMerger {
         && conflict(map, known) == null
         && map.version() >= known.version()
         && map.lineage().upgradedAt() >= known.lineage().upgradedAt()
+        && map.lineage().pinnedAt() >= known.lineage().pinnedAt()
         && map.servers().size() >= known.servers().size()
         && known.groups().stream().allMatch(each -> map.group(each.id()).epoch() >= each.epoch())
         && known.indexes().stream().allMatch(each -> covers(map, each))
@@ -99,8 +100,12 @@ public final class MapMerger {
     }
     ClusterMap later = found.version() > map.version() ? found : map;
     ClusterMap earlier = found.version() > map.version() ? map : found;
+    ClusterMap pinned = earlier.lineage().pinnedAt() > later.lineage().pinnedAt() ? earlier : later;
     Lineage lineage =
-        map.lineage().with(found.lineage().deleted()).with(unrecordedDeletions(map, found));
+        map.lineage()
+            .with(found.lineage().deleted())
+            .with(unrecordedDeletions(map, found))
+            .pinnedAt(pinned.lineage().pinnedAt());
     return new ClusterMap(
         later.version(),
         IntStream.range(0, Math.max(later.servers().size(), earlier.servers().size()))
@@ -108,7 +113,7 @@ public final class MapMerger {
             .toList(),
         later.groups().stream().map(each -> group(each, earlier.group(each.id()))).toList(),
         indexes(map, found, lineage),
-        later.pinnedWords(),
+        pinned.pinnedWords(),
         lineage);
   }
 

@@ -122,7 +122,8 @@ public final class MapState {
         case Command.ChangeIndexes change -> index.change(change);
         case Command.UpdateIndex update -> index.update(update);
         case Command.DeleteIndex delete -> index.delete(delete);
-        case Command.PinWords pin -> index.pin(pin);
+        case Command.ChangePins change -> index.changePins(change);
+        case Command.PinWords pin -> index.pin(pin.pin(), pin.unpin());
         case Command.Found(long founding) -> draft.found(founding);
         case Command.Adopt _, Command.Merge _, Command.Upgrade _ -> {}
         case Command.AsOf(long version, Command.Order order) -> {

@@ -46,7 +46,7 @@ final class Gleaning {
   /** False if its stamps are all of another cluster, or of a format whose rows differ. */
   boolean mayBeOf(String clusterId) {
     return stamps.isEmpty()
-        || Stream.of(RecordStore.FORMAT, Migration.COMPATIBLE)
+        || Stream.concat(Stream.of(RecordStore.FORMAT), Migration.COMPATIBLE.stream())
             .map(format -> RecordStore.stampOf(format, clusterId, new byte[0]))
             .anyMatch(own -> stamps.stream().anyMatch(found -> Arrays.equals(found, own)));
   }
@@ -95,7 +95,7 @@ final class Gleaning {
     if (Arrays.equals(key, Keys.STAMP)) {
       stamps.add(row.value());
     } else if (Arrays.equals(key, Keys.KEPT_MAP)) {
-      KeptMap.Kept each = KeptMap.CODEC.decode(row.value());
+      KeptMap.Kept each = KeptMap.decode(row.value());
       kept = kept == null || each.map().version() > kept.map().version() ? each : kept;
     } else if (Keys.isEntry(key)) {
       saw(groupOf(key), RecordStore.ENTRY.decode(row.value()).point());

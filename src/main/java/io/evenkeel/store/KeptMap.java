@@ -2,6 +2,7 @@ package io.evenkeel.store;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.MalformedException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +24,26 @@ public final class KeptMap {
   /** What a rescue leaves when it cannot read the map. It suits any server and founding. */
   static final Kept LOST = new Kept("", ClusterMap.LOST);
 
+  /** The format of {@code map.log} whose maps a store of format 3 has. */
+  private static final int UNDATED_PINS = 6;
+
   private final RecordStore store;
   private final AtomicReference<@Nullable Kept> unwritten = new AtomicReference<>();
 
   public KeptMap(RecordStore store) {
     this.store = store;
+  }
+
+  /**
+   * Reads a row of format 3 too, which stays in the files after an upgrade. It lacks the last
+   * number, so no row fits both layouts.
+   */
+  static Kept decode(byte[] row) {
+    try {
+      return CODEC.decode(row);
+    } catch (MalformedException _) {
+      return CODEC.decode(row, UNDATED_PINS);
+    }
   }
 
   /**
@@ -37,7 +53,8 @@ public final class KeptMap {
    * @throws StoreException if the store is another server's
    */
   public ClusterMap read(String server) {
-    Kept kept = store.read(Keys.KEPT_MAP, CODEC);
+    byte[] row = store.disk().get(Disk.Table.RECORDS, Keys.KEPT_MAP);
+    Kept kept = row == null ? null : store.decodeWith(KeptMap::decode, row);
     if (kept != null && !kept.suits(server)) {
       throw StoreException.refusal(
           "the record store belongs to %s, not to %s. Start it under that name, or use an empty folder"

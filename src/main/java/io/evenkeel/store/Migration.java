@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 final class Migration {
   static final int FROM = 1;
 
-  /** It lacks some kinds of row, and so needs only a new stamp. */
-  static final int COMPATIBLE = 2;
+  /** Their rows are read as they are, so they need only a new stamp. */
+  static final List<Integer> COMPATIBLE = List.of(2, 3);
 
   /** The format in the stamp of a store that is half rewritten, which no earlier release opens. */
   static final int UNDER_WAY = -2;

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Groups, listings and logs, laid out on a {@link Disk}. Any thread may read. */
 public final class RecordStore implements RecordReader, AutoCloseable {
   /** Raised with any change to the keys or to the layout of a stored record. */
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   static final Codec<Listing> LISTING = Codec.of(Listing.class);
   static final Codec<Entry> ENTRY = Codec.of(Entry.class);
@@ -98,7 +99,8 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   private void check(ByteReader stamp, String clusterId) {
     int format = stamp.readInt();
     boolean rewritten = format == Migration.FROM || format == Migration.UNDER_WAY;
-    if (format != FORMAT && format != Migration.COMPATIBLE && !rewritten) {
+    boolean compatible = Migration.COMPATIBLE.contains(format);
+    if (format != FORMAT && !compatible && !rewritten) {
       throw refusal(
           "has format " + format + ", and this release reads only formats 1 to " + FORMAT);
     }
@@ -106,7 +108,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     if (!owner.equals(clusterId)) {
       throw refusal("belongs to cluster " + owner + ", not to " + clusterId);
     }
-    if (format == Migration.COMPATIBLE) {
+    if (compatible) {
       writeNow(disk, List.of(stamp(FORMAT, clusterId, new byte[0])));
     } else if (rewritten) {
       new Migration(this, clusterId).run(stamp.remaining() == 0 ? Keys.slot(0) : stamp.readBytes());
@@ -257,8 +259,12 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   }
 
   <T> T decode(Codec<T> codec, byte[] stored) {
+    return decodeWith(codec::decode, stored);
+  }
+
+  <T> T decodeWith(Function<byte[], T> decoder, byte[] stored) {
     try {
-      return codec.decode(stored);
+      return decoder.apply(stored);
     } catch (MalformedException e) {
       throw disk.condemn("it holds an unreadable record: " + e.getMessage());
     }

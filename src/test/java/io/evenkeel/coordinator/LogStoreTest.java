@@ -92,7 +92,7 @@ class LogStoreTest {
   void theRecordsChangeOnlyWithTheFormatNumber() {
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(RecordFile.CODEC.describe()))
         .as(RecordFile.CODEC.describe())
-        .isEqualTo("6:4849061174899864693");
+        .isEqualTo("7:-731774296697645963");
   }
 
   private static LogStore filled(Disk disk) {

@@ -154,6 +154,39 @@ class LostMapTest {
     assertThat(rig.leadersMap().indexes().getFirst().definition()).contains("true");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void pinsOutlastAnOlderMapThatRanAhead(boolean serversKeptRunning) {
+    apply(new Command.ChangePins(List.of("cook"), List.of()));
+    List<byte[]> backup = stores();
+    apply(new Command.ChangePins(List.of("nurse"), List.of("cook")));
+    ClusterMap kept = servers.getFirst().maps().current();
+    client.node().crash(false);
+    if (serversKeptRunning) {
+      servers.forEach(server -> rig.world.isolate(server.node().self()));
+    } else {
+      servers.forEach(server -> server.node().crash(false));
+    }
+    THREE.forEach(i -> restart(i, backup.get(i)));
+    client = rig.follower(new Address("router-0", 1), List.of());
+    while (rig.leadersMap().version() <= kept.version() + 3) {
+      Group group = rig.leadersMap().group(0);
+      apply(new Command.SetMembers(0, group.members(), group.members().reversed()));
+    }
+    var early = new Command.ChangePins(List.of("early"), List.of());
+    assertThat(rig.await(client.coordinators().submit(early))).isInstanceOf(Outcome.Unknown.class);
+
+    rig.world.heal();
+    if (!serversKeptRunning) {
+      servers = THREE.stream().map(i -> rig.restart(i, kept)).toList();
+    }
+    rig.world.runFor(LONG);
+    apply(new Command.ChangePins(List.of("welder"), List.of()));
+
+    assertThat(rig.leadersMap().pinnedWords()).containsExactly("nurse", "welder");
+    assertThat(servers).allMatch(server -> server.maps().current().equals(rig.leadersMap()));
+  }
+
   private void restartCoordinatorsWithoutTheLastServer(List<Integer> coordinators) {
     servers.getLast().node().crash(false);
     List<byte[]> stores = stores();

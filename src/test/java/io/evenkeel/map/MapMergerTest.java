@@ -2,7 +2,6 @@ package io.evenkeel.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,14 +40,32 @@ class MapMergerTest {
         .containsExactly(made, SECOND);
   }
 
-  @Test
-  @KnownBug("restored-map-loses-pins")
-  void aPinThatWasMadeAfterTheBackupOutlivesARestoredMapThatRanAhead() {
-    ClusterMap backup = upgraded(10);
-    var kept =
-        new ClusterMap(
-            11, backup.servers(), backup.groups(), List.of(), List.of("nurse"), backup.lineage());
+  private static ClusterMap after(ClusterMap map, Command command) {
+    var state = new MapState(3, MapState.Snapshot.of(map));
+    state.apply(List.of(command));
+    return state.map();
+  }
 
-    assertThat(MapMerger.merge(backup.withVersion(12), kept).pinnedWords()).contains("nurse");
+  @Test
+  void aPinThatWasMadeAfterTheBackupOutlivesARestoredMapThatRanAhead() {
+    ClusterMap backup = after(upgraded(9), new Command.ChangePins(List.of("cook"), List.of()));
+    ClusterMap kept = after(backup, new Command.ChangePins(List.of("nurse"), List.of("cook")));
+    ClusterMap restored = backup.withVersion(12);
+
+    assertThat(MapMerger.covers(restored, kept)).isFalse();
+    assertThat(MapMerger.fingerprint(restored)).isNotEqualTo(MapMerger.fingerprint(kept));
+    for (ClusterMap merged :
+        List.of(MapMerger.merge(restored, kept), MapMerger.merge(kept, restored))) {
+      assertThat(merged.pinnedWords()).containsExactly("nurse");
+      assertThat(List.of(restored, kept)).allMatch(each -> MapMerger.covers(merged, each));
+    }
+  }
+
+  @Test
+  void aPinInAnEarlierLogReplaysToWhatItsCheckpointsHold() {
+    ClusterMap replayed = after(upgraded(9), new Command.PinWords(List.of("cook"), List.of()));
+
+    assertThat(replayed.pinnedWords()).containsExactly("cook");
+    assertThat(replayed.lineage()).isEqualTo(upgraded(9).lineage());
   }
 }

@@ -26,7 +26,7 @@ class FormatTest {
 
   @Test
   void theLayoutOfStoredRecordsIsPinned() {
-    assertThat(RecordStore.FORMAT).isEqualTo(3);
+    assertThat(RecordStore.FORMAT).isEqualTo(4);
     assertThat(RecordStore.ENTRY.describe())
         .isEqualTo(
             "Entry(point: LogPoint(epoch: Long, position: Long), marks: Marks(mapVersion: "
@@ -52,7 +52,7 @@ class FormatTest {
   void theLayoutOfTheKeptMapIsPinned() {
     assertThat(Hashes.of(KeptMap.CODEC.describe()))
         .as(KeptMap.CODEC.describe())
-        .isEqualTo(-279466728844580079L);
+        .isEqualTo(4971363700069793819L);
   }
 
   @Test

@@ -223,6 +223,41 @@ class RescueTest {
     assertThat(parent.resolve("records.damaged-1")).isNotEmptyDirectory();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreOfFormat3KeepsItsMapAndListings(boolean damaged) throws IOException {
+    ClusterMap example = Layout.example(3, 2, 3, 1);
+    var map =
+        new ClusterMap(
+            9,
+            example.servers(),
+            example.groups(),
+            List.of(),
+            List.of("nurse"),
+            new Lineage(5, List.of()));
+    byte[] row = KeptMap.CODEC.encode(new KeptMap.Kept("server-0", map));
+    try (RecordStore store = open()) {
+      RecordStore.writeNow(
+          store.disk(),
+          List.of(
+              RecordStore.put(Keys.KEPT_MAP, Arrays.copyOf(row, row.length - 1)),
+              RecordStore.stamp(3, "ours", new byte[0])));
+    }
+    if (damaged) {
+      try (RocksDisk disk = RocksDisk.open(folder)) {
+        assertThat(disk.purge()).isTrue(); // No stamp but that one is left in the files.
+      }
+      new RocksFolder(folder).markDamaged("a bad byte", false);
+    }
+
+    try (RecordStore store = open()) {
+      assertThat(new KeptMap(store).read("server-0")).isEqualTo(map);
+      assertThat(ids(store, 1)).hasSize(LISTINGS);
+      assertThat(store.disk().get(Disk.Table.RECORDS, Keys.STAMP))
+          .isEqualTo(RecordStore.stampOf(RecordStore.FORMAT, "ours", new byte[0]));
+    }
+  }
+
   @Test
   void aStoreWhoseMapCannotBeReadTakesThatOfItsCluster() throws IOException {
     ClusterMap example = Layout.example(60, 2, 3, 1);
@@ -370,7 +405,7 @@ class RescueTest {
               RecordStore.delete(Keys.listing(0, INDEX, Hashes.of(id), id)),
               RecordStore.put(Keys.of(0, Keys.STATE), RecordStore.STATE.encode(oneLess)),
               RecordStore.delete(Keys.PURGED),
-              RecordStore.stamp(Migration.COMPATIBLE, "ours", new byte[0])));
+              RecordStore.stamp(2, "ours", new byte[0])));
     }
   }
 

@@ -21,7 +21,9 @@ class UnfinishedRescueTest {
   private RocksFolder folder;
   private RocksFolder source;
 
-  /** A rescue stamps the store last, so rows without a stamp are those of one that has not ended. */
+  /**
+   * A rescue stamps the store last, so rows without a stamp are those of one that has not ended.
+   */
   @BeforeEach
   void beginARescue() throws IOException {
     folder = new RocksFolder(dir.resolve("records"));

@@ -78,7 +78,7 @@ public final class Operations {
   }
 
   private RestResponse pin(List<String> added, List<String> removed, Permit permit) {
-    coordination.apply(new Command.PinWords(added, removed), permit);
+    coordination.apply(new Command.ChangePins(added, removed), permit);
     return pinned(coordination.map());
   }
 
