@@ -8,12 +8,21 @@ import static org.assertj.core.api.Assertions.contentOf;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.ClusterClient;
-import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Json;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.config.NodeConfig;
 import io.evenkeel.coordinator.OlderMaps;
 import io.evenkeel.local.ReleaseFixture.Fate;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.MapFollower;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.net.NettyNetwork;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.testing.Launcher;
 import java.io.File;
 import java.io.IOException;
@@ -75,7 +84,7 @@ class EarlierReleasesIT {
             OlderMaps.rollBack(log.getParent());
           }
           cluster.startAll();
-          makeTheMapClimb();
+          makeTheMapClimb(cluster);
           File serversLog = cluster.node("server-0").log().toFile();
           assertThat(
                   Wait.until(
@@ -126,20 +135,28 @@ class EarlierReleasesIT {
     }
   }
 
-  /** An old map's version soon passes any that a store has seen. */
-  private void makeTheMapClimb() {
-    var pins = new AtomicInteger();
-    BooleanSupplier climbed =
-        () -> {
-          String words = "{\"words\": [\"word" + pins + "\"]}";
-          try {
-            return send("PUT", "/_evenkeel/pinned", words).status() == 200
+  /**
+   * An old map's version soon passes any that a store has seen. No request of a router makes a map
+   * climb that no server has confirmed, so this sends commands as a node of its own.
+   */
+  private void makeTheMapClimb(LocalCluster cluster) throws IOException {
+    ClusterConfig config = cluster.settings().cluster();
+    var address = new Address("127.0.0.1", cluster.layout().routerPort(1));
+    var node = new NodeConfig("climber", dir, address, address.host(), "machine", "zone", null);
+    try (NettyNetwork network = NettyNetwork.open(config.clusterId(), node);
+        var loop = new ThreadLoop("climber")) {
+      var coordinators =
+          new RemoteCoordinators(
+              config, MapFollower.start(config, loop, network), loop, new Calls(network, loop));
+      var pins = new AtomicInteger();
+      BooleanSupplier climbed =
+          () -> {
+            var pin = new Command.PinWords(List.of("word" + pins), List.of());
+            return coordinators.submit(pin).join() instanceof Outcome.Applied
                 && pins.incrementAndGet() == 100;
-          } catch (CommandException notListeningYet) {
-            return false;
-          }
-        };
-    assertThat(Wait.until(Duration.ofSeconds(90), climbed)).isTrue();
+          };
+      assertThat(Wait.until(Duration.ofSeconds(90), climbed)).isTrue();
+    }
   }
 
   private void assertEveryListingIsAsItWasLeft() throws IOException {
