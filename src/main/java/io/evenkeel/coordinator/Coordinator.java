@@ -3,6 +3,7 @@ package io.evenkeel.coordinator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.map.Bypass;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
@@ -15,6 +16,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Network;
 import java.time.Duration;
 import java.util.List;
@@ -30,10 +32,13 @@ public final class Coordinator {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration TICK = Duration.ofMillis(500);
 
+  /** A server's {@link Probe.Offer}, on its way to the leader, which the server may not reach. */
+  record Offered(Address server) implements Message {}
+
   private final RaftRunner.Parts parts;
   private final int index;
   private final long run = ThreadLocalRandom.current().nextLong();
-  private final Calls calls;
+  private final Bypass bypass;
   private final Excuses excuses;
   private final Assurance assurance;
   private final Membership membership;
@@ -49,7 +54,7 @@ public final class Coordinator {
       Network network,
       Calls calls) {
     this.index = index;
-    this.calls = calls;
+    bypass = new Bypass(cluster.coordinators(), calls);
     excuses = new Excuses(loop);
     assurance = new Assurance(cluster.coordinators(), loop, calls);
     parts = new RaftRunner.Parts(cluster, tuning, loop, network, this::applied);
@@ -80,14 +85,14 @@ public final class Coordinator {
     }
     var coordinator = new Coordinator(cluster, index, tuning, disk, loop, network, calls);
     network.listen(RaftPacket.class, loop, (_, packet) -> coordinator.receive(packet));
-    network.listen(Probe.Offer.class, loop, (from, _) -> coordinator.offered(from));
+    network.listen(Probe.Offer.class, loop, (from, _) -> coordinator.passOffer(from));
+    network.listen(Offered.class, loop, (_, offer) -> coordinator.offered(offer.server()));
     calls.serve(CoordinatorCalls.Submit.class, loop, coordinator::submit);
     calls.serve(
         CoordinatorCalls.AskTicket.class, loop, _ -> completedFuture(coordinator.offerTicket()));
     calls.serve(CoordinatorCalls.Excuse.class, loop, coordinator::excuse);
     calls.serve(CoordinatorCalls.Inquire.class, loop, _ -> completedFuture(coordinator.standing()));
-    calls.serve(
-        SecondOpinion.Ask.class, loop, ask -> SecondOpinion.answering(ask.servers(), calls));
+    coordinator.bypass.runErrands();
     calls.serve(Assurance.Confer.class, loop, ask -> completedFuture(coordinator.conferred(ask)));
     loop.every(TICK, coordinator::tick);
     coordinator.membership.start();
@@ -155,7 +160,7 @@ public final class Coordinator {
 
   private void caughtUp(RaftRunner runner) {
     feed.replace(runner.map());
-    leadership = runner.leads() ? new Leadership(parts, runner, calls, excuses) : null;
+    leadership = runner.leads() ? new Leadership(parts, runner, bypass, excuses) : null;
     LOG.info("{} leads, at map version {}.", Member.name(runner.leader()), map().version());
     confer(runner);
   }
@@ -200,6 +205,15 @@ public final class Coordinator {
       if (!map.laidOut()) {
         parts.loop().execute(duties::plan);
       }
+    }
+  }
+
+  private void passOffer(Address server) {
+    RaftRunner runner = membership.runner();
+    if (runner != null && runner.leader() >= 0) {
+      parts
+          .network()
+          .send(parts.cluster().coordinators().get(runner.leader()), new Offered(server));
     }
   }
 

@@ -1,9 +1,9 @@
 package io.evenkeel.coordinator;
 
+import io.evenkeel.map.Bypass;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.Probe;
-import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.HashSet;
@@ -26,13 +26,13 @@ final class CutLinks {
   record Link(int from, int to) {}
 
   private final Loop loop;
-  private final Calls calls;
+  private final Bypass calls;
   private final long patienceNanos;
   private final Map<Link, Long> failingSinceNanos = new LinkedHashMap<>();
   private final Set<Link> testing = new HashSet<>();
   private final Set<Link> cut = new HashSet<>();
 
-  CutLinks(Loop loop, Calls calls, Duration patience) {
+  CutLinks(Loop loop, Bypass calls, Duration patience) {
     this.loop = loop;
     this.calls = calls;
     patienceNanos = patience.toNanos();

@@ -2,6 +2,7 @@ package io.evenkeel.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.Bypass;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
@@ -9,7 +10,6 @@ import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,20 +25,19 @@ final class Leadership {
 
   private final RaftRunner runner;
   private final Loop loop;
-  private final Calls calls;
+  private final Bypass calls;
   private final Excuses excuses;
   private final Sequencer sequencer;
   private final Prober prober;
   private final Planner planner;
   private final CutLinks links;
   private final Vouchers vouchers;
-  private final SecondOpinion secondOpinion;
   private Census census = new Census(ClusterMap.EMPTY);
   private boolean planning;
   private boolean salvaging;
   private boolean weighingOffer;
 
-  Leadership(RaftRunner.Parts parts, RaftRunner runner, Calls calls, Excuses excuses) {
+  Leadership(RaftRunner.Parts parts, RaftRunner runner, Bypass calls, Excuses excuses) {
     this.runner = runner;
     this.calls = calls;
     this.excuses = excuses;
@@ -50,7 +49,6 @@ final class Leadership {
     vouchers =
         new Vouchers(
             runner::map, parts.cluster().coordinators().size(), loop, calls, this::offered);
-    secondOpinion = new SecondOpinion(parts.cluster().coordinators(), loop, calls);
   }
 
   CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands) {
@@ -115,17 +113,7 @@ final class Leadership {
     vouchers.ask();
     prober.round(census());
     links.round(census());
-    if (prober.takeMiss()) {
-      secondOpinion.seek(runner.map(), this::giveWay);
-    }
     plan();
-  }
-
-  private void giveWay() {
-    if (runner.leads()) {
-      LOG.warn("The servers answer another coordinator but not this one, which steps down.");
-      runner.resign();
-    }
   }
 
   void plan() {

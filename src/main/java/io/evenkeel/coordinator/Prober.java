@@ -1,12 +1,13 @@
 package io.evenkeel.coordinator;
 
+import io.evenkeel.map.Bypass;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Probe;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.CallException;
-import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.BitSet;
@@ -27,7 +28,9 @@ final class Prober {
   private static final int OTHERS_PER_ROUND = 50;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  /** A server that its peers have evicted needs less proof than one that only we cannot reach. */
+  /**
+   * A server that its peers have evicted needs less proof than one that only the coordinators miss.
+   */
   private static final long EVICTED_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final long REFUSING_NANOS = Duration.ofSeconds(4).toNanos();
@@ -39,16 +42,15 @@ final class Prober {
   private static final Duration TIMEOUT_WHEN_DOWN = Duration.ofSeconds(5);
 
   private final Loop loop;
-  private final Calls calls;
+  private final Bypass calls;
   private final Consumer<Command> submit;
   private final Map<Replica, Long> silentSinceNanos = new HashMap<>();
   private final Set<Integer> asked = new HashSet<>();
   private final BitSet unreachable = new BitSet();
   private int suspectCursor;
   private int cursor;
-  private boolean missed;
 
-  Prober(Loop loop, Calls calls, Consumer<Command> submit) {
+  Prober(Loop loop, Bypass calls, Consumer<Command> submit) {
     this.loop = loop;
     this.calls = calls;
     this.submit = submit;
@@ -72,20 +74,15 @@ final class Prober {
     }
   }
 
-  /** Whether a probe has gone unanswered since the last call. */
-  boolean takeMiss() {
-    boolean any = missed;
-    missed = false;
-    return any;
-  }
-
   /** Whether the server's last probe was refused, and did not merely time out. */
   boolean isUnreachable(int server) {
     return unreachable.get(server);
   }
 
   private static boolean isRefusal(@Nullable Throwable failure) {
-    return failure instanceof CallException call && call.kind() == CallException.Kind.UNREACHABLE;
+    return failure != null
+        && Futures.cause(failure) instanceof CallException call
+        && call.kind() == CallException.Kind.UNREACHABLE;
   }
 
   private boolean isSuspect(ServerInfo server, Census census) {
@@ -120,7 +117,6 @@ final class Prober {
   private void answered(
       ServerInfo server, Probe.@Nullable Reply reply, long askedNanos, long patienceNanos) {
     asked.remove(server.id());
-    missed |= reply == null;
     boolean answers = reply != null && reply.bootId() == server.bootId();
     if (answers || !server.live()) {
       silentSinceNanos.remove(server.replica());

@@ -38,7 +38,6 @@ final class RaftRunner implements Transport {
       MapReplica.Listener listener) {}
 
   private static final long SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long RESIGNED_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Parts parts;
   private final LogStore store;
@@ -48,7 +47,6 @@ final class RaftRunner implements Transport {
   private final Map<Member, Long> heardNanos = new HashMap<>();
   private final Map<Member, Position> acknowledged = new HashMap<>();
   private int spentTerm = -1;
-  private long standsFromNanos;
   private Position floor;
   private long leaderCommitIndex;
   private int caughtUpInTerm = -1;
@@ -57,7 +55,6 @@ final class RaftRunner implements Transport {
     this.parts = parts;
     this.store = store;
     this.floor = floor;
-    standsFromNanos = parts.loop().nowNanos();
     executor = new LoopExecutor(parts.loop());
     replica = new MapReplica(parts.cluster().groupSize(), parts.loop(), parts.listener());
     node =
@@ -145,10 +142,7 @@ final class RaftRunner implements Transport {
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
     RaftPacket packet = RaftPackets.pack((Member) target, message);
-    boolean abstains =
-        packet.body() instanceof RaftPacket.Candidacy
-            && parts.loop().nowNanos() - standsFromNanos < 0;
-    if (clearsFloor(packet) && !abstains) {
+    if (clearsFloor(packet)) {
       parts.network().send(parts.cluster().coordinators().get(packet.to().index()), packet);
     }
   }
@@ -188,17 +182,6 @@ final class RaftRunner implements Transport {
   /** Whether it leads, and has applied everything that earlier leaders committed. */
   boolean leads() {
     return leader() == store.self().index() && inTouch();
-  }
-
-  /** Makes it step down soon, and stand for no election for a while, which it would win. */
-  void resign() {
-    spentTerm = term();
-    standsFromNanos = parts.loop().nowNanos() + RESIGNED_NANOS;
-  }
-
-  /** Keeps to the resignation of the node that this one replaces. */
-  void succeed(RaftRunner earlier) {
-    standsFromNanos = earlier.standsFromNanos;
   }
 
   /**

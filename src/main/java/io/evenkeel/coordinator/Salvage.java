@@ -1,10 +1,10 @@
 package io.evenkeel.coordinator;
 
+import io.evenkeel.map.Bypass;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Probe;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import java.time.Duration;
 import java.util.Comparator;
@@ -24,7 +24,7 @@ final class Salvage {
   private Salvage() {}
 
   /** The newest map at any server that answers, or the given one if none is newer. */
-  static CompletableFuture<ClusterMap> newest(ClusterMap known, Calls calls) {
+  static CompletableFuture<ClusterMap> newest(ClusterMap known, Bypass calls) {
     List<CompletableFuture<Found>> probes =
         known.servers().stream()
             .filter(server -> server.state() != ServerInfo.State.GONE)
@@ -45,7 +45,7 @@ final class Salvage {
                     .orElseGet(() -> CompletableFuture.completedFuture(known)));
   }
 
-  static CompletableFuture<ClusterMap> from(Address server, Calls calls) {
+  static CompletableFuture<ClusterMap> from(Address server, Bypass calls) {
     return calls.call(server, new Probe.Fetch(), FETCH_TIMEOUT);
   }
 }

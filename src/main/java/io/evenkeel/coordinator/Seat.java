@@ -97,7 +97,6 @@ final class Seat {
     if (earlier != null) {
       store().flush();
       start(earlier.floor());
-      requireNonNull(runner).succeed(earlier);
       interrupted = null;
     }
   }

@@ -1,11 +1,11 @@
 package io.evenkeel.coordinator;
 
+import io.evenkeel.map.Bypass;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.Probe;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.BitSet;
@@ -30,7 +30,7 @@ final class Vouchers {
   private final Supplier<ClusterMap> map;
   private final int coordinators;
   private final Loop loop;
-  private final Calls calls;
+  private final Bypass calls;
   private final Consumer<Address> knowsMore;
   private final BitSet assured = new BitSet();
   private final BitSet asked = new BitSet();
@@ -43,7 +43,7 @@ final class Vouchers {
       Supplier<ClusterMap> map,
       int coordinators,
       Loop loop,
-      Calls calls,
+      Bypass calls,
       Consumer<Address> knowsMore) {
     this.map = map;
     this.coordinators = coordinators;

@@ -10,10 +10,11 @@ public final class CoordinatorCalls {
   private CoordinatorCalls() {}
 
   /** Commands for the leader. Without a ticket they are taken however late they come. */
-  public record Submit(List<Command> commands, @Nullable Ticket ticket) implements Request<Reply> {}
+  public record Submit(List<Command> commands, @Nullable Ticket ticket)
+      implements Bypass.Passable<Reply> {}
 
   /** Asks the leader for a {@link Ticket}. */
-  public record AskTicket() implements Request<Reply> {}
+  public record AskTicket() implements Bypass.Passable<Reply> {}
 
   /** A reading of the clock of one run of a coordinator, which honours it for a short time. */
   public record Ticket(long run, long issuedNanos) implements Reply {

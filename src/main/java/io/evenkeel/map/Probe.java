@@ -1,31 +1,30 @@
 package io.evenkeel.map;
 
 import io.evenkeel.runtime.Message;
-import io.evenkeel.runtime.Request;
 
 /**
  * The leading coordinator's question to a server: are you running, and which map do you have?
  *
  * @param forwardable true for a routine probe, whose failure only leads to direct ones
  */
-public record Probe(boolean forwardable) implements Request<Probe.Reply> {
+public record Probe(boolean forwardable) implements Bypass.Passable<Probe.Reply> {
   /** The run that answered, and its version of the map. */
   public record Reply(long bootId, long mapVersion) {}
 
   /** Asks a server whether the one of that id answers it. */
-  public record Reach(int server) implements Request<Boolean> {}
+  public record Reach(int server) implements Bypass.Passable<Boolean> {}
 
   /** Tells a coordinator that the sender knows a map which the coordinators' may not cover. */
   public record Offer() implements Message {}
 
   /** Asks whether a server knows the same map, at less cost than a {@link Fetch}. */
-  public record Compare() implements Request<Fingerprint> {}
+  public record Compare() implements Bypass.Passable<Fingerprint> {}
 
   /** A server's name, and the {@linkplain MapMerger#fingerprint fingerprint} of its map. */
   public record Fingerprint(String server, long map) {}
 
   /** Asks for a server's whole map, when it may have what the coordinators' lacks. */
-  public record Fetch() implements Request<ClusterMap> {
+  public record Fetch() implements Bypass.Passable<ClusterMap> {
     @Override
     public boolean bulky() {
       return true;

@@ -36,6 +36,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
   private final MapSource maps;
   private final Loop loop;
   private final Calls calls;
+  private final Bypass bypass;
   private final List<Waiting> urgent = new ArrayList<>();
   private final List<Waiting> publications = new ArrayList<>();
   private int leader;
@@ -45,6 +46,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
     this.maps = maps;
     this.loop = loop;
     this.calls = calls;
+    bypass = new Bypass(coordinators, calls);
     calls.serve(CoordinatorCalls.Submit.class, loop, this::relay);
   }
 
@@ -204,15 +206,15 @@ public final class RemoteCoordinators implements CoordinatorClient {
       Address coordinator, List<Waiting> batch, Duration timeout) {
     Permit permit = batch.getFirst().permit();
     if (permit.equals(Permit.ALWAYS)) {
-      return calls.call(coordinator, requestFor(batch, null), timeout);
+      return bypass.call(coordinator, requestFor(batch, null), timeout);
     }
-    return calls
+    return bypass
         .call(coordinator, new CoordinatorCalls.AskTicket(), timeout)
         .thenComposeAsync(
             reply ->
                 reply instanceof CoordinatorCalls.Ticket ticket
                         && permit.state() == Permit.State.HOLDS
-                    ? calls.call(coordinator, requestFor(batch, ticket), timeout)
+                    ? bypass.call(coordinator, requestFor(batch, ticket), timeout)
                     : CompletableFuture.completedFuture(reply),
             loop);
   }

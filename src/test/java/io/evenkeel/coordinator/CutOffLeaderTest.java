@@ -2,11 +2,13 @@ package io.evenkeel.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.testing.KnownBug;
+import io.evenkeel.runtime.Permit;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A leading coordinator that hears its peers, and few servers or none. */
+/** A leading coordinator that hears its peers, but not every server or router. */
 class CutOffLeaderTest {
   private static final Duration LONG = Duration.ofSeconds(30);
 
@@ -25,41 +27,88 @@ class CutOffLeaderTest {
     return servers;
   }
 
+  private static void cut(Rig rig, int coordinator, Rig.Follower node) {
+    Address address = rig.cluster.coordinators().get(coordinator);
+    rig.world.cut(address, node.node().self());
+    rig.world.cut(node.node().self(), address);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
-  void itGivesWayToOneThatHearsThem(int seed) {
-    assertItGivesWay(seed, 3);
+  void serversStayUpAndCanProposeThoughItHearsNone(int seed) {
+    assertTheyStayUpAndCanPropose(seed, 3);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-  void soDoesOneThatStillHearsItsOwnMachine(int seed) {
-    assertItGivesWay(seed, 2);
+  void soTheyDoIfItStillHearsItsOwnMachine(int seed) {
+    assertTheyStayUpAndCanPropose(seed, 2);
   }
 
-  @Test
-  @KnownBug("leader-misses-a-few-servers")
-  void aServerThatOnlyTheLeaderMissesStaysUpAndCanPropose() {
-    assertItGivesWay(1, 1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void aServerThatOnlyTheLeaderMissesStaysUpAndCanPropose(int seed) {
+    assertTheyStayUpAndCanPropose(seed, 1);
   }
 
-  private static void assertItGivesWay(int seed, int serversCut) {
+  private static void assertTheyStayUpAndCanPropose(int seed, int serversCut) {
     var rig = new Rig(seed, 3);
     List<Rig.Follower> servers = layOut(rig);
-    Address leader = rig.cluster.coordinators().get(rig.coordinators.leader());
-    for (Rig.Follower server : servers.subList(0, serversCut)) {
-      rig.world.cut(leader, server.node().self());
-      rig.world.cut(server.node().self(), leader);
-    }
+    int leader = rig.coordinators.leader();
+    servers.subList(0, serversCut).forEach(server -> cut(rig, leader, server));
+    assertItStaysUpAndCanPropose(rig, servers.getFirst());
+  }
+
+  private static void assertItStaysUpAndCanPropose(Rig rig, Rig.Follower server) {
     Group group = rig.leadersMap().group(0);
     rig.world.invariant(
         () -> assertThat(rig.coordinators.map().servers()).allMatch(ServerInfo::live));
     rig.world.runFor(LONG);
 
     var change = new Command.ChangeGroup(0, group.epoch(), group.leader(), group.inSync(), false);
-    rig.await(servers.getFirst().coordinators().submit(change));
+    rig.await(server.coordinators().submit(change));
 
     assertThat(rig.leadersMap().group(0).epoch()).isEqualTo(group.epoch() + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void oneLinkToAnyOfFiveCoordinatorsIsEnough(int placesAfterLeader) {
+    var rig = new Rig(1, 5);
+    Rig.Follower server = layOut(rig).getFirst();
+    int spared = (rig.coordinators.leader() + placesAfterLeader) % 5;
+    IntStream.range(0, 5).filter(each -> each != spared).forEach(each -> cut(rig, each, server));
+
+    assertItStaysUpAndCanPropose(rig, server);
+  }
+
+  @Test
+  void aRouterThatOnlyTheLeaderMissesChangesTheMapAndConfirmsIt() {
+    var rig = new Rig(1, 3);
+    layOut(rig);
+    cut(rig, rig.coordinators.leader(), rig.client);
+
+    var pin = new Command.PinWords(List.of("word"), List.of());
+    assertThat(rig.await(rig.client.coordinators().submit(pin, () -> Permit.State.HOLDS)))
+        .isInstanceOf(Outcome.Applied.class);
+    var newest = (Outcome.Applied) rig.submit(Command.NOTHING);
+
+    ClusterMap confirmed = rig.await(rig.client.maps().atLeast(newest.version()));
+    assertThat(confirmed.pinnedWords()).containsExactly("word");
+  }
+
+  @Test
+  void aServerThatNoCoordinatorHearsIsMarkedDown() {
+    var rig = new Rig(1, 3);
+    Rig.Follower server = layOut(rig).getFirst();
+    IntStream.range(0, 3).forEach(each -> cut(rig, each, server));
+
+    rig.world.runFor(LONG);
+
+    assertThat(rig.leadersMap().servers())
+        .filteredOn(each -> !each.live())
+        .extracting(ServerInfo::address)
+        .containsExactly(server.node().self());
   }
 
   @Test

@@ -110,6 +110,22 @@ class LostMapTest {
   }
 
   @Test
+  void serversThatTheLeaderMissesStillMendAnOlderMapAndConfirmIt() {
+    List<byte[]> backup = stores();
+    create("later");
+    ClusterMap kept = restore(backup);
+    climbPast(kept);
+    Address leader = rig.cluster.coordinators().get(rig.coordinators.leader());
+    for (ServerInfo server : kept.servers()) {
+      rig.world.cut(leader, server.address());
+      rig.world.cut(server.address(), leader);
+    }
+
+    assertServersGoOnWith(kept, "first", "later");
+    create("next");
+  }
+
+  @Test
   void anOlderMapDefinesNoIndexUntilTheServersHaveConfirmedIt() {
     ClusterMap stale = servers.getFirst().maps().current();
     IndexInfo first = stale.indexes().getFirst();
