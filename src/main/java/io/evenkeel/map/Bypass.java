@@ -28,6 +28,7 @@ public final class Bypass {
       permits Knock,
           Probe,
           Probe.Reach,
+          Probe.Hearing,
           Probe.Compare,
           Probe.Fetch,
           CoordinatorCalls.Submit,
@@ -72,8 +73,13 @@ public final class Bypass {
   /** As {@link Calls#call}. The knock and the request each have the whole timeout. */
   public <R> CompletableFuture<R> call(Address to, Passable<R> request, Duration timeout) {
     return missed.contains(to)
-        ? findWay(to, timeout).thenCompose(hop -> callBy(hop, to, request, timeout))
+        ? callByAnyWay(to, request, timeout)
         : callBy(to, to, request, timeout);
+  }
+
+  /** The same, for a caller that already doubts the direct way. */
+  public <R> CompletableFuture<R> callByAnyWay(Address to, Passable<R> request, Duration timeout) {
+    return findWay(to, timeout).thenCompose(hop -> callBy(hop, to, request, timeout));
   }
 
   /** The first hop of the quickest way. If there is none, it fails as the direct way did. */

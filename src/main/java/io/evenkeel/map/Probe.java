@@ -14,6 +14,9 @@ public record Probe(boolean forwardable) implements Bypass.Passable<Probe.Reply>
   /** Asks a server whether the one of that id answers it. */
   public record Reach(int server) implements Bypass.Passable<Boolean> {}
 
+  /** Asks a server how many of its neighbours answer it. */
+  public record Hearing() implements Bypass.Passable<Integer> {}
+
   /** Tells a coordinator that the sender knows a map which the coordinators' may not cover. */
   public record Offer() implements Message {}
 

@@ -93,6 +93,11 @@ public final class RemoteCoordinators implements CoordinatorClient {
     return waiting.outcome();
   }
 
+  /** This node's way round a cut link. */
+  public Bypass bypass() {
+    return bypass;
+  }
+
   /** Each coordinator's account of itself, in order. One that does not answer is not working. */
   public CompletableFuture<List<Standing>> standings() {
     return askAll(new CoordinatorCalls.Inquire());

@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.map.Bypass;
 import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Calls;
@@ -24,6 +25,7 @@ public record ReplicationParts(
     Calls calls,
     MapSource maps,
     CoordinatorClient coordinators,
+    Bypass bypass,
     RecordStore store,
     ChangeListener listener,
     IndexProgress index,

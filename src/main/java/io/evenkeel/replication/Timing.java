@@ -42,6 +42,9 @@ public final class Timing {
   /** The most that is added to either while things are slow all round. */
   public static final long MOST_PATIENCE = 6 * SECOND;
 
+  /** How much longer one of a pair waits, if the other hears more servers and so should stay. */
+  public static final long DEFERENCE = MOST_PATIENCE + 2 * SECOND;
+
   /** A longer gap between ticks means that this server stalled, so silence proves nothing. */
   public static final long OWN_STALL = 500 * MILLI;
 

@@ -176,6 +176,7 @@ public final class ServerNode implements AutoCloseable {
                 calls,
                 maps,
                 coordinators,
+                coordinators.bypass(),
                 store,
                 new Both(index, placement),
                 index,

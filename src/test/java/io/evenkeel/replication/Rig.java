@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.Bypass;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
@@ -87,7 +88,9 @@ final class Rig {
     SimMaps maps = maps(node);
     serverMaps.put(server, maps);
     MemoryDisk disk = disks.computeIfAbsent(server, _ -> new MemoryDisk());
-    servers.put(server, SimServer.start(node, map().server(server).replica(), disk, maps, maps));
+    var bypass = new Bypass(List.of(), node.calls());
+    servers.put(
+        server, SimServer.start(node, map().server(server).replica(), disk, maps, maps, bypass));
   }
 
   void createIndex() {

@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.map.Bypass;
 import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Replica;
@@ -19,7 +20,12 @@ public record SimServer(
 
   /** Starts a run that has been registered as {@code self}. */
   public static SimServer start(
-      SimNode node, Replica self, MemoryDisk disk, MapSource maps, CoordinatorClient coordinators) {
+      SimNode node,
+      Replica self,
+      MemoryDisk disk,
+      MapSource maps,
+      CoordinatorClient coordinators,
+      Bypass bypass) {
     var store = new RecordStore(disk.mount(node), "simulated");
     var index = new SimIndex(node, store, maps);
     var replication =
@@ -31,6 +37,7 @@ public record SimServer(
                 node.calls(),
                 maps,
                 coordinators,
+                bypass,
                 store,
                 index,
                 index,

@@ -227,6 +227,16 @@ public final class Neighbours {
     return now - peer.answeredNanos - Math.max(peer.excusedNanos, patient);
   }
 
+  /** How many neighbours have answered one of the last few heartbeats. */
+  public int heard() {
+    long now = clock.nowNanos();
+    return (int)
+        wanted.stream()
+            .map(peers::get)
+            .filter(peer -> peer.hasAnswered() && now - peer.answeredNanos <= 4 * Timing.HEARTBEAT)
+            .count();
+  }
+
   /** By how much the peer is more patient than this server, if at all. */
   public long greaterPatienceNanos(Replica replica) {
     Neighbour peer = peers.get(replica);

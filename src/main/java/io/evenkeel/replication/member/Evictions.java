@@ -57,11 +57,18 @@ public final class Evictions {
     member.proposer.change(group, leaderOf(group, others), others, "leaving, to be copied");
   }
 
-  /** The others may be a majority that is alive, and must get there first however patient it is. */
+  /**
+   * The others may be a majority that is alive, or the better connected of a pair. They must get
+   * there first however patient they are.
+   */
   private long minoritySilenceNanos(List<Replica> peers) {
+    if (peers.size() == 1) {
+      return Timing.MINORITY_SILENCE
+          + (host.rivals.isOutdoneBy(peers.getFirst()) ? Timing.DEFERENCE : 0);
+    }
     long headStart =
         peers.stream().mapToLong(host.neighbours::greaterPatienceNanos).min().orElse(0);
-    return Timing.MINORITY_SILENCE + (member.group().inSync().size() > 2 ? headStart : 0);
+    return Timing.MINORITY_SILENCE + headStart;
   }
 
   private List<Replica> without(Predicate<Replica> removed) {

@@ -28,6 +28,7 @@ public final class Host {
   public final Neighbours neighbours;
 
   public final IndexWaits indexWaits;
+  final Rivals rivals = new Rivals(this);
 
   /** The map that this server acts on, which can trail the newest that it has. */
   public volatile ClusterMap map = ClusterMap.EMPTY;

@@ -3,6 +3,7 @@ package io.evenkeel.replication.server;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Probe;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.ClientMessage.AwaitSearchable;
 import io.evenkeel.replication.ClientMessage.ReadIds;
@@ -89,6 +90,12 @@ public final class Replication implements ShareGuard, Mover {
     parts.calls().serve(Owe.class, loop, reads::owe);
     parts.calls().serve(ReadPage.class, loop, ask -> Mending.read(members.get(ask.group()), ask));
     parts.calls().serve(AwaitSearchable.class, loop, ask -> refreshes.await(ask.indexes()));
+    parts
+        .calls()
+        .serve(
+            Probe.Hearing.class,
+            loop,
+            _ -> CompletableFuture.completedFuture(host.neighbours.heard()));
     new Scrub(host, members).start();
     parts.index().onProgress(host.indexWaits::stepped);
     loop.execute(this::tick);

@@ -3,9 +3,7 @@ package io.evenkeel.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.testing.KnownBug;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,11 +47,11 @@ class OneWayCutsTest {
     }
   }
 
-  @Test
-  @KnownBug("cut-off-server-keeps-its-pairs")
-  void aServerThatReachesNoOtherIsNoGroupsOnlyCopyForLong() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aServerThatReachesNoOtherIsNoGroupsOnlyCopyForLong(long seed) {
     for (int id = 0; id < 6; id++) {
-      var run = new Outages(1, new SimCluster.Shape(3, 6, 1, 24, 2, 2)).settle();
+      var run = new Outages(seed, new SimCluster.Shape(3, 6, 1, 24, 2, 2)).settle();
       ClusterMap map = run.cluster.map();
       var alone = map.server(id);
       map.servers().stream()
@@ -66,6 +64,7 @@ class OneWayCutsTest {
       run.runMillis(90_000);
 
       assertThat(run.cluster.map().groups()).noneMatch(group -> group.leader() == alone.id());
+      assertThat(run.writeStallMillis()).isLessThan(4_000);
     }
   }
 }

@@ -56,7 +56,15 @@ final class ServerProcess {
             .thenAccept(
                 replica ->
                     booted.execute(
-                        () -> run = SimServer.start(booted, replica, disk, maps, coordinators)));
+                        () ->
+                            run =
+                                SimServer.start(
+                                    booted,
+                                    replica,
+                                    disk,
+                                    maps,
+                                    coordinators,
+                                    coordinators.bypass())));
   }
 
   void startIfDown() {
