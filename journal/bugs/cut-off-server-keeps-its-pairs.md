@@ -1,14 +1,23 @@
-# A server that reaches no other server keeps its groups of two, which refuse writes
+# A server that reached no other server kept its groups of two, which refused writes
 
-Status: open
+Status: partly fixed
 Kind: crash or hang
 
 **Found by** a tester of the fix for [one cut link](pair-link-cut-refuses-for-good.md).
 
-**How it shows.** With `--group-size 2`, a server loses its links to all other servers, and keeps those to the coordinators. Some of its groups refuse writes while that lasts.
+**How it showed.** With `--group-size 2`, a server lost its links to all other servers, and kept those to the coordinators. Some of its groups refused writes while that lasted.
 
-**Likely cause.** Both members of a pair ask to evict the other. If the cut-off one is first, it is the group's only copy. `CutLinks` then replaces the other member, but no server can copy from it.
+**Cause.** Both members of a pair asked to evict the other. If the cut-off one was first, it was the group's only copy. `CutLinks` then replaced the other member, but no server could copy from it.
 
-**Not tried.** The coordinators would have to ask which of the two reaches other servers before they evict either.
+**Fix.** In an in-sync set of two, a server asks its silent peer, [through a coordinator](leader-misses-a-few-servers.md), how many neighbours that one hears (`Rivals`).
+If they are more than its own, it waits 8 s longer, so the peer's proposal is first. It asks in the half second that it already waited, so a dead peer is evicted as soon as before.
 
-**Test.** `OneWayCutsTest.aServerThatReachesNoOtherIsNoGroupsOnlyCopyForLong` is expected to fail.
+Having the coordinators judge was considered. They cannot tell an eviction from a member that leaves because its copy is wrong, and each eviction would wait for their questions.
+
+**Test.** `OneWayCutsTest.aServerThatReachesNoOtherIsNoGroupsOnlyCopyForLong` failed before.
+
+**Cost.** One question every quarter of a second to a silent peer in a set of two.
+
+**Still open.** The choice is made once. If the server that stayed is itself cut off before a new member has its copy, which takes over 10 s, the group's writes wait for the links.
+The evicted peer has every acknowledged write, but the map lets it take over only from a run that has provably stopped, and only after it has heard from that server.
+Relaxing either rule risks lost data to cure a stall, and was not tried. `OneWayCutsTest.norIsOneThatLosesItsOtherLinksJustAfterItHasEvictedItsPeer` is expected to fail.

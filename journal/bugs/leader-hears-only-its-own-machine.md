@@ -14,6 +14,8 @@ Kind: crash or hang
 
 The changed order of random draws made `MapSpreadTest` fail, with a weakness of its own: a server below 40 dead ones tried six of them, for 15 s, before it asked a coordinator. It asks one at its fourth try.
 
-**Test.** `CutOffLeaderTest.soDoesOneThatStillHearsItsOwnMachine`.
+[Passing calls on](leader-misses-a-few-servers.md) has since replaced the stepping down.
+
+**Test.** `CutOffLeaderTest.soTheyDoIfItStillHearsItsOwnMachine`.
 
 **Cost.** Up to 32 more probes every half second while a server is down. A leader that is cut off from fewer than half of the servers stays.

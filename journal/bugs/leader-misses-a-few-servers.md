@@ -1,15 +1,24 @@
-# Servers that miss only the leading coordinator cannot evict a failed peer
+# Servers that missed only the leading coordinator could not evict a failed peer
 
-Status: open
+Status: fixed
 Kind: crash or hang
 
 **Found by** a tester of the fix for [a leader that hears few servers](leader-hears-only-its-own-machine.md).
 
-**How it shows.** The leader was cut off from two of six servers, and the third member of their group was killed. After 64 s, 98 of 600 writes still failed, and searches were partial. It was run once.
-With the cut alone, health was red though every write was taken.
+**How it showed.** The leader was cut off from two of six servers, and the third member of their group was killed. After 64 s, 98 of 600 writes still failed, and searches were partial.
+With the cut alone, health was red though every write was taken. A router that missed only the leader could create no index and map no field.
 
-**Cause.** Only the leader takes a proposal, and it steps down only for a coordinator that hears twice as many servers.
+**Cause.** Only the leader takes a proposal and probes servers, and each call had one way to go. The leader stepped down only for a coordinator that heard twice as many servers.
 
-**Fixes left to try.** A following coordinator could pass proposals and probes on. That was not tried.
+**Fix.** After a call between the leader and a node has failed, the next ones knock directly and through every other coordinator, and take the first way that answers (`Bypass`).
+That covers proposals, tickets, probes and the comparing of maps. A follower also passes a server's offer of its map on.
+The request is still sent once and answered by the leader itself, so tickets and confirmed maps mean what they did. Leases never involved the coordinators.
 
-**Test.** `CutOffLeaderTest.aServerThatOnlyTheLeaderMissesStaysUpAndCanPropose`, marked as a known bug.
+Stepping down for a coordinator that hears more (`SecondOpinion`) became needless, and is deleted. No choice of leader helps if each coordinator misses some server.
+Sending the request itself by every way was rejected: the refusal of a second copy could overtake the success of the first.
+
+**Test.** `CutOffLeaderTest`, where 11 cases failed before, and `LostMapTest.serversThatTheLeaderMissesStillMendAnOlderMapAndConfirmIt`.
+On real processes, with two servers and the router cut off from the leader, an index was created in 1.4 s, and no write failed when a third server was killed.
+
+**Cost.** The first call after a cut fails, and the others take a knock and a second hop. The probe of a dead server costs a knock through each coordinator.
+Nothing changes while calls succeed. Health stays yellow at a router that misses a coordinator.

@@ -3,7 +3,9 @@ package io.evenkeel.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.testing.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,19 +54,35 @@ class OneWayCutsTest {
   void aServerThatReachesNoOtherIsNoGroupsOnlyCopyForLong(long seed) {
     for (int id = 0; id < 6; id++) {
       var run = new Outages(seed, new SimCluster.Shape(3, 6, 1, 24, 2, 2)).settle();
-      ClusterMap map = run.cluster.map();
-      var alone = map.server(id);
-      map.servers().stream()
-          .filter(other -> !other.equals(alone))
-          .forEach(
-              other -> {
-                run.world.cut(alone.address(), other.address());
-                run.world.cut(other.address(), alone.address());
-              });
-      run.runMillis(90_000);
-
-      assertThat(run.cluster.map().groups()).noneMatch(group -> group.leader() == alone.id());
-      assertThat(run.writeStallMillis()).isLessThan(4_000);
+      assertItGivesUpItsGroupsWhenCutOff(run, id);
     }
+  }
+
+  @Test
+  @KnownBug("cut-off-server-keeps-its-pairs")
+  void norIsOneThatLosesItsOtherLinksJustAfterItHasEvictedItsPeer() {
+    var run = new Outages(1, new SimCluster.Shape(3, 6, 1, 24, 2, 2)).settle();
+    ClusterMap map = run.cluster.map();
+    List<Integer> pair = map.group(0).members();
+    run.world.cut(map.server(pair.getFirst()).address(), map.server(pair.getLast()).address());
+    run.runMillis(5_000);
+
+    assertItGivesUpItsGroupsWhenCutOff(run, run.cluster.map().group(0).leader());
+  }
+
+  private static void assertItGivesUpItsGroupsWhenCutOff(Outages run, int id) {
+    ClusterMap map = run.cluster.map();
+    var alone = map.server(id);
+    map.servers().stream()
+        .filter(other -> !other.equals(alone))
+        .forEach(
+            other -> {
+              run.world.cut(alone.address(), other.address());
+              run.world.cut(other.address(), alone.address());
+            });
+    run.runMillis(90_000);
+
+    assertThat(run.cluster.map().groups()).noneMatch(group -> group.leader() == id);
+    assertThat(run.writeStallMillis()).isLessThan(4_000);
   }
 }
