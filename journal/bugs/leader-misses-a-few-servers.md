@@ -10,15 +10,16 @@ With the cut alone, health was red though every write was taken. A router that m
 
 **Cause.** Only the leader takes a proposal and probes servers, and each call had one way to go. The leader stepped down only for a coordinator that heard twice as many servers.
 
-**Fix.** After a call between the leader and a node has failed, the next ones knock directly and through every other coordinator, and take the first way that answers (`Bypass`).
+**Fix.** After a call between the leader and a node has failed, the next ones try the direct way and every other coordinator at once (`Bypass`).
 That covers proposals, tickets, probes and the comparing of maps. A follower also passes a server's offer of its map on.
-The request is still sent once and answered by the leader itself, so tickets and confirmed maps mean what they did. Leases never involved the coordinators.
+A command is still sent once, by the way that first answers a knock, and the leader itself replies, so tickets and confirmed maps mean what they did. Leases never involved the coordinators.
 
 Stepping down for a coordinator that hears more (`SecondOpinion`) became needless, and is deleted. No choice of leader helps if each coordinator misses some server.
-Sending the request itself by every way was rejected: the refusal of a second copy could overtake the success of the first.
+Sending a command by every way was rejected: the refusal of a second copy could overtake the success of the first.
+At first probes knocked too. A starved server then had to answer twice in a row, or was marked down.
 
 **Test.** `CutOffLeaderTest`, where 11 cases failed before, and `LostMapTest.serversThatTheLeaderMissesStillMendAnOlderMapAndConfirmIt`.
 On real processes, with two servers and the router cut off from the leader, an index was created in 1.4 s, and no write failed when a third server was killed.
 
-**Cost.** The first call after a cut fails, and the others take a knock and a second hop. The probe of a dead server costs a knock through each coordinator.
+**Cost.** The first call after a cut fails, and the others take a second hop, and commands a knock. A dead server is probed through each coordinator.
 Nothing changes while calls succeed. Health stays yellow at a router that misses a coordinator.

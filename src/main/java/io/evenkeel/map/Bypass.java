@@ -18,9 +18,10 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Calls that get round a cut link, by way of a coordinator that reaches both ends. Thread-safe.
  *
- * <p>A call goes directly, unless that has failed. Then it first knocks by every way at once, and
- * takes the first that answers. So a request is still sent only once, and its reply is still the
- * receiver's own. The coordinator between them can only lose or delay it, as any network may.
+ * <p>A call goes directly, unless that has failed. Then a question goes by every way at once.
+ * Commands and bulky requests go only once, by the way that first answers a knock: the refusal of a
+ * second copy could overtake the first's success. A reply is always the receiver's own. The
+ * coordinator between can only lose or delay it, as any network may.
  */
 public final class Bypass {
   /** A request that a coordinator passes on. */
@@ -46,6 +47,8 @@ public final class Bypass {
 
   record Result(Object reply) {}
 
+  private record First<R>(Address hop, R reply) {}
+
   private final List<Address> coordinators;
   private final Calls calls;
   private final Set<Address> missed = ConcurrentHashMap.newKeySet();
@@ -70,7 +73,7 @@ public final class Bypass {
                 .thenApply(Result::new));
   }
 
-  /** As {@link Calls#call}. The knock and the request each have the whole timeout. */
+  /** As {@link Calls#call}. A knock has the whole timeout too. */
   public <R> CompletableFuture<R> call(Address to, Passable<R> request, Duration timeout) {
     return missed.contains(to)
         ? callByAnyWay(to, request, timeout)
@@ -79,28 +82,26 @@ public final class Bypass {
 
   /** The same, for a caller that already doubts the direct way. */
   public <R> CompletableFuture<R> callByAnyWay(Address to, Passable<R> request, Duration timeout) {
-    return findWay(to, timeout).thenCompose(hop -> callBy(hop, to, request, timeout));
+    return request instanceof CoordinatorCalls.Submit || request.bulky()
+        ? race(to, new Knock(), timeout).thenCompose(way -> callBy(way.hop, to, request, timeout))
+        : race(to, request, timeout).thenApply(First::reply);
   }
 
-  /** The first hop of the quickest way. If there is none, it fails as the direct way did. */
-  private CompletableFuture<Address> findWay(Address to, Duration timeout) {
-    var way = new CompletableFuture<Address>();
-    var knocks = new ArrayList<CompletableFuture<Boolean>>();
-    CompletableFuture<Boolean> direct = calls.call(to, new Knock(), timeout);
-    knocks.add(
-        direct.thenApply(
-            _ -> {
-              missed.remove(to);
-              return way.complete(to);
-            }));
+  /** Asks by every way at once. If none answers, it fails as the direct way did. */
+  private <R> CompletableFuture<First<R>> race(Address to, Passable<R> request, Duration timeout) {
+    var first = new CompletableFuture<First<R>>();
+    CompletableFuture<First<R>> direct =
+        callBy(to, to, request, timeout).thenApply(reply -> new First<>(to, reply));
+    var ways = new ArrayList<>(List.of(direct));
     for (Address hop : coordinators) {
       if (!hop.equals(to) && !hop.equals(calls.self())) {
-        knocks.add(callBy(hop, to, new Knock(), timeout).thenApply(_ -> way.complete(hop)));
+        ways.add(callBy(hop, to, request, timeout).thenApply(reply -> new First<>(hop, reply)));
       }
     }
     var _ =
-        Futures.all(knocks).whenComplete((_, _) -> Futures.relay(direct.thenApply(_ -> to), way));
-    return way;
+        Futures.all(ways.stream().map(way -> way.thenApply(first::complete)).toList())
+            .whenComplete((_, _) -> Futures.relay(direct, first));
+    return first;
   }
 
   @SuppressWarnings("unchecked") // The coordinator got the reply to this very request.
@@ -111,7 +112,9 @@ public final class Bypass {
           .call(to, request, timeout)
           .whenComplete(
               (_, failure) -> {
-                if (failure != null) {
+                if (failure == null) {
+                  missed.remove(to);
+                } else {
                   missed.add(to);
                 }
               });

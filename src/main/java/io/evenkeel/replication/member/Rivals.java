@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class Rivals {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  /** An answer holds until the next has had its time, to find a way and then to come. */
-  private static final long ANSWER_LIFE = Timing.HEARTBEAT + 2 * TIMEOUT.toNanos();
+  /** An answer holds until the next has had its time. */
+  private static final long ANSWER_LIFE = Timing.HEARTBEAT + TIMEOUT.toNanos();
 
   private final Host host;
   private final Set<Replica> asking = new HashSet<>();
