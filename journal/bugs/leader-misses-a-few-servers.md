@@ -21,5 +21,8 @@ At first probes knocked too. A starved server then had to answer twice in a row,
 **Test.** `CutOffLeaderTest`, where 11 cases failed before, and `LostMapTest.serversThatTheLeaderMissesStillMendAnOlderMapAndConfirmIt`.
 On real processes, with two servers and the router cut off from the leader, an index was created in 1.4 s, and no write failed when a third server was killed.
 
+The changed order of random draws made one search of `OutageTest` last 5.5 s, longer than its version of the map is kept. A real router then searches again, and the simulator's did not.
+It now does so once, and only for a search that is as old as that.
+
 **Cost.** The first call after a cut fails, and the others take a second hop, and commands a knock. A dead server is probed through each coordinator.
 Nothing changes while calls succeed. Health stays yellow at a router that misses a coordinator.

@@ -14,6 +14,7 @@ import io.evenkeel.index.Share;
 import io.evenkeel.index.SmallIndex;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.MapSource;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
@@ -141,6 +142,7 @@ final class WideSearches {
 
   private final class Router {
     private final SimNode node;
+    private final MapSource maps;
     private final FanOut fanOut;
     private final StatisticsClients statistics;
     private ClusterMap settled = ClusterMap.EMPTY;
@@ -150,6 +152,7 @@ final class WideSearches {
 
     Router(RouterProcess process) {
       node = process.node;
+      maps = process.maps;
       fanOut = new FanOut(node, node.calls(), process.maps, Lane.CHEAP, directOwners);
       statistics = new StatisticsClients(node, node.calls(), process.maps, node);
       process.maps.subscribe(node, map -> node.schedule(SETTLING, () -> settled = map));
@@ -157,12 +160,34 @@ final class WideSearches {
 
     CompletableFuture<Answer> search() {
       ClusterMap asOf = settled;
-      named.put(asOf.version(), asOf);
       long startNanos = cluster.world.nowNanos();
-      var result = new CompletableFuture<Answer>();
+      return run(asOf)
+          .thenCompose(
+              answer ->
+                  hasOutlivedItsMap(answer, asOf, startNanos)
+                      ? checked(run(maps.current()), maps.current(), startNanos)
+                      : checked(CompletableFuture.completedFuture(answer), asOf, startNanos));
+    }
+
+    /** Servers may drop a version by then, and a real router searches again with its newest. */
+    private boolean hasOutlivedItsMap(Answer answer, ClusterMap asOf, long startNanos) {
+      return !answer.coverage().missing().isEmpty()
+          && answer.coverage().outdated()
+          && maps.current().version() > asOf.version()
+          && cluster.world.nowNanos() - startNanos >= MapSource.KEPT.toNanos();
+    }
+
+    private CompletableFuture<Answer> checked(
+        CompletableFuture<Answer> result, ClusterMap asOf, long startNanos) {
       // In an event of its own, because a future would swallow the violation.
       result.thenAccept(
           answer -> cluster.world.after(Duration.ZERO, () -> check(answer, asOf, startNanos)));
+      return result;
+    }
+
+    private CompletableFuture<Answer> run(ClusterMap asOf) {
+      named.put(asOf.version(), asOf);
+      var result = new CompletableFuture<Answer>();
       Job job = Job.inFull(Plan.of(Node.ALL, 0));
       node.execute(
           () ->
