@@ -25,6 +25,8 @@ When that copy pools another's listings, one that is older than its state, outsi
 - A member was so far behind that it has the listing as live, and the copy that goes on cannot prove it absent: the key lies in a hole, RocksDB could not open the store, or it was damaged twice.
   Another member's proof helps only if that member pooled first.
 
+Using `Holes` for the rescue's own proof too was rejected. A read of the key also proves the absence of an id inside a hole, such as one beside a listing with a bad byte.
+
 **Test.** In `RescueTest`: `aListingThatAnEarlierReleaseDeletedIsNotRescued` and the three after it. Their set-up also lowers the group's count, as a real deletion does, and a tombstone among the spares counts as deleted.
 With that, the first passed without the rewrite, so it also asserts that no row of the listing is left.
 `aMemberThatIsBehindFillsTheHolesAndRevivesNothing` has the member that is behind.

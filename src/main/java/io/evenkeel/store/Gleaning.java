@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes sense of a damaged store's {@linkplain RocksScraps scraps}. */
@@ -22,8 +22,20 @@ final class Gleaning {
   private static final GroupState UNKNOWN =
       new GroupState(new LogPoint(0, 1), Marks.NONE, 0, Map.of());
 
+  private record Stamp(int format, String clusterId) {
+    boolean isReadable() {
+      return format == RecordStore.FORMAT
+          || Migration.COMPATIBLE.contains(format)
+          || Migration.isDue(format);
+    }
+  }
+
   private final RocksFolder folder;
-  private final List<byte[]> stamps = new ArrayList<>();
+  private final List<Stamp> stamps = new ArrayList<>();
+
+  /** Whether it is of format 1, or was being rewritten from that. */
+  private boolean unmigrated;
+
   private final Map<Integer, GroupState> states = new TreeMap<>();
 
   /** By group, the slot that had that state. */
@@ -32,23 +44,42 @@ final class Gleaning {
   /** By group and then by epoch, the first position at which that epoch was seen. */
   private final Map<Integer, NavigableMap<Long, Long>> epochs = new HashMap<>();
 
+  /** By group, the latest epoch that wrote a listing which the store had applied. */
+  private final Map<Integer, Long> terms = new HashMap<>();
+
   private KeptMap.@Nullable Kept kept;
 
   private final Map<Spares, List<Listing>> found = new HashMap<>();
   private long foundBytes;
 
-  /** Reads every file once. */
+  /** Reads every file once, or twice if it turns out to be of format 1. */
   Gleaning(RocksFolder folder) throws IOException {
     this.folder = folder;
     read(this::survey);
+    if (!stamps.isEmpty() && stamps.stream().allMatch(each -> Migration.isDue(each.format))) {
+      unmigrated = true;
+      List.of(states, slots, epochs).forEach(Map::clear);
+      read(this::survey);
+    }
   }
 
   /** False if its stamps are all of another cluster, or of a format whose rows differ. */
   boolean mayBeOf(String clusterId) {
     return stamps.isEmpty()
-        || Stream.concat(Stream.of(RecordStore.FORMAT), Migration.COMPATIBLE.stream())
-            .map(format -> RecordStore.stampOf(format, clusterId, new byte[0]))
-            .anyMatch(own -> stamps.stream().anyMatch(found -> Arrays.equals(found, own)));
+        || stamps.stream().anyMatch(each -> each.isReadable() && each.clusterId.equals(clusterId));
+  }
+
+  GroupState stateIn(byte[] row) {
+    return unmigrated ? Migration.stateIn(row) : RecordStore.STATE.decode(row);
+  }
+
+  private Entry entryIn(byte[] row) {
+    return unmigrated ? Migration.entryIn(row) : RecordStore.ENTRY.decode(row);
+  }
+
+  /** An entry of this store as the present format has it. */
+  byte[] rewritten(byte[] entry) {
+    return unmigrated ? RecordStore.ENTRY.encode(entryIn(entry)) : entry;
   }
 
   /** The newest map. */
@@ -61,8 +92,23 @@ final class Gleaning {
     return states.keySet();
   }
 
-  /** The newest state of the group. */
+  /**
+   * The newest state of the group. If a listing is of a later epoch, the state that went with it is
+   * lost, and this one is moved to the least point that it can have had.
+   */
   GroupState state(int group) {
+    GroupState state = stored(group);
+    long term = terms.getOrDefault(group, 0L);
+    return term <= state.applied().epoch()
+        ? state
+        : new GroupState(
+            new LogPoint(term, state.applied().position() + 1),
+            state.marks(),
+            state.moved(),
+            state.shares());
+  }
+
+  private GroupState stored(int group) {
     return states.getOrDefault(group, UNKNOWN);
   }
 
@@ -72,7 +118,7 @@ final class Gleaning {
     KeyReplay keys = KeyReplay.of(folder);
     if (keys != null) {
       slots.forEach(
-          (group, slot) -> absences.compute(group, (_, _) -> keys.absences(slot, state(group))));
+          (group, slot) -> absences.compute(group, (_, _) -> keys.absences(slot, stored(group))));
     }
     return absences;
   }
@@ -93,21 +139,25 @@ final class Gleaning {
   private void survey(Disk.Row row) {
     byte[] key = row.key();
     if (Arrays.equals(key, Keys.STAMP)) {
-      stamps.add(row.value());
+      var stamp = new ByteReader(row.value());
+      stamps.add(new Stamp(stamp.readInt(), stamp.readString()));
     } else if (Arrays.equals(key, Keys.KEPT_MAP)) {
       KeptMap.Kept each = KeptMap.decode(row.value());
       kept = kept == null || each.map().version() > kept.map().version() ? each : kept;
     } else if (Keys.isEntry(key)) {
-      saw(groupOf(key), RecordStore.ENTRY.decode(row.value()).point());
+      saw(groupOf(key), entryIn(row.value()).point());
     } else if (Keys.isOfKind(key, Keys.STATE)) {
-      GroupState state = RecordStore.STATE.decode(row.value());
+      GroupState state = stateIn(row.value());
       saw(groupOf(key), state.applied());
-      if (state.applied().compareTo(state(groupOf(key)).applied()) > 0) {
+      if (state.applied().compareTo(stored(groupOf(key)).applied()) > 0) {
         states.put(groupOf(key), state);
         slots.put(groupOf(key), Keys.slotOf(key));
       }
     } else if (isListing(key)) {
       states.putIfAbsent(groupOf(key), UNKNOWN);
+      if (Keys.isOfKind(key, Keys.LISTING)) {
+        terms.merge(groupOf(key), RecordStore.LISTING.decode(row.value()).term(), Math::max);
+      }
     }
   }
 
@@ -144,7 +194,7 @@ final class Gleaning {
     if (!Keys.isEntry(row.key())) {
       return isListing(row.key()) ? List.of(RecordStore.LISTING.decode(row.value())) : List.of();
     }
-    Entry entry = RecordStore.ENTRY.decode(row.value());
+    Entry entry = entryIn(row.value());
     return wasReplaced(groupOf(row.key()), entry.point())
         ? List.of()
         : entry.edits().stream()

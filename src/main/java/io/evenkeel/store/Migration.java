@@ -1,6 +1,7 @@
 package io.evenkeel.store;
 
 import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,13 @@ final class Migration {
 
   record OldMarks(
       long mapVersion, long indexId, long nextSeqNo, long generation, long oldestMapVersion) {
+    OldMarks {
+      // Rewritten marks have the length of a list here, and a length of one reads as -1.
+      if (indexId < 0) {
+        throw new IllegalArgumentException("index " + indexId);
+      }
+    }
+
     Marks migrated() {
       return new Marks(
           mapVersion,
@@ -71,6 +79,9 @@ final class Migration {
     }
   }
 
+  private static final Codec<OldEntry> OLD_ENTRY = Codec.of(OldEntry.class);
+  private static final Codec<OldState> OLD_STATE = Codec.of(OldState.class);
+
   private final RecordStore store;
   private final String clusterId;
   private final List<Disk.Step> batch = new ArrayList<>();
@@ -78,6 +89,29 @@ final class Migration {
   Migration(RecordStore store, String clusterId) {
     this.store = store;
     this.clusterId = clusterId;
+  }
+
+  /** Whether a store with that format in its stamp has rows that must be rewritten. */
+  static boolean isDue(int format) {
+    return format == FROM || format == UNDER_WAY;
+  }
+
+  /** Reads a state of such a store, whether or not it has been rewritten. */
+  static GroupState stateIn(byte[] row) {
+    try {
+      return OLD_STATE.decode(row).migrated();
+    } catch (MalformedException _) {
+      return RecordStore.STATE.decode(row);
+    }
+  }
+
+  /** The same for an entry. */
+  static Entry entryIn(byte[] row) {
+    try {
+      return OLD_ENTRY.decode(row).migrated();
+    } catch (MalformedException _) {
+      return RecordStore.ENTRY.decode(row);
+    }
   }
 
   /**
@@ -99,7 +133,6 @@ final class Migration {
   }
 
   private void rewriteLog(byte[] from, byte[] to) {
-    Codec<OldEntry> old = Codec.of(OldEntry.class);
     long bytes = 0;
     try (Disk.Cursor cursor = store.disk().cursor(Disk.Table.LOG, from, to)) {
       for (Disk.Row row; (row = cursor.next()) != null; bytes += row.value().length) {
@@ -107,7 +140,7 @@ final class Migration {
           write(UNDER_WAY, row.key());
           bytes = 0;
         }
-        Entry entry = store.decode(old, row.value()).migrated();
+        Entry entry = store.decode(OLD_ENTRY, row.value()).migrated();
         batch.add(new Disk.Step.Put(Disk.Table.LOG, row.key(), RecordStore.ENTRY.encode(entry)));
       }
     }
@@ -115,7 +148,7 @@ final class Migration {
 
   /** A group with no state is a half-made copy, which is discarded when it is opened. */
   private void rewriteRecords(int group) {
-    OldState state = store.read(Keys.of(group, Keys.STATE), Codec.of(OldState.class));
+    OldState state = store.read(Keys.of(group, Keys.STATE), OLD_STATE);
     if (state == null) {
       return;
     }

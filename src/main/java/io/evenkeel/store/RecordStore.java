@@ -98,7 +98,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   private void check(ByteReader stamp, String clusterId) {
     int format = stamp.readInt();
-    boolean rewritten = format == Migration.FROM || format == Migration.UNDER_WAY;
+    boolean rewritten = Migration.isDue(format);
     boolean compatible = Migration.COMPATIBLE.contains(format);
     if (format != FORMAT && !compatible && !rewritten) {
       throw refusal(

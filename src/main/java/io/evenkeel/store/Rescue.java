@@ -147,7 +147,7 @@ final class Rescue {
       return false;
     }
     try {
-      GroupState state = RecordStore.STATE.decode(stored);
+      GroupState state = gleaning.stateIn(stored);
       Flaw flaw = copyRows(remains, slot, state);
       GroupState newest = gleaning.state(Keys.groupIn(slot));
       boolean passed = flaw == Flaw.DOUBTED && newest.applied().compareTo(state.applied()) > 0;
@@ -234,7 +234,8 @@ final class Rescue {
             row -> {
               if (Arrays.equals(row.key(), Keys.entry(slot, position + 1))) {
                 position++;
-                add(List.of(new Disk.Step.Put(Disk.Table.LOG, row.key(), row.value())), row);
+                byte[] entry = gleaning.rewritten(row.value());
+                add(List.of(new Disk.Step.Put(Disk.Table.LOG, row.key(), entry)), row);
               }
             })
         .isEmpty();

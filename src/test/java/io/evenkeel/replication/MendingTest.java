@@ -130,6 +130,42 @@ class MendingTest {
     assertThat(ids).filteredOn(id -> !rig.get(id).startsWith(id)).containsExactly("id0");
   }
 
+  /** The holder's newest state is unreadable, so it reports less than the member has. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aSoundMemberThatWasAwayDoesNotReplaceWhatADoubtedHolderCanRead(int seed) {
+    var rig = new Rig(3, 1, seed);
+    rig.put("a", "one");
+    rig.run(1);
+    MemoryDisk doubted = rig.disk(0).backup();
+    rig.put("b", "one");
+    rig.run(1);
+    rig.kill(2);
+    rig.until(() -> !rig.group().holders().contains(2));
+    rig.put("a", "two");
+    rig.put("c", "two");
+    rig.run(1);
+    doubted.loseLogAndSpare(
+        0, requireNonNull(rig.stored(0, "a")), requireNonNull(rig.stored(0, "c")));
+    List.of(0, 1).forEach(rig::kill);
+    rig.disks.put(0, doubted);
+    rig.disks.put(1, new MemoryDisk());
+    ALL.forEach(rig::start);
+    rig.run(30);
+
+    for (int server : List.of(0, 1)) {
+      rig.kill(server);
+      rig.coordinator.apply(new Command.DeclareLost(server));
+      rig.disks.put(server + 3, rig.disk(server));
+      rig.startAs(server + 3, "server-" + server);
+      rig.run(10);
+    }
+    setMembers(rig, 0, 2, 3, 4);
+    rig.settle();
+
+    assertThat(List.of("a", "b", "c")).map(rig::get).containsExactly("two", "one", "two");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aHolderThatIsDeclaredLostBeforeItsCopyIsTakenIsWaitedFor(boolean returns) {

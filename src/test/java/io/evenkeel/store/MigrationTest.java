@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Codec;
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -46,19 +47,55 @@ class MigrationTest {
     }
 
     try (var store = RecordStore.open(folder, "c")) {
+      assertIsMigrated(store);
       for (int group : GROUPS) {
-        assertThat(store.read(Keys.of(group, Keys.STATE), RecordStore.STATE))
-            .isEqualTo(
-                new GroupState(
-                    LogPoint.ORIGIN, FormatTest.ENTRY.marks(), 4, Map.of(7L, Map.of(1, 2L))));
         assertThat(store.tombstones(group, 7, false, 0, 9)).isEqualTo(Map.of(7L, "brief"));
         assertThat(store.tombstones(group, 7, true, 0, 9)).isEqualTo(Map.of(3L, "lasting"));
         assertThat(store.disk().get(Disk.Table.LOG, Keys.entry(group, 0)))
             .isEqualTo(RecordStore.ENTRY.encode(FormatTest.ENTRY));
-        for (int position = 1; position <= LARGE_ENTRIES; position++) {
-          byte[] entry = store.disk().get(Disk.Table.LOG, Keys.entry(group, position));
-          assertThat(RecordStore.ENTRY.decode(entry).edits().getFirst().indexId()).isEqualTo(7);
-        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aDamagedStoreOfFormatOneIsRescuedWhereverItsMigrationWasCutShort(int batchesBeforeCrash)
+      throws IOException {
+    Path records = folder.resolve("records");
+    List<String> ids = List.of("a", "b");
+    var steps = oldStore();
+    for (int group : GROUPS) {
+      for (String id : ids) {
+        steps.addAll(
+            GroupRepair.rowsOf(
+                group, new Listing(7, 1, id, new byte[1], 1, false, 0, 0, 1, Owner.of(1))));
+      }
+    }
+    try (Disk disk = RocksDisk.open(records)) {
+      RecordStore.writeNow(disk, steps);
+      assertThatThrownBy(() -> new RecordStore(crashing(disk, batchesBeforeCrash), "c"))
+          .hasMessage("crash");
+    }
+    new RocksFolder(records).markDamaged("a bad byte", false);
+
+    try (var store = RecordStore.open(records, "c")) {
+      assertIsMigrated(store);
+      for (int group : GROUPS) {
+        assertThat(ids).allMatch(id -> store.get(group, 7, 1, id) != null);
+        assertThat(store.flaw(group)).isEqualTo(Flaw.NONE);
+      }
+    }
+  }
+
+  private static void assertIsMigrated(RecordStore store) {
+    for (int group : GROUPS) {
+      assertThat(store.read(Keys.of(group, Keys.STATE), RecordStore.STATE))
+          .isEqualTo(
+              new GroupState(
+                  LogPoint.ORIGIN, FormatTest.ENTRY.marks(), 4, Map.of(7L, Map.of(1, 2L))));
+      for (int position = 1; position <= LARGE_ENTRIES; position++) {
+        byte[] entry = store.disk().get(Disk.Table.LOG, Keys.entry(group, position));
+        assertThat(RecordStore.ENTRY.decode(entry).edits().getFirst().indexId()).isEqualTo(7);
       }
     }
   }

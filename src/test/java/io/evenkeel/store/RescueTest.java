@@ -169,6 +169,22 @@ class RescueTest {
   }
 
   @Test
+  void aCopyWhoseNewestStateIsLostReportsTheEpochOfItsNewestListing() throws IOException {
+    var later = new Listing(INDEX, 1, "later", new byte[1], 1, false, LISTINGS, 5, 1, Owner.of(0));
+    try (RecordStore store = open()) {
+      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, later));
+    }
+    Files.delete(folder.resolve("CURRENT"));
+
+    try (RecordStore store = open()) {
+      assertThat(store.read(Keys.of(0, Keys.STATE), RecordStore.STATE))
+          .extracting(GroupState::applied)
+          .isEqualTo(new LogPoint(5, 10));
+      assertThat(liveSpares(store)).contains("later");
+    }
+  }
+
+  @Test
   void aFolderThatCannotBeRenamedIsEmptiedAndKeepsItsPlace() throws IOException {
     Path volume = Files.move(folder, parent.resolve("volume"));
     Files.createSymbolicLink(folder, volume);

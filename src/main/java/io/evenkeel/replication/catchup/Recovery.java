@@ -10,6 +10,7 @@ import io.evenkeel.replication.member.Member;
 import io.evenkeel.store.Flaw;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.LogPoint;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -247,11 +248,15 @@ public final class Recovery {
             .map(LogReport::applied)
             .max(Comparator.naturalOrder())
             .orElse(LogPoint.ORIGIN);
-    if (member.log().last().compareTo(committed) < 0
+    // A doubted copy may have writes beyond the point that it reports.
+    boolean mayBeOld =
+        member.log().flaw() == Flaw.NONE
+            && others.stream().anyMatch(each -> each.flaw() == Flaw.DOUBTED);
+    if ((mayBeOld || member.log().last().compareTo(committed) < 0)
         && !mayGiveUp(group)
         && others.stream().noneMatch(each -> fills(ownReport(), each))) {
       // The flawed copy may be away when the group goes on, so an old or empty one must pool too.
-      mending.fallShortOf(committed);
+      mending.fallShortOf(Collections.max(List.of(committed, ownReport().applied())));
       return;
     }
     if (member.log().flaw() == Flaw.NONE
