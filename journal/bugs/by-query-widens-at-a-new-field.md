@@ -11,6 +11,8 @@ Kind: lost data
 
 **Fix.** Once the mapping has changed, a reindex keeps the first reading of its query. A hit of a delete or update must match the query as both the first and the newest mapping read it. The first alone would not do: it would miss that a `must_not` on the new field protects a listing.
 
-**Test.** `LongOperationsIT.aDeleteByQueryTakesNoMoreWhenAFieldOfItsQueryIsMapped` and `aReindexTakesNoFewerWhenAFieldOfItsQueryIsMapped`.
+**Test.** `LongOperationsIT.aDeleteByQueryTakesNoMoreWhenAFieldOfItsQueryIsMapped`.
 
 **Cost.** After a change of the mapping, each page parses its query twice, and runs both if they differ. A new field can still make a running delete or update take fewer listings.
+
+That fix was not enough, and was [replaced](new-field-changes-a-running-query.md).

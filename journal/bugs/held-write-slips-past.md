@@ -21,6 +21,6 @@ Members note the ids that a request settles.
 
 **Cost.** One more system call for each write, and up to 1 MB of heap for each group.
 
-**Limit.** The rest of a request that does not fit its socket waits in the proxy. Nothing at the router shows for how long.
+A request that did not fit its socket [still looked new](large-bulk-at-frozen-router-looks-new.md).
 
 **Test.** `TwoRoutersIT.norDoesOneThatWaitedInAFrozenRoutersSocket`, and `HeldUpWritesTest`'s `aWriteThatNeedNotGiveWayOpensNoDoorForTheNext` and `aDeleteDoesNotUndoALaterNoop`.

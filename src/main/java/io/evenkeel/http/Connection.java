@@ -40,6 +40,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** The stopwatches are read this many times in the time of {@link HttpLimits#patience}. */
   private static final int CHECKS = 10;
 
+  private final DatedReads reads;
   private final RouteTable routes;
   private final HttpLimits limits;
   private final Gate gate;
@@ -67,12 +68,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** It starts on {@code threads}, and between requests moves to those that are wanted. */
   Connection(
+      DatedReads reads,
       RouteTable routes,
       HttpLimits limits,
       Gate gate,
       Exchange.Threads threads,
       Supplier<Exchange.Threads> wantedThreads) {
     this.wantedThreads = wantedThreads;
+    this.reads = reads;
     this.routes = routes;
     this.limits = limits;
     this.gate = gate;
@@ -128,7 +131,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
-    var exchange = new Exchange(head, limits, context.alloc());
+    var exchange = new Exchange(head, reads.cameNanos(), limits, context.alloc());
     unanswered.add(exchange);
     arriving = exchange;
     forHeaders.reset();
@@ -253,9 +256,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       }
       if (exchange.phase() == Phase.READY) {
         threads.io().requestStarted();
-        if (!exchange.isReadOnly()) {
-          exchange.cameAgo(Hangups.quietFor(context.channel()));
-        }
         Permit permit = threads.io().permitFor(context.channel(), () -> paused);
         exchange.run(
             threads,

@@ -1,7 +1,6 @@
 package io.evenkeel.http;
 
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
@@ -12,7 +11,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -64,7 +62,7 @@ final class Exchange {
   private final ByteBufAllocator allocator;
   private final boolean wantsBody;
   private final boolean oldProtocol;
-  private long arrivedNanos = Clock.SYSTEM.nowNanos();
+  private final long arrivedNanos;
   private Phase phase = Phase.READING;
   private boolean keepAlive;
   private String routeName = "none";
@@ -72,7 +70,8 @@ final class Exchange {
   private @Nullable Accepted accepted;
   private @Nullable Reply reply;
 
-  Exchange(HttpRequest head, HttpLimits limits, ByteBufAllocator allocator) {
+  Exchange(HttpRequest head, long arrivedNanos, HttpLimits limits, ByteBufAllocator allocator) {
+    this.arrivedNanos = arrivedNanos;
     this.limits = limits;
     this.allocator = allocator;
     claim = limits.memory().new Claim();
@@ -111,12 +110,6 @@ final class Exchange {
         params,
         new BodyCollector(head, route.maxBodyBytes(), claim),
         new Allowance(claim, limits.rendering(), route.role() == Role.READ));
-  }
-
-  /** Notes that it had reached this machine that long ago, as it may have during a stall. */
-  void cameAgo(Duration time) {
-    long nowNanos = Clock.SYSTEM.nowNanos();
-    arrivedNanos = nowNanos - Math.max(nowNanos - arrivedNanos, time.toNanos());
   }
 
   /** Takes a piece of the body. After a refusal the rest is dropped. */

@@ -3,24 +3,12 @@ package io.evenkeel.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
-import java.time.Duration;
 
 /** Asks the kernel about a connection, which knows what has come before the I/O thread reads it. */
 final class Hangups {
   private static final int TCP_ESTABLISHED = 1;
 
   private Hangups() {}
-
-  /** How long ago the last of the connection's bytes reached this machine, as far as is known. */
-  static Duration quietFor(Channel channel) {
-    try {
-      return channel instanceof EpollSocketChannel socket
-          ? Duration.ofMillis(socket.tcpInfo().lastDataRecv())
-          : Duration.ZERO;
-    } catch (ChannelException closedMeanwhile) {
-      return Duration.ZERO;
-    }
-  }
 
   /** Any thread may ask. Without epoll, only a close that has been read counts. */
   static boolean hasEnded(Channel channel) {

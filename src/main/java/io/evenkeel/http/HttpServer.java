@@ -101,19 +101,20 @@ public final class HttpServer implements AutoCloseable {
         pipeline(
             tls,
             new Semaphore(limits.connections()),
-            io -> {
+            channel -> {
               int seat = ioThreads.nextSeat();
               return new Connection(
+                  DatedReads.of(channel),
                   table,
                   limits,
                   new Gate(credentials),
-                  teams.get(ioThreads.placeOf(io)),
+                  teams.get(ioThreads.placeOf((IoThread) channel.eventLoop())),
                   () -> teams.get(ioThreads.placeFor(seat)));
             }));
   }
 
   private static ChannelInitializer<Channel> pipeline(
-      @Nullable SslContext tls, Semaphore places, Function<IoThread, Connection> connections) {
+      @Nullable SslContext tls, Semaphore places, Function<Channel, Connection> connections) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -125,7 +126,7 @@ public final class HttpServer implements AutoCloseable {
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        Connection connection = connections.apply((IoThread) channel.eventLoop());
+        Connection connection = connections.apply(channel);
         channel.pipeline().addLast(new RequestDecoder(connection::wantsInput), connection);
       }
     };

@@ -13,8 +13,7 @@ import java.util.concurrent.Executor;
  * @param params the URL's parameters and the path's placeholders
  * @param body whole and decompressed; empty if there was none
  * @param startNanos when its first line was read, on {@link System#nanoTime}
- * @param arrivedNanos the same on the node's clock, or earlier for a write that lay whole in its
- *     socket before that
+ * @param arrivedNanos when it reached this machine, on the node's clock
  * @param memory what it holds of the budget until the response is sent. A refusal must end it
  * @param permit ends when the client hangs up, or may have done so unseen
  * @param home where to go on after waiting, which is never a network thread

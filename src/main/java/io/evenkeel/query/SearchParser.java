@@ -169,6 +169,7 @@ public record SearchParser(
                 ? Nodes.constant(Node.ALL, 1)
                 : new QueryParser(context).parse(queryJson, 1),
             options);
+    int newestField = context.newestField();
     JsonNode postFilterJson = options.get("post_filter");
     Node postFilter =
         postFilterJson == null ? null : new QueryParser(context).filter(postFilterJson);
@@ -223,7 +224,8 @@ public record SearchParser(
                 || context.filtersByScore()
                 || !nestedHits.isEmpty()
             ? new Extras(schema, topHits, collapse, named, nestedHits, preview, best)
-            : null);
+            : null,
+        newestField);
   }
 
   /** The kinds of lists of hits: a search's own, {@code inner_hits} and {@code top_hits}. */
@@ -265,7 +267,8 @@ public record SearchParser(
         highlight == null ? null : new Highlighter(schema, highlight, query),
         Aggregations.NONE,
         null,
-        null);
+        null,
+        0);
   }
 
   private Collapse collapse(

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.aggs.Aggregations;
 import io.evenkeel.query.aggs.Rendering;
 import io.evenkeel.query.parse.SortField;
-import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.render.Highlighter;
 import io.evenkeel.query.render.SourceFilter;
@@ -28,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param plan its {@code topN} is {@code from + size}
  * @param timeout how long the client wants to wait for servers, if it said
+ * @param newestField the mapping version that added the newest field of its query. A new field can
+ *     change every score, as by counting a word that the other fields drop
  */
 public record SearchRequest(
     Plan plan,
@@ -39,7 +40,8 @@ public record SearchRequest(
     @Nullable Highlighter highlighter,
     Aggregations aggregations,
     @Nullable Duration timeout,
-    @Nullable Extras extras) {
+    @Nullable Extras extras,
+    int newestField) {
   /** Optional parts of a response: of all the hits, and of each. */
   public record Shown(
       boolean total, boolean maxScore, boolean score, boolean version, boolean seqNoAndTerm) {}
@@ -85,36 +87,14 @@ public record SearchRequest(
         highlighter,
         aggregations,
         timeout,
-        extras);
-  }
-
-  /** The same search, of only the listings that another query matches too. */
-  public SearchRequest within(Node other) {
-    if (other.equals(plan.query())) {
-      return this;
-    }
-    return withQuery(new Node.Bool(List.of(plan.query()), List.of(), List.of(other), List.of(), 0));
-  }
-
-  /** The same search with another query. */
-  public SearchRequest withQuery(Node query) {
-    var changed =
-        new Plan(
-            query,
-            plan.postFilter(),
-            plan.sort(),
-            plan.after(),
-            plan.topN(),
-            plan.scored(),
-            plan.aggs());
-    return new SearchRequest(
-        changed, from, size, source, shown, sortFields, highlighter, aggregations, timeout, extras);
+        extras,
+        newestField);
   }
 
   /** A search for only the total and the aggregations' results of another plan. */
   public SearchRequest withoutHits(Plan other) {
     return new SearchRequest(
-        other, 0, 0, source, shown, List.of(), null, Aggregations.NONE, timeout, null);
+        other, 0, 0, source, shown, List.of(), null, Aggregations.NONE, timeout, null, newestField);
   }
 
   /** The best score of all matches if it was sought apart from the hits, and otherwise NaN. */

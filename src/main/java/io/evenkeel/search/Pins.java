@@ -28,6 +28,14 @@ public final class Pins {
   /** The statistics of each of some indexes, and the mark that stands for them all. */
   public record Pinned(List<Statistics> statistics, int mark) {}
 
+  /** An index, and all but its statistics that decides the scores of one search there. */
+  public record Scoring(IndexInfo index, int newestField) {
+    private int hash() {
+      int reading = reading(Schema.parse(index.definition()));
+      return Math.floorMod(Hashes.of(reading + " " + newestField), MARKS);
+    }
+  }
+
   /** Each index's own mark. */
   record Combination(List<Integer> marks) {}
 
@@ -69,12 +77,12 @@ public final class Pins {
 
   private static ApiException expired() {
     return lost(
-        "the scores in [search_after] have lost digits, or were made with term statistics that are no longer kept, or for other indexes or analyzers");
+        "the scores in [search_after] have lost digits, or were made with term statistics that are no longer kept, or for other indexes, fields or analyzers");
   }
 
   /** Marks are above 0, as versions are. */
-  static int mark(IndexInfo index, int version) {
-    return shifted(version, reading(Schema.parse(index.definition())));
+  static int mark(Scoring scoring, int version) {
+    return shifted(version, scoring.hash());
   }
 
   private static int shifted(int number, int by) {
@@ -82,12 +90,12 @@ public final class Pins {
   }
 
   /** The statistics that a mark of one index stands for. */
-  CompletableFuture<Statistics> find(IndexInfo index, int mark) {
-    return kept(index, mark).thenApply(found -> found.orElseThrow(Pins::expired));
+  CompletableFuture<Statistics> find(Scoring scoring, int mark) {
+    return kept(scoring, mark).thenApply(found -> found.orElseThrow(Pins::expired));
   }
 
-  private CompletableFuture<Optional<Statistics>> kept(IndexInfo index, int mark) {
-    return of(index).pinned(shifted(mark, -reading(Schema.parse(index.definition()))));
+  private CompletableFuture<Optional<Statistics>> kept(Scoring scoring, int mark) {
+    return of(scoring.index).pinned(shifted(mark, -scoring.hash()));
   }
 
   /** The newest statistics of an index, once there are any. */
@@ -96,10 +104,10 @@ public final class Pins {
   }
 
   /** The weights for a search of several indexes. Their mark is a hash of each one's own. */
-  public CompletableFuture<Pinned> find(List<IndexInfo> indexes, Plan plan) {
+  public CompletableFuture<Pinned> find(List<Scoring> indexes, Plan plan) {
     int wanted = Cursors.markIn(plan);
-    List<Long> ids = indexes.stream().map(IndexInfo::id).toList();
-    return Futures.all(indexes.stream().map(this::newest).toList())
+    List<Long> ids = indexes.stream().map(each -> each.index.id()).toList();
+    return Futures.all(indexes.stream().map(each -> newest(each.index)).toList())
         .thenCompose(
             newest -> {
               List<Integer> marks =
@@ -120,7 +128,7 @@ public final class Pins {
   }
 
   private CompletableFuture<Optional<List<Statistics>>> allKept(
-      List<IndexInfo> indexes, List<Integer> marks) {
+      List<Scoring> indexes, List<Integer> marks) {
     return Futures.all(
             IntStream.range(0, marks.size())
                 .mapToObj(i -> kept(indexes.get(i), marks.get(i)))

@@ -156,7 +156,7 @@ public final class SearchService {
         (parsed, used) -> {
           int mark =
               Cursors.hasScores(parsed.plan()) && used.version() != 0
-                  ? Pins.mark(index, used.version())
+                  ? Pins.mark(new Pins.Scoring(index, parsed.newestField()), used.version())
                   : 0;
           var amendments = new Amendments(parts, index, amending);
           long startNanos = parts.loop.nowNanos();
@@ -192,12 +192,13 @@ public final class SearchService {
   private @Nullable CompletableFuture<Statistics> otherStatistics(
       IndexInfo index, SearchRequest request, Statistics newest, BooleanSupplier weighsTerms) {
     int mark = Cursors.markIn(request.plan());
+    var scoring = new Pins.Scoring(index, request.newestField());
     boolean suffices =
-        newest.version() != 0 && (mark == 0 || mark == Pins.mark(index, newest.version()));
+        newest.version() != 0 && (mark == 0 || mark == Pins.mark(scoring, newest.version()));
     if (suffices || !request.needsStatistics() || !weighsTerms.getAsBoolean()) {
       return null;
     }
-    return mark == 0 ? pins.newest(index) : pins.find(index, mark);
+    return mark == 0 ? pins.newest(index) : pins.find(scoring, mark);
   }
 
   /** Whether the order of a search's hits, and so its cursors, depend on the terms' weights. */

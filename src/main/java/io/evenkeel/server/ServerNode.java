@@ -140,7 +140,6 @@ public final class ServerNode implements AutoCloseable {
       return;
     }
     var tree = new Tree(node.address(), maps, calls);
-    MapBarrier.serve(tree, maps);
     RollCall.serve(tree, maps, node.address());
     TaskBoard board = TaskBoard.serve(calls, loop, maps, tree);
     var headroom = new Headroom();
@@ -184,6 +183,7 @@ public final class ServerNode implements AutoCloseable {
                 pool("reads", 4),
                 headroom,
                 ReplicationParts.Limits.DEFAULT));
+    MapBarrier.serve(tree, maps, replication::outwaitRemoved);
     Unsearchable.serve(tree, index);
     serveSearches(self.server(), tree, index, replication);
     Redefiner.start(

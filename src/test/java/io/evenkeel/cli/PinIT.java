@@ -40,6 +40,14 @@ class PinIT {
   }
 
   @Test
+  void aLocaleThatIsNotInstalledSpoilsNoWord() {
+    cluster.client().send(Request.put(PATH, Map.of("words", List.of("infirmière")))).orThrow();
+
+    assertThat(Launcher.runWith(Map.of("LC_ALL", "xx_XX.UTF-8"), "pin", url).out())
+        .contains("infirmière");
+  }
+
+  @Test
   void aListThatWasSavedOnWindowsPinsTheSameWords(@TempDir Path folder) throws IOException {
     Path list = Files.writeString(folder.resolve("pinned.txt"), "\uFEFFnurse\r\ncook\r\n");
 

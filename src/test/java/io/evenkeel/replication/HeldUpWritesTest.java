@@ -7,6 +7,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Listing;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -82,6 +83,27 @@ class HeldUpWritesTest {
     written(write(rig.otherRouter, delete("a")));
 
     assertOnlyTheFirstIsLate(edits);
+  }
+
+  /** Its client sends the late one again, which must not then follow the other. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5_000})
+  void aLateWriteTakesItsRequestsNextToThatIdWithIt(int between) {
+    var merging = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
+    var bulk = new ArrayList<>(List.of(arrived(rig.router, delete("a"))));
+    IntStream.range(0, between)
+        .forEach(n -> bulk.add(arrived(rig.router, rig.op("n" + n, "text"))));
+    bulk.add(rig.op("a", "merged").arrived(merging));
+    bulk.add(arrived(rig.router, rig.op("b", "edited")));
+    rig.run(0.3);
+    written(write(rig.otherRouter, rig.op("a", "newer")));
+
+    List<WriteResult> results = rig.await(rig.router.write(bulk));
+
+    assertThat(List.of(results.getFirst(), results.get(between + 1)))
+        .containsOnly(WriteErrors.LATE);
+    assertThat(rig.get("a")).isEqualTo("newer");
+    assertThat(rig.get("b")).isEqualTo("edited");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.evenkeel.map.Layout;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,6 +51,23 @@ class LeasesTest {
     rig.until(() -> rig.group().inSync().size() == 2);
     assertThat(rig.canAnswer(removed, 0)).as("it does not know yet").isTrue();
     rig.until(() -> requireNonNull(rig.stored(survivor, "a")).version() == 2);
+    assertThat(rig.canAnswer(removed, 0)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void noChangeOfTheMapCountsAsSpreadWhileARemovedMemberCanAnswer(int removed) {
+    rig.world.isolate(rig.address(removed));
+    rig.cutFromCoordinators(removed);
+    rig.until(() -> rig.group().inSync().size() == 2);
+    assertThat(rig.canAnswer(removed, 0)).as("it does not know yet").isTrue();
+
+    rig.await(
+        Futures.all(
+            rig.group().inSyncServers().stream()
+                .map(id -> rig.server(id).replication().outwaitRemoved(rig.map().version()))
+                .toList()));
+
     assertThat(rig.canAnswer(removed, 0)).isFalse();
   }
 

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scrolls, writes by query and their tasks. Requests take turns between two routers. */
@@ -132,22 +133,61 @@ class LongOperationsIT {
 
     send("PUT", "/jobs/_mapping", "{'properties': {'note': {'type': 'text'}}}");
 
-    assertThat(finished(task).at("/response/deleted").asInt()).isEqualTo(LISTINGS / 3);
+    assertEndedWholeOrSaidWhy(finished(task), "deleted", LISTINGS / 3);
+    send("POST", "/jobs/_refresh", "");
+    assertThat(count("-n:0")).isEqualTo(2 * LISTINGS / 3);
   }
 
-  @Test
-  void aReindexTakesNoFewerWhenAFieldOfItsQueryIsMapped() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'bool': {'must_not': {'match': {'note': {'query': '?', 'zero_terms_query': 'all'}}}}} | true
+          {'bool': {'must_not': {'term': {'note': 'withdrawn'}}}} | true
+          {'exists': {'field': 'n*'}} | true
+          {'exists': {'field': 'n'}} | false""")
+  void aReindexStopsAtANewFieldOnlyIfThatChangesItsQuery(String query, boolean stops) {
     String body =
-        "{'source': {'index': 'jobs', 'size': 10, 'query': {'bool': {'must_not': {'match': {'note': {'query': '?', 'zero_terms_query': 'all'}}}}}}, 'dest': {'index': 'whole'}}";
+        "{'source': {'index': 'jobs', 'size': 5, 'query': %s}, 'dest': {'index': 'whole'}}"
+            .formatted(query);
     String task =
-        send("POST", "/_reindex?wait_for_completion=false&requests_per_second=10", body)
+        send("POST", "/_reindex?wait_for_completion=false&requests_per_second=4", body)
             .get("task")
             .asText();
 
     send("PUT", "/jobs/_mapping", "{'properties': {'note': {'type': 'text'}}}");
 
-    assertThat(finished(task).at("/response/created").asInt()).isEqualTo(LISTINGS);
-    send("DELETE", "/whole", "");
+    JsonNode ended = finished(task);
+    cluster.send("DELETE", "/whole", "");
+    assertThat(ended.toString().contains("given a field")).as("%s", ended).isEqualTo(stops);
+    assertEndedWholeOrSaidWhy(ended, "created", LISTINGS);
+  }
+
+  private static void assertEndedWholeOrSaidWhy(JsonNode task, String count, int all) {
+    if (!task.toString().contains("given a field")) {
+      assertThat(task.at("/response/" + count).asInt()).isEqualTo(all);
+    }
+  }
+
+  @Test
+  void aScrollEndsAtANewFieldOnlyIfThatChangesItsSearch() {
+    List<String> ids =
+        Stream.of("note", "other")
+            .map(
+                "{'query': {'multi_match': {'query': 'nurse', 'fields': ['title', '%s']}}}"
+                    ::formatted)
+            .map(search -> send("POST", "/jobs/_search?scroll=1m", search))
+            .map(page -> page.get("_scroll_id").asText())
+            .toList();
+
+    send("PUT", "/jobs/_mapping", "{'properties': {'note': {'type': 'text'}}}");
+
+    Response changed = cluster.send("GET", "/_search/scroll/" + ids.getFirst(), "");
+    assertThat(changed.status()).isEqualTo(404);
+    assertThat(changed.text()).contains("changes what the search means");
+    assertThat(restOfScroll(ids.getLast())).hasSize(LISTINGS - 10);
   }
 
   @Test

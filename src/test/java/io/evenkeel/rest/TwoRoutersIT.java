@@ -16,6 +16,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -170,6 +171,45 @@ class TwoRoutersIT {
       assertThat(new String(held.getInputStream().readAllBytes(), UTF_8)).contains(refusal);
     }
     assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  @Order(1)
+  void norDoesABulkThatWasTooLargeForThatSocket() throws IOException {
+    cluster.deleteIndex();
+    cluster.send("PUT", "/jobs/_doc/1", "{\"text\": \"first\"}").orThrow();
+    String bulk =
+        "{\"index\": {\"_id\": \"1\"}}\n{}\n"
+            + ("{\"index\": {}}\n{\"text\": \"" + "nurse ".repeat(200) + "\"}\n").repeat(1000);
+    String request =
+        "POST /jobs/_bulk HTTP/1.1\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(bulk.length(), bulk);
+    NodeFolder router = cluster.local().node("router-0");
+    try (var held = new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort())) {
+      router.pause();
+      try {
+        Thread.ofPlatform()
+            .start(
+                new FutureTask<>(
+                    () -> {
+                      held.getOutputStream().write(request.getBytes(UTF_8));
+                      return held;
+                    }));
+        Wait.sleep(Duration.ofSeconds(3));
+        try (var other =
+            new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort() + 1)) {
+          sendLast(other, "DELETE /jobs/_doc/1");
+          assertThat(new String(other.getInputStream().readAllBytes(), UTF_8))
+              .contains("\"deleted\"");
+        }
+      } finally {
+        router.resume();
+      }
+
+      assertThat(new String(held.getInputStream().readAllBytes(), UTF_8))
+          .contains("a later request");
+    }
+    assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
   }
 
   private static void sendLast(Socket socket, String methodAndPath) throws IOException {

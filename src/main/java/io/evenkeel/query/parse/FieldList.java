@@ -35,6 +35,7 @@ record FieldList(Map<Mapped.Leaf, Float> boosts, boolean everyField) {
     return context.schema().leaves().stream()
         .filter(field -> field.searchable() && !(field.type() instanceof FieldType.Geo))
         .filter(field -> glob.matches(field.path()))
+        .map(context::used)
         .toList();
   }
 }

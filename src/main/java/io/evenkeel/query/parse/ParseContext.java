@@ -46,6 +46,7 @@ public final class ParseContext {
   private Map<String, Node> named = Map.of();
   private boolean filtersByScore;
   private int clauses;
+  private int newestField;
 
   public ParseContext(
       String index,
@@ -119,7 +120,18 @@ public final class ParseContext {
     } else if (!field.searchable()) {
       throw unfit("Cannot search on field [" + path + "] since it is not indexed.");
     }
+    return used(field);
+  }
+
+  /** Notes that the search reads the field, and returns it. */
+  Mapped.Leaf used(Mapped.Leaf field) {
+    newestField = Math.max(newestField, field.since());
     return field;
+  }
+
+  /** The mapping version that added the newest of the fields that are read so far. */
+  public int newestField() {
+    return newestField;
   }
 
   /**
@@ -144,7 +156,7 @@ public final class ParseContext {
           "Field [%s] of type [%s] has no doc values, so it cannot be sorted or aggregated on. Please use a keyword field instead."
               .formatted(path, field.type().name()));
     }
-    return field == null ? null : field.type();
+    return field == null ? null : used(field).type();
   }
 
   /**

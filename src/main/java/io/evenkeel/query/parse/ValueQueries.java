@@ -146,7 +146,7 @@ final class ValueQueries {
   Node exists(String pattern) {
     Mapped.Leaf exact = context.schema().field(pattern);
     if (exact != null) {
-      return exact.searchable() ? new Node.Exists(pattern) : Node.NONE;
+      return context.used(exact).searchable() ? new Node.Exists(pattern) : Node.NONE;
     } else if (MetadataFields.isOnEveryListing(pattern)) {
       return Node.ALL;
     }
@@ -156,7 +156,7 @@ final class ValueQueries {
     for (Mapped.Leaf field : context.schema().leaves()) {
       if (field.searchable() && new Glob(pattern).covers(field.path())) {
         context.countClause();
-        fields.add(new Node.Exists(field.path()));
+        fields.add(new Node.Exists(context.used(field).path()));
       }
     }
     return Nodes.anyOf(fields);

@@ -9,8 +9,10 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,10 +29,20 @@ final class Bulk {
   /** A group, and what completes once all its writes have their results. */
   private record Queue(int group, CompletableFuture<Boolean> over) {}
 
+  /** One request's writes to one id. */
+  private record Chain(long indexId, String id, long arrivedNanos) {
+    Chain(WriteOp op) {
+      this(op.indexId(), op.id(), op.arrival() == null ? 0 : op.arrival().nanos());
+    }
+  }
+
   private final WriteSender sender;
   private final List<WriteOp> ops;
   private final Permit permit;
   private final WriteResult[] results;
+
+  /** A client that sends a late write again must not put it after its next to that id. */
+  private final Set<Chain> late = new HashSet<>();
 
   private final CompletableFuture<List<WriteResult>> done;
   private int unanswered;
@@ -138,11 +150,18 @@ final class Bulk {
   private List<Integer> record(List<Integer> slots, List<WriteResult> some) {
     var rest = new ArrayList<Integer>();
     for (int i = 0; i < slots.size(); i++) {
-      if (i < some.size() && !some.get(i).equals(WriteErrors.DEFERRED)) {
-        results[slots.get(i)] = some.get(i);
-        unanswered--;
+      int slot = slots.get(i);
+      WriteResult result = i < some.size() ? some.get(i) : WriteErrors.DEFERRED;
+      if (result.equals(WriteErrors.LATE)) {
+        late.add(new Chain(ops.get(slot)));
+      } else if (!late.isEmpty() && late.contains(new Chain(ops.get(slot)))) {
+        result = WriteErrors.LATE;
+      }
+      if (result.equals(WriteErrors.DEFERRED)) {
+        rest.add(slot);
       } else {
-        rest.add(slots.get(i));
+        results[slot] = result;
+        unanswered--;
       }
     }
     if (unanswered == 0) {

@@ -42,6 +42,9 @@ final class Sequencer {
   private final List<byte[]> analyses = new ArrayList<>();
   private final Set<String> passedOver = new HashSet<>();
 
+  /** The part ends before a second write of one of these, which its router may have to refuse. */
+  private final Set<String> late = new HashSet<>();
+
   /** The later requests whose versions were replaced by writes that need not give way, by id. */
   private final Map<String, Arrivals.Time> overruled = new HashMap<>();
 
@@ -123,7 +126,7 @@ final class Sequencer {
 
   /** Returns null if the write has to wait. */
   private Receipt.@Nullable Item decide(WriteOp op, List<WriteOp> following) {
-    if (passedOver.contains(op.id())) {
+    if (passedOver.contains(op.id()) || late.contains(op.id())) {
       return null;
     }
     long hash = Hashes.of(op.id());
@@ -133,6 +136,7 @@ final class Sequencer {
     }
     Optional<Arrivals.Time> later = laterRequest(op, before);
     if (later.isPresent() && op.yields()) {
+      late.add(op.id());
       return Receipt.Item.LATE;
     }
     byte[] replaced = before == null ? null : before.source();
@@ -190,6 +194,7 @@ final class Sequencer {
     for (WriteOp op : following) {
       if (steps.size() >= most
           || passedOver.contains(op.id())
+          || late.contains(op.id())
           || bytes >= MOST_REPLACED_BYTES
           || !ids.add(op.id())) {
         break;

@@ -136,6 +136,25 @@ public final class Replication implements ShareGuard, Mover {
         parts.loop());
   }
 
+  /**
+   * Completes once this server acts on that version of the map, and no member that it has seen
+   * removed can answer under a lease from here.
+   */
+  public CompletableFuture<Void> outwaitRemoved(long mapVersion) {
+    var done = new CompletableFuture<Void>();
+    loop.execute(() -> outwaitRemoved(mapVersion, done));
+    return done;
+  }
+
+  private void outwaitRemoved(long mapVersion, CompletableFuture<Void> done) {
+    if (host.map.version() >= mapVersion
+        && members.values().stream().noneMatch(member -> member.inSync() && member.fence.holds())) {
+      done.complete(null);
+    } else {
+      loop.schedule(Timing.TICK, () -> outwaitRemoved(mapVersion, done));
+    }
+  }
+
   @Override
   public boolean canAnswer(int group, long indexId, long mapVersion) {
     return reads.canAnswer(group, indexId, mapVersion);

@@ -24,7 +24,6 @@ import io.evenkeel.rest.search.ByQueryRequest.Kind;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.schema.Schema;
 import io.evenkeel.search.Pins;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
@@ -54,11 +53,8 @@ public final class ByQuery implements Operation {
       Stream.of(50, 200, 500, 1000, 2000, 5000, 5000, 5000).map(Duration::ofMillis).toList();
 
   /** Some hits, without their sources, and the search that found them. */
-  private record Page(OpenIndex index, Plan plan, long total, List<Listing> listings) {
-    boolean matches(Listing stored) {
-      return Recheck.hit(index.schema(), plan, stored) != null;
-    }
-  }
+  private record Page(
+      Matches source, OpenIndex index, Plan plan, long total, List<Listing> listings) {}
 
   private final ByQueryRequest request;
   private final Indexes indexes;
@@ -225,21 +221,40 @@ public final class ByQuery implements Operation {
   }
 
   private Page page(Matches matches, @Nullable JsonNode after, @Nullable Statistics weights) {
-    SearchResult result = matches.pageByFirstMapping(after, weights, request.destination() == null);
-    OpenIndex index = indexes.reopen(matches.index());
-    Schema atFirst = matches.index().schema();
-    if (index.schema().edition() != atFirst.edition()
-        || Pins.reading(index.schema()) != Pins.reading(atFirst)) {
-      throw ApiException.unanswered(
-          "["
-              + index.name()
-              + "] was redefined, so the query may match other listings than it did");
-    }
+    SearchResult result = matches.page(after, weights);
     return new Page(
-        index,
+        matches,
+        unchanged(matches),
         result.request().plan().withAfter(List.of()),
         result.merged().total(),
         result.page().stream().map(SearchResult.Shown::listing).toList());
+  }
+
+  /** The index as this router knows it now. It throws unless the query means what it did. */
+  private OpenIndex unchanged(Matches matches) {
+    OpenIndex first = matches.index();
+    OpenIndex index = indexes.reopen(first);
+    if (index.schema().edition() != first.schema().edition()
+        || Pins.reading(index.schema()) != Pins.reading(first.schema())
+        || (!index.info().equals(first.info())
+            && matches.meaningIn(index) != matches.meaningIn(first))) {
+      throw ApiException.unanswered(
+          "["
+              + index.name()
+              + "] was redefined or given a field, so the query may match other listings than it did");
+    }
+    return index;
+  }
+
+  private boolean stillMatches(Page page, Listing stored) {
+    if (stored.mappingVersion() > page.index().info().mappingVersion()) {
+      // It may have a field that was mapped since the page's search.
+      if (stored.mappingVersion() > indexes.reopen(page.index()).info().mappingVersion()) {
+        indexes.catchUp();
+      }
+      unchanged(page.source());
+    }
+    return Recheck.hit(page.index().schema(), page.plan(), stored) != null;
   }
 
   private Page search(Supplier<Page> page, Task task) {
@@ -310,13 +325,15 @@ public final class ByQuery implements Operation {
     if (destination == null) {
       return request.kind() == Kind.DELETE
           ? rewrites.delete(
-              found, page::matches, Objects.requireNonNull(horizons.get(page.index().id())))
+              found,
+              stored -> stillMatches(page, stored),
+              Objects.requireNonNull(horizons.get(page.index().id())))
           : rewrites.index(found);
     }
     if (target == null) {
       target = indexes.toWrite(destination.index(), true, permit);
       refuseIfSource(target.name()); // Its alias may have moved since the request came.
     }
-    return rewrites.copy(found, page::matches, destination, target);
+    return rewrites.copy(found, stored -> stillMatches(page, stored), destination, target);
   }
 }

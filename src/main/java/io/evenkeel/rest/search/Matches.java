@@ -7,16 +7,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
+import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.Hashes;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ record Matches(
     ObjectNode body,
     Map<String, String> parameters,
     Iterable<String> aliases) {
+  private static final Codec<Plan> PLANS = Codec.of(Plan.class);
 
   /** With the aliases that the index has at the first page. */
   Matches(
@@ -69,6 +72,18 @@ record Matches(
   }
 
   /**
+   * A hash of what decides the matches and their order under that mapping. Even a new field can
+   * change it: a word that the other fields drop may count there, or a pattern may take it in.
+   */
+  long meaningIn(OpenIndex mapped) {
+    Plan plan = new Matches(searcher, mapped, nowMillis, body, parameters, aliases).check().plan();
+    byte[] bytes =
+        PLANS.encode(
+            new Plan(plan.query(), plan.postFilter(), plan.sort(), List.of(), 0, false, List.of()));
+    return Hashes.of(bytes, 0, bytes.length);
+  }
+
+  /**
    * The statistics of the moment, if they bear on which listings match or in what order. Blocks.
    */
   @Nullable Statistics weights() {
@@ -83,43 +98,17 @@ record Matches(
    * same {@link #weights}. Blocks.
    */
   SearchResult page(@Nullable JsonNode after, @Nullable Statistics fixed) {
-    return page(after, fixed, (_, request) -> request);
-  }
-
-  /**
-   * As {@link #page}, but with the query as the mapping of {@link #index} reads it.
-   *
-   * @param newestToo whether a hit must also match the query as the newest mapping reads it
-   */
-  SearchResult pageByFirstMapping(
-      @Nullable JsonNode after, @Nullable Statistics fixed, boolean newestToo) {
-    return page(
-        after,
-        fixed,
-        (known, request) -> {
-          if (known.info().definition().equals(index.info().definition())) {
-            return request;
-          }
-          var first = parse(fixed == null ? new NoStatistics() : fixed).plan().query();
-          return newestToo ? request.within(first) : request.withQuery(first);
-        });
-  }
-
-  private SearchResult page(
-      @Nullable JsonNode after,
-      @Nullable Statistics fixed,
-      BiFunction<OpenIndex, SearchRequest, SearchRequest> adjust) {
     ObjectNode search = body.objectNode().setAll(body);
     byte[] bytes =
         Surrogates.escaped((after == null ? search : search.set("search_after", after)).toString())
             .getBytes(UTF_8);
     OpenIndex known = searcher.indexes().reopen(index);
-    CompletableFuture<SearchResult> first = search(known, bytes, fixed, adjust);
+    CompletableFuture<SearchResult> first = search(known, bytes, fixed);
     first.exceptionally(_ -> null).join();
     // If this router lacked a change to the mapping, the servers' replies have made it catch up.
     OpenIndex newest = searcher.indexes().reopen(index);
     SearchResult result =
-        (newest.info().equals(known.info()) ? first : search(newest, bytes, fixed, adjust)).join();
+        (newest.info().equals(known.info()) ? first : search(newest, bytes, fixed)).join();
     if (!result.missing().isEmpty()) {
       throw Searcher.incomplete(result);
     }
@@ -127,16 +116,13 @@ record Matches(
   }
 
   private CompletableFuture<SearchResult> search(
-      OpenIndex asKnown,
-      byte[] bytes,
-      @Nullable Statistics fixed,
-      BiFunction<OpenIndex, SearchRequest, SearchRequest> adjust) {
+      OpenIndex asKnown, byte[] bytes, @Nullable Statistics fixed) {
     return searcher.search(
         asKnown,
         nowMillis,
         fixed,
         null,
-        parser -> adjust.apply(asKnown, parser.withAliases(aliases).search(bytes, parameters)),
+        parser -> parser.withAliases(aliases).search(bytes, parameters),
         Runnable::run);
   }
 }

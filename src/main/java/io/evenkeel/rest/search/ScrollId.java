@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param edition the index's, at the first page
  * @param reading the index's {@link Pins#reading}, at the first page
+ * @param mappingVersion the index's, at the first page
+ * @param meaning the search's {@link Matches#meaningIn meaning} under that mapping
  * @param weights the {@link Extract} that every page is weighed by, or null if no term's weight
  *     matters
  * @param body the search, with a sort that ends in the id
@@ -39,6 +41,8 @@ record ScrollId(
     long indexId,
     int edition,
     int reading,
+    int mappingVersion,
+    long meaning,
     byte @Nullable [] weights,
     long nowMillis,
     String body,
@@ -62,6 +66,8 @@ record ScrollId(
         indexId,
         edition,
         reading,
+        mappingVersion,
+        meaning,
         weights,
         nowMillis,
         body,
@@ -74,7 +80,7 @@ record ScrollId(
 
   /** Only what {@link #next} changes. */
   ScrollId place() {
-    return new ScrollId("", 0, 0, 0, null, 0, "", Map.of(), List.of(), 0, total, after);
+    return new ScrollId("", 0, 0, 0, 0, 0, null, 0, "", Map.of(), List.of(), 0, total, after);
   }
 
   @Nullable Statistics statistics() {

@@ -99,6 +99,8 @@ public record Scrolls(Searcher searcher) {
             index.id(),
             index.schema().edition(),
             Pins.reading(index.schema()),
+            index.info().mappingVersion(),
+            matches.meaningIn(index),
             weights(matches),
             matches.nowMillis(),
             later,
@@ -188,10 +190,15 @@ public record Scrolls(Searcher searcher) {
     SearchResult page = matches.page(after, id.statistics());
     // Under another edition or other synonyms, listings have other scores and sort values, so the
     // cursor would skip or repeat some.
-    Schema schema = indexOf(id).schema();
+    OpenIndex index = indexOf(id);
+    Schema schema = index.schema();
     if ((page.request().sortFields().size() > 1 && schema.edition() != id.edition())
         || (Pins.reading(schema) != id.reading() && SearchService.pagesByWeights(matches::parse))) {
       throw ended(id, "redefined");
+    }
+    if (index.info().mappingVersion() != id.mappingVersion()
+        && matches.meaningIn(index) != id.meaning()) {
+      throw ended(id, "given a field or an analyzer that changes what the search means");
     }
     return answer(request, id, page);
   }

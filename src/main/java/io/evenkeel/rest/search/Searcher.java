@@ -148,8 +148,15 @@ public record Searcher(
     if (!pins) {
       return run.apply(null);
     }
-    var found =
-        service.pins().find(selected.stream().map(OpenIndex::info).toList(), request.plan());
+    List<Pins.Scoring> scorings =
+        selected.stream()
+            .map(
+                index ->
+                    new Pins.Scoring(
+                        index.info(),
+                        on(index, nowMillis, each).apply(new NoStatistics()).newestField()))
+            .toList();
+    var found = service.pins().find(scorings, request.plan());
     return found.isDone() ? found.thenCompose(run) : found.thenComposeAsync(run, caller);
   }
 

@@ -77,6 +77,17 @@ class PagingIT {
   }
 
   @Test
+  void aNewFieldEndsThePagingWhoseScoresItCanChange() {
+    create("jobs");
+    String query = "{'simple_query_string': {'query': 'nurse', 'fields': ['title', 'summary']}}";
+    JsonNode paged = after("jobs", query, null).orThrow().json();
+
+    jobs.send("PUT", "/jobs/_mapping", "{'properties': {'summary': {'type': 'text'}}}");
+
+    assertEnded(after("jobs", query, paged));
+  }
+
+  @Test
   void aCursorOfOtherIndexesIsRefused() {
     List.of("east", "west", "north").forEach(this::create);
 

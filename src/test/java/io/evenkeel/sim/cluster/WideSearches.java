@@ -95,7 +95,7 @@ final class WideSearches {
     }
     SimNode node = run.node();
     var tree = new Tree(node.self(), server.maps, node.calls());
-    MapBarrier.serve(tree, server.maps);
+    MapBarrier.serve(tree, server.maps, _ -> CompletableFuture.completedFuture(null));
     Publisher.start(node, node.calls(), tree, server.maps, WideSearches::read, _ -> true, node);
     Relay.serve(node, node.calls(), server.maps);
     ShareServer.serve(

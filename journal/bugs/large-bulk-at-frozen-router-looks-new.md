@@ -1,0 +1,16 @@
+# A large bulk at a frozen router looked new, and undid later writes
+
+Status: fixed
+Kind: lost data
+
+**Found by** a tester of the core under faults, and by a tester of the clients.
+
+**How it showed.** A router behind a proxy that hides closes was paused for 4 s. A bulk of 150 KB waited for it. Its client gave up, and deleted one of the listings through another router. The bulk brought it back, in 6 of 6 runs.
+
+**Cause.** The [earlier fix](held-write-slips-past.md) asked the kernel when a connection's last bytes came, once the request was read. Reading makes room in the socket, so the rest of a large request had just come. That fix had called this a limit.
+
+**Fix.** The kernel is asked before each round of reads (`DatedReads`), and a request has the date of the round that brought its head.
+
+**Test.** `TwoRoutersIT.norDoesABulkThatWasTooLargeForThatSocket` failed without it.
+
+**Cost.** One system call for each round of reads, so searches pay it too. A request that is pipelined behind a large one, or that waits for a TLS handshake, is still on its way to the router's machine.

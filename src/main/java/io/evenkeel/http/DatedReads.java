@@ -1,0 +1,71 @@
+package io.evenkeel.http;
+
+import io.evenkeel.runtime.Clock;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelException;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.UncheckedBooleanSupplier;
+import java.time.Duration;
+
+/**
+ * Knows when the bytes that a connection is reading reached this machine. After a stall that is
+ * long ago. The kernel must be asked before the first read: that makes room for the rest of a large
+ * request, which then looks new. Only an allocator is called so early.
+ */
+@SuppressWarnings("deprecation") // Netty's own interface returns the deprecated Handle.
+final class DatedReads implements RecvByteBufAllocator {
+  private final Channel channel;
+  private final RecvByteBufAllocator allocator;
+  private long cameNanos = Clock.SYSTEM.nowNanos();
+
+  private DatedReads(Channel channel) {
+    this.channel = channel;
+    allocator = channel.config().getRecvByteBufAllocator();
+  }
+
+  /** Call it before the channel's first read. */
+  static DatedReads of(Channel channel) {
+    var reads = new DatedReads(channel);
+    channel.config().setRecvByteBufAllocator(reads);
+    return reads;
+  }
+
+  /** When the last of the bytes had come that waited for the latest round of reads. */
+  long cameNanos() {
+    return cameNanos;
+  }
+
+  @Override
+  public Handle newHandle() {
+    return new Dating((ExtendedHandle) allocator.newHandle());
+  }
+
+  private Duration quietFor() {
+    try {
+      return channel instanceof EpollSocketChannel socket
+          ? Duration.ofMillis(socket.tcpInfo().lastDataRecv())
+          : Duration.ZERO;
+    } catch (ChannelException closedMeanwhile) {
+      return Duration.ZERO;
+    }
+  }
+
+  private final class Dating extends DelegatingHandle implements ExtendedHandle {
+    Dating(ExtendedHandle handle) {
+      super(handle);
+    }
+
+    @Override
+    public void reset(ChannelConfig config) {
+      cameNanos = Clock.SYSTEM.nowNanos() - quietFor().toNanos();
+      super.reset(config);
+    }
+
+    @Override
+    public boolean continueReading(UncheckedBooleanSupplier mayHaveMore) {
+      return ((ExtendedHandle) delegate()).continueReading(mayHaveMore);
+    }
+  }
+}
