@@ -8,6 +8,7 @@ import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.query.result.AnswerWriter;
@@ -193,13 +194,14 @@ public final class ShareServer {
       AnswerWriter writer,
       long deadlineNanos) {
     long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+    int owners = owners(shares);
     int searches = 0;
     for (var plans = new PlanReader(frame.packedJobs()); plans.hasNext(); searches++) {
       if (nowNanos() - deadlineNanos > 0) {
         desk.count(SearchWork.DROPPED_FRAME);
         return null;
       }
-      run(plans.next(), snapshot, writer);
+      run(plans.next(), owners, snapshot, writer);
     }
     boolean covers = shares.stream().anyMatch(share -> share.owner() != self);
     long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
@@ -209,13 +211,24 @@ public final class ShareServer {
     return writer.finish();
   }
 
-  private static void run(Plan plan, ShareIndex.Snapshot snapshot, AnswerWriter writer) {
+  private static int owners(List<Share> shares) {
+    return (int) shares.stream().mapToInt(Share::owner).distinct().count();
+  }
+
+  /** Where several owners' buckets are too many for one answer, it is cut as one owner's is. */
+  private static void run(
+      Plan asked, int owners, ShareIndex.Snapshot snapshot, AnswerWriter writer) {
+    Plan plan = owners == 1 ? asked : asked.forOwners(owners);
     writer.begin(plan);
     try {
       snapshot.search(plan, writer);
       writer.end();
     } catch (ApiException failure) {
-      writer.fail(failure);
+      if (owners > 1 && failure.type().equals(AggPlan.TOO_MANY_BUCKETS)) {
+        run(asked, 1, snapshot, writer);
+      } else {
+        writer.fail(failure);
+      }
     } catch (UncheckedIOException damage) {
       throw damage; // The fault is this server's, so the others should cover the whole frame.
     } catch (RuntimeException failure) {

@@ -98,7 +98,7 @@ public record Collapse(
     return (AggPlan.TopHits) search.aggs().reversed().get(hidden);
   }
 
-  /** The same for only the groups of these hits, and any that share a listing with them. */
+  /** The same for only the groups of these hits. */
   public AggPlan finderAmong(Plan search, List<Hit> firsts) {
     Plan all = finder(search).plan();
     Node among = Nodes.anyOf(buckets(search, firsts));
@@ -124,15 +124,21 @@ public record Collapse(
         .toList();
   }
 
+  /** A listing with several values is in the group of its smallest. */
   private Node members(SortValue value) {
     String text = value.text();
     if (text == null) {
       return Nodes.not(new Node.Exists(field));
     } else if (group.key() instanceof SortKey.Keyword) {
-      return new Node.TermSet(field, List.of(text));
+      return new Node.Smallest(field, text);
     }
     long number = SortKey.NumberAsText.number(text);
-    return new Node.NumberRange(field, number, number);
+    Node smaller =
+        number == Long.MIN_VALUE
+            ? Node.NONE
+            : new Node.NumberRange(field, Long.MIN_VALUE, number - 1);
+    Node equal = new Node.NumberRange(field, number, number);
+    return Nodes.bool(List.of(), List.of(), List.of(equal), List.of(smaller), 0);
   }
 
   /**

@@ -127,11 +127,7 @@ final class Amendments {
     if (rounds == 0) {
       untilNanos = parts.loop().nowNanos() + PATIENCE.toNanos();
     } else if (rounds >= FEWEST_ROUNDS && parts.loop().nowNanos() - untilNanos >= 0) {
-      throw new ApiException(
-          503,
-          "search_phase_execution_exception",
-          "in each of %d tries, new hits changed or went unconfirmed before they could be read. Try again, or ask for hits and aggregations in separate searches"
-              .formatted(rounds + 1));
+      throw outrun(rounds + 1);
     }
     rounds++;
     List<String> ids =
@@ -147,6 +143,15 @@ final class Amendments {
                 reads -> IntStream.range(0, ids.size()).forEach(i -> add(ids.get(i), reads.get(i))),
                 indexing);
     return rounds < FEWEST_ROUNDS ? added : added.thenCompose(_ -> parts.loop().after(PAUSE));
+  }
+
+  /** The 503 for a search that found no answer whose parts agree. */
+  static ApiException outrun(int tries) {
+    return new ApiException(
+        503,
+        "search_phase_execution_exception",
+        "in each of %d tries, hits changed or went unconfirmed before they could be read. Try again, or ask for fewer hits"
+            .formatted(tries));
   }
 
   private void add(String id, ReadResult read) {

@@ -99,13 +99,21 @@ final class ExtraHits {
           .apply(collapse == null ? request : request.withoutHits(request.plan()))
           .thenApply(main -> new Found(main, main.merged(), pageOf(main.merged()), Map.of()));
     }
-    return searchWith(List.of(collapse.finder(request.plan())))
+    return scout(collapse, 1);
+  }
+
+  /** Finds the groups of the page, and after the first try some that could fill gaps in it. */
+  private CompletableFuture<Found> scout(Collapse collapse, int tries) {
+    Plan finder = collapse.finder(request.plan()).plan();
+    int depth = finder.topN() + Math.min(tries - 1, 4) * (request.size() / 4 + 1);
+    return searchWith(List.of(new AggPlan.TopHits(finder.withTopN(depth), true)))
         .thenCompose(
             scout -> {
-              List<AggPartial> found = scout.merged().aggs();
-              return found.isEmpty()
-                  ? completedFuture(new Found(scout, scout.merged(), List.of(), Map.of()))
-                  : expand(collapse, hitsOf(found.getFirst()).from(request.from()), 1);
+              List<AggPartial> results = scout.merged().aggs();
+              AggPartial.TopHits found =
+                  results.isEmpty() ? AggPartial.TopHits.NONE : hitsOf(results.getFirst());
+              return expand(
+                  collapse, found.from(request.from()), found.hits().size() < depth, tries);
             });
   }
 
@@ -134,8 +142,11 @@ final class ExtraHits {
   /**
    * Makes the whole search, with the inner hits of the groups that an earlier one had on its page.
    * Where writes bring other groups onto the page all the time, it settles for the earlier ones.
+   *
+   * @param last whether no group came after the expected ones
    */
-  private CompletableFuture<Found> expand(Collapse collapse, List<Hit> expected, int tries) {
+  private CompletableFuture<Found> expand(
+      Collapse collapse, List<Hit> expected, boolean last, int tries) {
     Plan plan = request.plan();
     int own = plan.aggs().size();
     List<AggPlan> aggs = new ArrayList<>(plan.aggs());
@@ -163,12 +174,15 @@ final class ExtraHits {
               List<Hit> firsts =
                   settles
                       ? hitsOf(results.getLast()).hits().stream()
-                          .filter(isExpected)
-                          .filter(hit -> order.compare(hit, expected.getLast()) <= 0)
+                          .filter(hit -> last || order.compare(hit, expected.getLast()) <= 0)
+                          .limit(page.size())
                           .toList()
                       : page.stream().filter(isExpected).toList();
-              if (firsts.size() < page.size() && tries < MOST_TRIES) {
-                return expand(collapse, page, tries + 1);
+              if (firsts.size() < page.size()) {
+                if (tries == MOST_TRIES) {
+                  throw Amendments.outrun(tries);
+                }
+                return scout(collapse, tries + 1);
               }
               Map<String, List<AggPartial>> inner = new HashMap<>();
               for (Hit first : firsts) {

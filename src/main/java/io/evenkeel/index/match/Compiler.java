@@ -52,6 +52,7 @@ public final class Compiler {
       case Node.TermRange n -> expanded(n, n.field(), in);
       case Node.Wildcard n -> expanded(n, n.field(), in);
       case Node.Caseless n -> expanded(n, n.field(), in);
+      case Node.Smallest n -> smallest(n, in);
       case Node.All _ -> Clause.ALL;
       case Node.None _ -> Clause.NONE;
       case Node.Exists n -> exists(n.field(), in);
@@ -102,6 +103,17 @@ public final class Compiler {
       }
     }
     return weighed(terms, field, weight, length, scored);
+  }
+
+  private Clause smallest(Node.Smallest node, Segment in) {
+    TermField field = in.terms(node.field());
+    PostingsClause term = field == null ? null : postings(field, node.text(), in);
+    if (field == null || term == null) {
+      return Clause.NONE;
+    }
+    return field.isColumn()
+        ? term
+        : AllOf.of(new Clause[] {term, new SmallestClause(field, node.text(), scratch)});
   }
 
   private Clause prefix(Node.Prefix node, Segment in) {

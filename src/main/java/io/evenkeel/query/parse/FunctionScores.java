@@ -27,11 +27,13 @@ final class FunctionScores {
 
   Node parse(Options options, float outer) {
     options.get("min_score"); // Read now, so that it is not taken for a function.
-    return context.withMinScore(rescored(options, outer), options);
+    float boost = ParseContext.boost(options, outer);
+    // As in Lucene, a boost of 0 changes no match, and makes every score 0 whatever the functions.
+    Node query = context.withMinScore(rescored(options, boost == 0 ? 1 : boost), options);
+    return boost == 0 ? Nodes.unscored(query) : query;
   }
 
-  private Node rescored(Options options, float outer) {
-    float boost = ParseContext.boost(options, outer);
+  private Node rescored(Options options, float boost) {
     JsonNode inner = options.get("query");
     Node query = inner == null ? Nodes.constant(Node.ALL, boost) : queries.parse(inner, boost);
     var scoreMode = options.choice("score_mode", Rescoring.ScoreMode.MULTIPLY);

@@ -186,6 +186,9 @@ final class SimpleQueryString extends SimpleQueryParser {
                 choices.add(node);
               }
             });
-    return choices.isEmpty() ? null : new Carrier(Nodes.disMax(choices, tieBreaker));
+    // Lucene takes null for a stop word, and drops it together with its negation.
+    return choices.isEmpty() && !fields.boosts().isEmpty()
+        ? null
+        : new Carrier(Nodes.disMax(choices, tieBreaker));
   }
 }

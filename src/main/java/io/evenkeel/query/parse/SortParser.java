@@ -23,6 +23,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code sort} of a search. */
@@ -123,7 +124,9 @@ public final class SortParser {
     String unmappedType = options.optionalText("unmapped_type");
     FieldType type = context.sortable(path);
     if (type == null) {
-      type = unmapped(path, unmappedType, options);
+      FieldType stated = unmapped(path, unmappedType, options);
+      // One cursor serves all the indexes of a search, so they must read it alike.
+      type = Objects.requireNonNullElse(context.aggregated(path), stated);
     }
 
     return switch (type) {

@@ -13,9 +13,28 @@ public sealed interface AggPlan {
   /** The most buckets in a response, or in one server's answer. */
   int MAX_BUCKETS = 65_535;
 
+  String TOO_MANY_BUCKETS = "too_many_buckets_exception";
+
   /** What runs on each bucket's listings. */
   default List<AggPlan> subs() {
     return List.of();
+  }
+
+  /** The same, but with room in each terms aggregation for the values of that many owners. */
+  default AggPlan forOwners(int owners) {
+    List<AggPlan> subs = subs().stream().map(sub -> sub.forOwners(owners)).toList();
+    return switch (this) {
+      case Terms a -> new Terms(a.field, a.numeric, a.limit * owners, a.order, subs);
+      case ChosenTerms a ->
+          new ChosenTerms((Terms) a.terms.forOwners(owners), a.missing, a.include, a.exclude);
+      case Histogram a -> new Histogram(a.field, a.rounding, a.keys, a.missing, subs);
+      case Global _ -> new Global(subs);
+      case Nested a -> new Nested(a.paths, subs);
+      case Holders a -> new Holders(a.levels, subs);
+      case Ranges a -> new Ranges(a.field, a.ranges, subs);
+      case Filters a -> new Filters(a.filters, subs);
+      case Distinct _, TopHits _, Stats _ -> this;
+    };
   }
 
   /** Refuses the search if it has made more buckets than that. */
@@ -23,7 +42,7 @@ public sealed interface AggPlan {
     if (made > MAX_BUCKETS) {
       throw new ApiException(
           400,
-          "too_many_buckets_exception",
+          TOO_MANY_BUCKETS,
           "Trying to create too many buckets. Must be less than or equal to: [%d] but was [%d]. Lower [size] or [shard_size], or widen the interval."
               .formatted(MAX_BUCKETS, made));
     }

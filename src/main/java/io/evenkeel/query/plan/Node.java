@@ -136,4 +136,7 @@ public sealed interface Node {
       NONE
     }
   }
+
+  /** Those whose smallest keyword, in UTF-8 order, is this one. */
+  record Smallest(String field, String text) implements Node {}
 }

@@ -85,7 +85,10 @@ public final class Nodes {
       case Node.Fuzzy n ->
           new Node.Fuzzy(
               n.field(), n.text(), n.maxEdits(), n.prefixLength(), n.transpositions(), 0, 1);
-      case Node.Constant n -> n.filter();
+      case Node.Constant n ->
+          n.filter() instanceof Node.MinScore least ? unscored(least) : n.filter();
+      // It needs its query's scores, so they can only be hidden.
+      case Node.MinScore n -> new Node.Constant(n, 0);
       case Node.DisMax n -> anyOf(unscored(n.choices()));
       case Node.FunctionScore n -> unscored(n.query());
       case Node.Nested n -> nested(n.paths(), n.query(), Node.Nested.Mode.NONE);

@@ -40,6 +40,20 @@ public record Plan(
     return new Plan(query, postFilter, sort, cursor, topN, scored, aggs);
   }
 
+  /**
+   * The plan for one answer over several owners' listings, which cuts no more than theirs would.
+   */
+  public Plan forOwners(int owners) {
+    return new Plan(
+        query,
+        postFilter,
+        sort,
+        after,
+        topN,
+        scored,
+        aggs.stream().map(agg -> agg.forOwners(owners)).toList());
+  }
+
   /** Whether hits have scores, and the order or the cursor can keep the best from coming first. */
   public boolean mayHideBestScore() {
     return scored

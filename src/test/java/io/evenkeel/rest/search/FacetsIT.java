@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,46 @@ class FacetsIT {
         "{'size': 8, 'sort': 'rank', 'collapse': {'field': 'city', 'inner_hits': {'name': 'all'}}}",
         answer ->
             assertThat(answer.at("/hits/hits")).allMatch(hit -> hit.at("/sort/0").asInt() <= 100));
+  }
+
+  @Test
+  void aCollapsedPageIsFullThoughItsGroupsChangePlacesAllTheTime() {
+    jobs.send("PUT", "/jobs", MAPPINGS);
+    var random = new Random(1);
+    IntFunction<String> listing = i -> "{'city': 'c%d', 'rank': %d}".formatted(i, random.nextInt());
+    jobs.load("jobs", "", 120, listing);
+    whileWriting(
+        2,
+        _ -> jobs.write("/jobs/_bulk", "", 10, listing),
+        "{'size': 60, 'sort': 'rank', 'collapse': {'field': 'city', 'inner_hits': {'name': 'all'}}}",
+        answer -> assertThat(answer.at("/hits/hits")).hasSize(60));
+  }
+
+  @Test
+  void aCollapsedSearchWithNoMatchStillHasItsGlobalFacet() {
+    jobs.send("PUT", "/jobs", MAPPINGS);
+    jobs.load("jobs", "", 5, _ -> "{'city': 'Oslo'}");
+    String body =
+        """
+        {'query': {'term': {'city': 'Rome'}}, 'aggs': {'all': {'global': {}}},
+         'collapse': {'field': 'city', 'inner_hits': {'name': 'all'}}}""";
+
+    assertThat(jobs.search("jobs", body).at("/aggregations/all/doc_count").asInt()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"city", "revision"})
+  void aListingWithSeveralValuesIsAnInnerHitOfItsSmallestAlone(String field) {
+    jobs.send("PUT", "/jobs", MAPPINGS);
+    List<String> values = List.of("[2]", "[2, 1]", "[1]", "[3, 2]");
+    jobs.load("jobs", "", 4, i -> "{'%s': %s}".formatted(field, values.get(i)));
+    String body =
+        "{'sort': '%s', 'collapse': {'field': '%s', 'inner_hits': {'name': 'all', 'sort': '_id'}}}"
+            .formatted(field, field);
+
+    assertThat(jobs.search("jobs", body).at("/hits/hits"))
+        .map(hit -> hit.get("inner_hits").findValuesAsText("_id"))
+        .containsExactly(List.of("1", "2"), List.of("0", "3"));
   }
 
   /** Each server holds under a hundred of the tags, and a page of hits holds more. */
