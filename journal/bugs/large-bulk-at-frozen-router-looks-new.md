@@ -10,7 +10,8 @@ Kind: lost data
 **Cause.** The [earlier fix](held-write-slips-past.md) asked the kernel when a connection's last bytes came, once the request was read. Reading makes room in the socket, so the rest of a large request had just come. That fix had called this a limit.
 
 **Fix.** The kernel is asked before each round of reads (`DatedReads`), and a request has the date of the round that brought its head.
+The second tester suspected the same of a proxy that must first shake hands with a frozen router. So the time that earlier rounds had waited since the last request is taken off too.
 
-**Test.** `TwoRoutersIT.norDoesABulkThatWasTooLargeForThatSocket` failed without it.
+**Test.** `TwoRoutersIT.norDoesABulkThatWasTooLargeForThatSocket` and `norDoesOneWhoseHeadCouldEndOnlyAfterTheFreeze` failed without it.
 
-**Cost.** One system call for each round of reads, so searches pay it too. A request that is pipelined behind a large one, or that waits for a TLS handshake, is still on its way to the router's machine.
+**Cost.** One system call for each round of reads, so searches pay it too. A request that is pipelined behind a large one, or that a proxy sends again on a new connection, is still on its way to the router's machine.

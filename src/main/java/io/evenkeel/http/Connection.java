@@ -159,6 +159,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     arriving = null;
     owesContinue = false;
     forBody.reset();
+    reads.requestEnded();
   }
 
   @Override

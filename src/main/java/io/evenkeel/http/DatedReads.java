@@ -20,6 +20,11 @@ final class DatedReads implements RecvByteBufAllocator {
   private final RecvByteBufAllocator allocator;
   private long cameNanos = Clock.SYSTEM.nowNanos();
 
+  /** How long this round's bytes had waited, and those of earlier rounds since the last request. */
+  private long waitedNanos;
+
+  private long heldNanos;
+
   private DatedReads(Channel channel) {
     this.channel = channel;
     allocator = channel.config().getRecvByteBufAllocator();
@@ -32,9 +37,18 @@ final class DatedReads implements RecvByteBufAllocator {
     return reads;
   }
 
-  /** When the last of the bytes had come that waited for the latest round of reads. */
+  /**
+   * When a head that is read now came, or would have if this node had not kept its sender waiting,
+   * as for a TLS handshake.
+   */
   long cameNanos() {
-    return cameNanos;
+    return cameNanos - heldNanos;
+  }
+
+  /** Notes that the waits so far have held up no later request. */
+  void requestEnded() {
+    heldNanos = 0;
+    waitedNanos = 0;
   }
 
   @Override
@@ -59,7 +73,9 @@ final class DatedReads implements RecvByteBufAllocator {
 
     @Override
     public void reset(ChannelConfig config) {
-      cameNanos = Clock.SYSTEM.nowNanos() - quietFor().toNanos();
+      heldNanos += waitedNanos;
+      waitedNanos = quietFor().toNanos();
+      cameNanos = Clock.SYSTEM.nowNanos() - waitedNanos;
       super.reset(config);
     }
 

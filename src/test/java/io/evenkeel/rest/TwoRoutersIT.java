@@ -212,6 +212,35 @@ class TwoRoutersIT {
     assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
   }
 
+  /** A TLS client's first bytes wait in the same way, and its request only follows them. */
+  @Test
+  @Order(1)
+  void norDoesOneWhoseHeadCouldEndOnlyAfterTheFreeze() throws IOException {
+    cluster.deleteIndex();
+    cluster.send("PUT", "/jobs/_doc/1", "{}").orThrow();
+    NodeFolder router = cluster.local().node("router-0");
+    try (var held = new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort())) {
+      router.pause();
+      try {
+        held.getOutputStream().write("DELETE".getBytes(UTF_8));
+        Wait.sleep(Duration.ofSeconds(5));
+        try (var other =
+            new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort() + 1)) {
+          sendLast(other, "POST /jobs/_update_by_query");
+          assertThat(new String(other.getInputStream().readAllBytes(), UTF_8))
+              .contains("\"updated\":1");
+        }
+      } finally {
+        router.resume();
+      }
+      Wait.sleep(Duration.ofMillis(500));
+      sendLast(held, " /jobs/_doc/1");
+
+      assertThat(new String(held.getInputStream().readAllBytes(), UTF_8))
+          .contains("a later request");
+    }
+  }
+
   private static void sendLast(Socket socket, String methodAndPath) throws IOException {
     String head = methodAndPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
     socket.getOutputStream().write(head.getBytes(UTF_8));
