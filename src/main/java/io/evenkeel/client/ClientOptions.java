@@ -36,6 +36,6 @@ public final class ClientOptions {
 
   /** A new client, which the caller closes. */
   public ClusterClient connect() {
-    return new ClusterClient(endpoint());
+    return ClusterClient.wary(endpoint());
   }
 }

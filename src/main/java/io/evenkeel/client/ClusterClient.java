@@ -13,18 +13,17 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to an endpoint's URLs in turn. It never resends a write. Thread-safe. */
 public final class ClusterClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Request PROBE = Request.head("/").withTimeout(CONNECT_TIMEOUT);
 
   private final HttpClient http;
-  private final List<String> bases;
+  private final Urls urls;
   private final @Nullable String authorization;
-  private final AtomicInteger turn = new AtomicInteger();
 
   public ClusterClient(Endpoint endpoint) {
     var builder =
@@ -35,28 +34,45 @@ public final class ClusterClient implements AutoCloseable {
       builder.sslContext(Trust.only(endpoint.authority()));
     }
     http = builder.build();
-    bases = endpoint.urls().stream().map(url -> url.toString().replaceFirst("/+$", "")).toList();
     authorization = endpoint.authorization();
+    urls =
+        new Urls(
+            endpoint.urls().stream().map(url -> url.toString().replaceFirst("/+$", "")).toList(),
+            base -> http.sendAsync(build(PROBE, base), BodyHandlers.discarding()));
+  }
+
+  /** A client that uses each of several URLs only once that has answered. */
+  static ClusterClient wary(Endpoint endpoint) {
+    var client = new ClusterClient(endpoint);
+    client.urls.doubtAll();
+    return client;
   }
 
   /** Completes with the reply, whatever its status, or fails with an {@link IOException}. */
   public CompletableFuture<Response> sendAsync(Request request) {
-    return http.sendAsync(build(request, turn.getAndIncrement()), BodyHandlers.ofByteArray())
+    return http.sendAsync(build(request, urls.next().getFirst()), BodyHandlers.ofByteArray())
         .thenApply(ClusterClient::response);
   }
 
   /**
-   * Waits for the reply, whatever its status. A URL that takes no connection is passed over.
+   * Waits for the reply, whatever its status. A URL that takes no connection is passed over. After
+   * a timeout, so is every one that does not answer a probe.
    *
    * @throws CommandException if there is no reply; its cause is the {@link IOException}
    */
   public Response send(Request request) {
-    int first = turn.getAndIncrement();
+    urls.firstAnswer().join();
+    List<String> bases = urls.next();
     for (int tried = 1; ; tried++) {
-      HttpRequest built = build(request, first + tried - 1);
+      String base = bases.get(tried - 1);
+      HttpRequest built = build(request, base);
+      long sentAtNanos = System.nanoTime();
       try {
-        return response(http.send(built, BodyHandlers.ofByteArray()));
+        return response(http.send(built, _ -> new WatchedBody(request.timeout())));
       } catch (IOException e) {
+        if (e instanceof HttpTimeoutException) {
+          urls.timedOut(base, sentAtNanos);
+        }
         if (!neverSent(e) || tried == bases.size()) {
           throw new CommandException(explain(built.uri(), e), e);
         }
@@ -83,8 +99,7 @@ public final class ClusterClient implements AutoCloseable {
     return new Response(reply.statusCode(), reply.body());
   }
 
-  private HttpRequest build(Request request, int urlTurn) {
-    String base = bases.get(Math.floorMod(urlTurn, bases.size()));
+  private HttpRequest build(Request request, String base) {
     var builder = HttpRequest.newBuilder(URI.create(base + request.path()));
     builder.timeout(request.timeout());
     if (request.body().length == 0) {

@@ -12,6 +12,7 @@ import io.evenkeel.store.Owner;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -229,13 +230,15 @@ class MovesTest {
 
   @Test
   void aTombstoneLeavesAFormerMemberThoughItsIdIsDeletedWithoutAPause() {
+    IntStream.range(0, 3).forEach(server -> rig.disk(server).syncTime(Duration.ofMillis(20)));
     rig.put("a", "one");
     rig.delete("a", Condition.NONE);
     int leaver = owner("a").server();
     rig.start(3);
     setMembers(rig.group().members().stream().map(each -> each == leaver ? 3 : each).toList());
 
-    for (int router = 2; router < 8; router++) {
+    for (int router = 2; router < 10; router++) {
+      rig.run(0.003);
       keepDeleting("a", rig.router("router-" + router, MemoryBudget.ofHeap()));
     }
     rig.run(12);
