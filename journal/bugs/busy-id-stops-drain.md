@@ -20,9 +20,13 @@ The planner now trusts a known version that is later than the stored one. So it 
 
 Letting the edit carry the move was rejected: no member's index, counts or claims expect both in one change, and a mistake there is a wrong answer.
 
-**Test.** `LeavingServersIT.aDrainEndsThoughOneOfItsListingsIsEditedWithoutAPause`, three cases of `MoveDriverTest`, and `MovesTest.aTombstoneLeavesAFormerMemberThoughItsIdIsDeletedWithoutAPause`.
+**Test.** Three cases of `MoveDriverTest`, and `MovesTest.aTombstoneLeavesAFormerMemberThoughItsIdIsDeletedWithoutAPause`.
 They replace a test that handed the log a move of a version that was already replaced, and expected it to be made. That would move words for which no room was claimed.
+
+`LeavingServersIT.aDrainEndsThoughOneOfItsListingsIsEditedWithoutAPause` runs it on real processes, but under two choices it passed without the fix too: on an overloaded machine the edits leave gaps.
+There, with over 3,000 edits a second, a drain took 28 s with the fix and 40 s without, in one run each.
 
 **Elsewhere.** A move for balance is still dropped by an edit. The planner then takes other listings, and a word that stays above its limit is named.
 
-**Cost.** A write to a listing that is just leaving its server waits for one round trip and up to a tick, or for up to 250 ms more if the target has no room. Every edit and delete reads one more field.
+**Cost.** A write to a listing that is just leaving its server waits for one round trip and up to a tick, or for up to 250 ms more if the target has no room. If later requests for the id pass it meanwhile, it can get the 429 of a held-up write. In that run 40 of 137,840 edits got a 429, and none without the fix.
+Every edit and delete reads one more field.

@@ -9,10 +9,10 @@ Kind: other
 
 **Cause.** The client passed over only a URL that refused a connection, and a frozen router's kernel accepts. Half of the retries went to B again, and two timeouts use up a batch's patience.
 
-**Fix.** At a command's start, and after a timeout, every one of several URLs is sent a `HEAD /`, and has no turn until it has answered. Silent ones are asked again every 10 s. All commands share that client, `export` too.
+**Fix.** At a command's start, and after a timeout, every one of several URLs is sent a `HEAD /`, and has no turn until it has answered. Silent ones are asked again every 10 s. The one that timed out also rests for five minutes while another answers, since a bad path can pass probes and no pages. All commands share that client, `export` too.
 
-**Elsewhere.** A request's timeout ended with the head of the reply, so a router that froze in the middle of a page held `export` for ever. A body that pauses for as long as the timeout now fails in the same way.
+**Elsewhere.** A reply could also [stop part way](export-hangs.md).
 
-**Test.** `ClusterClientTest`.
+**Test.** `ClusterClientTest`. The tester's load ended after 68 s, with every listing as in the file.
 
 **Cost.** A request that is with a router when it freezes still waits out its 60 s. If it is one that is not repeated, such as the creation of the index, the command fails, and can be run again.

@@ -3,22 +3,28 @@ package io.evenkeel.client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /**
  * Gives an endpoint's URLs their turns. A frozen router takes connections and answers nothing, so a
- * URL that is in doubt has no turn until it has answered a probe. Thread-safe.
+ * URL that is in doubt has no turn until it has answered a probe. A bad path can pass probes and no
+ * pages, so one on which a request has timed out also rests while others answer. Thread-safe.
  */
 final class Urls {
   private static final long PROBE_EVERY_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long REST_NANOS = Duration.ofMinutes(5).toNanos();
 
   private final List<String> all;
   private final Function<String, CompletableFuture<?>> probe;
   private final Set<String> doubted = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> lateAtNanos = new HashMap<>();
   private CompletableFuture<?> firstAnswer = CompletableFuture.completedFuture(null);
   private long doubtedAtNanos = System.nanoTime();
   private long probedAtNanos = doubtedAtNanos;
@@ -35,13 +41,15 @@ final class Urls {
     if (!doubted.isEmpty() && System.nanoTime() - probedAtNanos >= PROBE_EVERY_NANOS) {
       var _ = probeDoubted();
     }
-    var order = new ArrayList<String>();
-    var last = new ArrayList<String>();
-    all.forEach(url -> (doubted.contains(url) ? last : order).add(url));
-    Collections.rotate(order, -turn);
-    Collections.rotate(last, -turn++);
-    order.addAll(last);
-    return order;
+    lateAtNanos.values().removeIf(at -> System.nanoTime() - at >= REST_NANOS);
+    var byRank = new TreeMap<Integer, List<String>>();
+    for (String url : all) {
+      int rank = doubted.contains(url) ? 2 : lateAtNanos.containsKey(url) ? 1 : 0;
+      byRank.computeIfAbsent(rank, _ -> new ArrayList<>()).add(url);
+    }
+    turn++;
+    byRank.values().forEach(equals -> Collections.rotate(equals, 1 - turn));
+    return byRank.values().stream().flatMap(List::stream).toList();
   }
 
   /**
@@ -49,10 +57,9 @@ final class Urls {
    * silenced others, so all are doubted, unless they have been since.
    */
   synchronized void timedOut(String url, long sentAtNanos) {
+    lateAtNanos.put(url, System.nanoTime());
     if (sentAtNanos - doubtedAtNanos >= 0) {
       doubtAll();
-    } else {
-      doubted.add(url);
     }
   }
 
@@ -64,7 +71,7 @@ final class Urls {
     }
   }
 
-  /** Completes once any has answered since they were last doubted, or none will. It never fails. */
+  /** Completes once one that is not resting has answered since all were doubted, or none will. */
   synchronized CompletableFuture<?> firstAnswer() {
     return firstAnswer;
   }
@@ -74,7 +81,8 @@ final class Urls {
     var first = new CompletableFuture<Void>();
     var probes = new ArrayList<CompletableFuture<?>>();
     for (String url : List.copyOf(doubted)) {
-      probes.add(probe.apply(url).thenRun(() -> doubted.remove(url)).thenAccept(first::complete));
+      CompletableFuture<Void> answered = probe.apply(url).thenRun(() -> doubted.remove(url));
+      probes.add(lateAtNanos.containsKey(url) ? answered : answered.thenAccept(first::complete));
     }
     var _ =
         CompletableFuture.allOf(probes.toArray(CompletableFuture[]::new))

@@ -64,6 +64,24 @@ class ClusterClientTest {
   }
 
   @Test
+  void aRouterThatTimedOutRestsThoughItAnswersProbes() throws IOException {
+    var never = new CompletableFuture<Reply>();
+    try (var flaky =
+            new StubServer(
+                (path, _) -> path.equals("/jobs") ? never.join() : Reply.json(202, "{}"));
+        var well = new StubServer((_, _) -> Reply.json(200, "{}"));
+        var client = new ClusterClient(Endpoint.of(List.of(flaky.url(), well.url())))) {
+      try {
+        assertThatThrownBy(() -> client.send(HASTY)).isInstanceOf(CommandException.class);
+      } finally {
+        never.complete(Reply.json(202, "{}"));
+      }
+
+      assertThat(IntStream.range(0, 50)).allMatch(_ -> client.send(PATIENT).status() == 200);
+    }
+  }
+
+  @Test
   void aReplyThatStopsPartWayTimesOut() throws IOException {
     try (ServerSocket router = listen();
         var client = new ClusterClient(Endpoint.of(List.of(url(router))))) {
