@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.Collapse;
 import io.evenkeel.query.Extras;
 import io.evenkeel.query.SearchRequest;
@@ -27,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * takes its place. So the whole search is made again, with {@link Amendments}.
  */
 final class ExtraHits {
-  private static final int TRIES_BEFORE_SETTLING = 2;
+  private static final int MOST_SPARE_HITS = 1000;
   private static final int MOST_TRIES = 20;
 
   private final SearchService.Parts parts;
@@ -47,6 +49,19 @@ final class ExtraHits {
   private final Function<SearchRequest, CompletableFuture<SearchResult>> search;
   private final Executor worker;
   private final Amendments amendments;
+  private int shortPages;
+  private int spareGroups;
+
+  /** The ids of the last scout's first hits, the furthest from the page first. */
+  private List<String> ahead = List.of();
+
+  /**
+   * The first hits of some groups, from the page's first on.
+   *
+   * @param last whether no group came after them
+   * @param missing the servers that their search named
+   */
+  private record Scouted(List<Hit> firsts, boolean last, List<Integer> missing) {}
 
   /**
    * One try's findings, which are all from one search.
@@ -99,13 +114,19 @@ final class ExtraHits {
           .apply(collapse == null ? request : request.withoutHits(request.plan()))
           .thenApply(main -> new Found(main, main.merged(), pageOf(main.merged()), Map.of()));
     }
-    return scout(collapse, 1);
+    return scout(collapse);
   }
 
   /** Finds the groups of the page, and after the first try some that could fill gaps in it. */
-  private CompletableFuture<Found> scout(Collapse collapse, int tries) {
+  private CompletableFuture<Found> scout(Collapse collapse) {
     Plan finder = collapse.finder(request.plan()).plan();
-    int depth = finder.topN() + Math.min(tries - 1, 4) * (request.size() / 4 + 1);
+    int depth = finder.topN() + spareGroups;
+    int hitsPerGroup =
+        1 + collapse.innerHits().values().stream().mapToInt(each -> each.plan().topN()).sum();
+    spareGroups =
+        Math.min(
+            2 * spareGroups + request.size() / 4 + 1,
+            Math.max(request.size(), MOST_SPARE_HITS / hitsPerGroup));
     return searchWith(List.of(new AggPlan.TopHits(finder.withTopN(depth), true)))
         .thenCompose(
             scout -> {
@@ -113,8 +134,14 @@ final class ExtraHits {
               AggPartial.TopHits found =
                   results.isEmpty() ? AggPartial.TopHits.NONE : hitsOf(results.getFirst());
               return expand(
-                  collapse, found.from(request.from()), found.hits().size() < depth, tries);
+                  collapse,
+                  new Scouted(
+                      found.from(request.from()), found.hits().size() < depth, missing(scout)));
             });
+  }
+
+  private static List<Integer> missing(SearchResult result) {
+    return result.missing().stream().map(ServerInfo::id).toList();
   }
 
   private CompletableFuture<SearchResult> searchWith(List<AggPlan> aggs) {
@@ -141,18 +168,18 @@ final class ExtraHits {
 
   /**
    * Makes the whole search, with the inner hits of the groups that an earlier one had on its page.
-   * Where writes bring other groups onto the page all the time, it settles for the earlier ones.
-   *
-   * @param last whether no group came after the expected ones
+   * Where writes bring other groups onto the page all the time, it settles for the earlier ones,
+   * unless a server that they lack would go unnamed.
    */
-  private CompletableFuture<Found> expand(
-      Collapse collapse, List<Hit> expected, boolean last, int tries) {
+  private CompletableFuture<Found> expand(Collapse collapse, Scouted earlier) {
+    List<Hit> expected = earlier.firsts();
+    ahead = expected.reversed().stream().map(Hit::id).toList();
     Plan plan = request.plan();
     int own = plan.aggs().size();
     List<AggPlan> aggs = new ArrayList<>(plan.aggs());
     if (!expected.isEmpty()) {
       aggs.add(collapse.expansion(plan, expected));
-      if (tries >= TRIES_BEFORE_SETTLING) {
+      if (shortPages > 0) {
         aggs.add(collapse.finderAmong(plan, expected));
       }
     }
@@ -169,20 +196,24 @@ final class ExtraHits {
               }
               var merged = new Partial(all.total(), all.hits(), results.subList(0, own));
               List<Hit> page = pageOf(merged);
-              boolean settles = results.size() > own + 1 && !page.stream().allMatch(isExpected);
+              boolean settles =
+                  results.size() > own + 1
+                      && !page.stream().allMatch(isExpected)
+                      && missing(main).containsAll(earlier.missing());
               // A group that has fallen behind the earlier page would skip those in between.
               List<Hit> firsts =
                   settles
                       ? hitsOf(results.getLast()).hits().stream()
-                          .filter(hit -> last || order.compare(hit, expected.getLast()) <= 0)
+                          .filter(
+                              hit -> earlier.last() || order.compare(hit, expected.getLast()) <= 0)
                           .limit(page.size())
                           .toList()
                       : page.stream().filter(isExpected).toList();
               if (firsts.size() < page.size()) {
-                if (tries == MOST_TRIES) {
-                  throw Amendments.outrun(tries);
+                if (++shortPages == MOST_TRIES) {
+                  throw Amendments.outrun(shortPages);
                 }
-                return scout(collapse, tries + 1);
+                return scout(collapse);
               }
               Map<String, List<AggPartial>> inner = new HashMap<>();
               for (Hit first : firsts) {
@@ -243,7 +274,10 @@ final class ExtraHits {
     amendments.keep(found.main().page());
     amendments.keep(current);
     return amendments
-        .add(outdated, List.copyOf(listings.keySet()), amendments.readTimeout())
+        .add(
+            outdated,
+            Stream.concat(ahead.stream(), listings.keySet().stream()).toList(),
+            amendments.readTimeout())
         .thenCompose(_ -> attempt());
   }
 

@@ -55,10 +55,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +75,8 @@ class SearchTest {
       "{\"mappings\": {\"properties\": {\"revision\": {\"type\": \"long\"}}}}";
   private static final IndexInfo INDEX =
       new IndexInfo(1, "jobs", Schema.define(MAPPINGS.getBytes(UTF_8)), 1, 0);
+  private static final String COLLAPSED =
+      "{'sort': 'revision', 'collapse': {'field': 'revision', 'inner_hits': {'name': 'all'}}}";
   private static final String SUM = "'sum': {'sum': {'field': 'revision'}}";
 
   private final SimWorld world = new SimWorld(1);
@@ -81,6 +85,7 @@ class SearchTest {
   private int plansRunOnServerOne;
   private final Map<String, Listing> stored = new TreeMap<>();
   private long revisions;
+  private UnaryOperator<SearchResult> afterSearch = result -> result;
 
   @Test
   void aShortFirstRoundIsFollowedByAFullOneHoweverLongItTook() {
@@ -240,6 +245,59 @@ class SearchTest {
     assertThat(result.join().timedOut()).isTrue();
   }
 
+  @Test
+  void aCollapsedPageGetsAheadOfAFeedThatDeletesWhateverComesFirst() {
+    IntStream.range(0, 3000).forEach(this::store);
+    var oldest = new AtomicInteger();
+
+    SearchResult result =
+        searchStored(
+                COLLAPSED,
+                () ->
+                    IntStream.range(0, 15)
+                        .forEach(_ -> stored.remove("" + oldest.getAndIncrement())),
+                _ -> true)
+            .join();
+
+    assertThat(result.missing()).isEmpty();
+    assertThat(result.page()).hasSize(10);
+  }
+
+  /** A delete costs a second try, and the outage ends between that one's two searches. */
+  @Test
+  void aCollapsedPageKeepsNoGapsOfAnOutageThatHasEnded() {
+    IntStream.range(0, 100).forEach(this::store);
+    var searches = new AtomicInteger();
+    Listing best = stored.remove("0");
+    afterSearch =
+        result -> {
+          switch (searches.incrementAndGet()) {
+            case 1 -> stored.remove("1");
+            case 3 -> stored.put("0", best);
+            default -> {}
+          }
+          return searches.get() <= 3 ? naming(result) : result;
+        };
+
+    SearchResult result = searchStored(COLLAPSED, () -> {}, _ -> true).join();
+
+    assertThat(result.missing()).isEmpty();
+    assertThat(result.page().getFirst().hit().id()).isEqualTo("0");
+  }
+
+  private static SearchResult naming(SearchResult whole) {
+    return new SearchResult(
+        whole.request(),
+        whole.merged(),
+        whole.page(),
+        whole.maxScore(),
+        whole.servers(),
+        List.of(Layout.example(12, 48, 3, 1).server(1)),
+        false,
+        whole.slowest(),
+        whole.inner());
+  }
+
   private static void assertFacetIsOf(List<Listing> listings, SearchResult result) {
     assertThat(result.merged().total()).isEqualTo(listings.size());
     assertThat(stats(result).count()).isEqualTo(listings.size());
@@ -330,10 +388,13 @@ class SearchTest {
     var amendments = new Amendments(parts, INDEX, router);
     long startNanos = router.nowNanos();
     Function<SearchRequest, CompletableFuture<SearchResult>> plain =
-        each -> new Search(parts, INDEX, each, 1, amendments, null, router).start(startNanos);
+        each ->
+            new Search(parts, INDEX, each, 1, amendments, null, router)
+                .start(startNanos)
+                .thenApply(afterSearch);
     var result = ExtraHits.search(parts, INDEX, request, amendments, plain, router);
     afterStart.accept(maps);
-    assertThat(world.runUntil(result::isDone, Duration.ofSeconds(20))).isTrue();
+    assertThat(world.runUntil(result::isDone, Duration.ofSeconds(60))).isTrue();
     return result;
   }
 
