@@ -20,4 +20,4 @@ stayed in the facets, as would an id that came twice. Both now cost a round.
 On four real servers with 6,000 listings and 43 to 12,600 edits a second, all of about 1,100 searches agreed, in 3.3 s at most. They had pages of 10 to 6,000, `top_hits` and `collapse`.
 
 **Cost.** None for a search that needs one round. One with aggregations that meets an unconfirmed hit takes another round. It is refused if new hits keep vanishing before they can be read, as when the first hits live for milliseconds.
-`top_hits` and `collapse` do not read ahead, so a feed that renews their first hits can outrun them sooner.
+`top_hits`, and `collapse` without `inner_hits`, do not read ahead, so a feed that renews their first hits can outrun them sooner.

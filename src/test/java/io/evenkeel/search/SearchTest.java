@@ -72,11 +72,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SearchTest {
   private static final int MATCHES = 100_000;
   private static final String MAPPINGS =
-      "{\"mappings\": {\"properties\": {\"revision\": {\"type\": \"long\"}}}}";
+      "{\"mappings\": {\"properties\": {\"revision\": {\"type\": \"long\"}, \"group\": {\"type\": \"keyword\"}}}}";
   private static final IndexInfo INDEX =
       new IndexInfo(1, "jobs", Schema.define(MAPPINGS.getBytes(UTF_8)), 1, 0);
   private static final String COLLAPSED =
-      "{'sort': 'revision', 'collapse': {'field': 'revision', 'inner_hits': {'name': 'all'}}}";
+      "{'sort': 'revision', 'collapse': {'field': 'group', 'inner_hits': {'name': 'all'}}}";
   private static final String SUM = "'sum': {'sum': {'field': 'revision'}}";
 
   private final SimWorld world = new SimWorld(1);
@@ -85,6 +85,7 @@ class SearchTest {
   private int plansRunOnServerOne;
   private final Map<String, Listing> stored = new TreeMap<>();
   private long revisions;
+  private Runnable beforeLook = () -> {};
   private UnaryOperator<SearchResult> afterSearch = result -> result;
 
   @Test
@@ -263,6 +264,17 @@ class SearchTest {
     assertThat(result.page()).hasSize(10);
   }
 
+  @Test
+  void aCollapsedPageIsFullThoughAGroupFallsBehindBeforeEverySearch() {
+    IntStream.range(0, 100).forEach(this::store);
+    beforeLook = () -> store((int) revisions % 100);
+
+    SearchResult result = searchStored(COLLAPSED, () -> {}, _ -> true).join();
+
+    assertThat(result.missing()).isEmpty();
+    assertThat(result.page()).hasSize(10);
+  }
+
   /** A delete costs a second try, and the outage ends between that one's two searches. */
   @Test
   void aCollapsedPageKeepsNoGapsOfAnOutageThatHasEnded() {
@@ -312,7 +324,7 @@ class SearchTest {
   /** A listing's revision is its sequence number. */
   private void store(int number) {
     String id = Integer.toString(number);
-    byte[] source = ("{\"revision\": " + ++revisions + "}").getBytes(UTF_8);
+    byte[] source = ("{\"revision\": " + ++revisions + ", \"group\": " + id + "}").getBytes(UTF_8);
     stored.put(id, new Listing(1, number, id, source, 1, false, revisions, 1, 1, Owner.of(0)));
   }
 
@@ -321,6 +333,7 @@ class SearchTest {
       String body, Runnable write, Predicate<String> vouched) {
     BiConsumer<Plan, AnswerWriter> index =
         (plan, answer) -> {
+          beforeLook.run();
           var listings = new ListingsIndex(Schema.parse(INDEX.definition()));
           stored.values().forEach(listings::add);
           answer.write(listings.search(plan));

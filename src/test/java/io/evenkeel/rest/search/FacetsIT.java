@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -116,19 +115,6 @@ class FacetsIT {
         "{'size': 8, 'sort': 'rank', 'collapse': {'field': 'city', 'inner_hits': {'name': 'all'}}}",
         answer ->
             assertThat(answer.at("/hits/hits")).allMatch(hit -> hit.at("/sort/0").asInt() <= 100));
-  }
-
-  @Test
-  void aCollapsedPageIsFullThoughItsGroupsChangePlacesAllTheTime() {
-    jobs.send("PUT", "/jobs", MAPPINGS);
-    var random = new Random(1);
-    IntFunction<String> listing = i -> "{'city': 'c%d', 'rank': %d}".formatted(i, random.nextInt());
-    jobs.load("jobs", "", 120, listing);
-    whileWriting(
-        2,
-        _ -> jobs.write("/jobs/_bulk", "", 10, listing),
-        "{'size': 60, 'sort': 'rank', 'collapse': {'field': 'city', 'inner_hits': {'name': 'all'}}}",
-        answer -> assertThat(answer.at("/hits/hits")).hasSize(60));
   }
 
   @Test
