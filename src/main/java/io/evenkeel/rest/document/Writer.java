@@ -263,7 +263,10 @@ final class Writer {
 
   private boolean checkAndSend(OpenIndex index, List<Job> jobs, List<Job> updates) {
     List<Job> first = checkSome(index, jobs);
-    jobs.subList(first.size(), jobs.size()).forEach(Job::forgetCheck);
+    List<Job> rest = jobs.subList(first.size(), jobs.size());
+    rest.forEach(Job::forgetCheck);
+    // They were refused without the fields that the jobs before them bring.
+    rest.stream().filter(Job::mayBeRefusedWrongly).forEach(Job::reopen);
     long extraBytes = first.stream().mapToLong(Job::extraBytes).sum();
     try {
       memory.add(extraBytes);
@@ -275,11 +278,12 @@ final class Writer {
   }
 
   private boolean sendChecked(OpenIndex index, List<Job> jobs, List<Job> first, List<Job> updates) {
+    boolean grows = first.stream().anyMatch(job -> job.newFields() != null);
     boolean meant = first.stream().allMatch(this::mapNewFields);
     Set<Job> unsure =
         updates.stream().filter(Job::restsOnUnsettledRead).collect(Collectors.toSet());
     unsure.forEach(Job::reopen);
-    if (!confirmRefusals(index, jobs) || !meant || !settle(index, unsure)) {
+    if (!confirmRefusals(index, jobs, grows) || !meant || !settle(index, unsure)) {
       return false;
     }
     setbacks.holdBack(slice);
@@ -367,14 +371,20 @@ final class Writer {
     return action.body().length() + (action.type() == Action.Type.UPDATE ? UPDATE_BYTES : 0);
   }
 
-  /** No server sees a listing that the mapping refused, so the map must be confirmed. */
-  private boolean confirmRefusals(OpenIndex index, List<Job> jobs) {
+  /**
+   * No server sees a listing that the mapping refused, so the map must be confirmed. After that, a
+   * refusal gives way only to the fields that these jobs have brought, if the mapping {@code
+   * grows}.
+   */
+  private boolean confirmRefusals(OpenIndex index, List<Job> jobs, boolean grows) {
     List<Job> refused = jobs.stream().filter(Job::mayBeRefusedWrongly).toList();
-    if (refused.isEmpty() || confirmed) {
+    if (refused.isEmpty() || (confirmed && !grows)) {
       return true;
     }
     try {
-      coordinate(indexes::catchUp);
+      if (!confirmed) {
+        coordinate(indexes::catchUp);
+      }
     } catch (RuntimeException e) {
       refused.forEach(job -> job.fail(e));
       return true;

@@ -1,6 +1,7 @@
 package io.evenkeel.rest.document;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.replication.Condition;
@@ -11,6 +12,7 @@ import io.evenkeel.rest.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +63,44 @@ class WriterTest {
                     action(Action.Type.DELETE, "Y", ""))))
         .containsExactly(503, 503);
     assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void aListingIsJudgedByTheFieldBeforeItEvenAfterAnEarlierSlicesRefusal() {
+    var actions = new ArrayList<Action>();
+    actions.add(action(Action.Type.INDEX, "misfit", "{\"n\": [1, \"bad\"]}"));
+    for (int i = 0; i < 5_000; i++) {
+      actions.add(action(Action.Type.INDEX, "other" + i, "{}"));
+    }
+    actions.add(action(Action.Type.INDEX, "A", "{\"zip\": \"SW1\"}"));
+    actions.add(action(Action.Type.INDEX, "B", "{\"zip\": [10001, \"SW1\"]}"));
+
+    assertThat(apply(actions)).startsWith(400).endsWith(200, 200);
+  }
+
+  @Test
+  void andEvenIfTheCheckOfTheListingsBeforeItStoppedEarly() {
+    var servers = new PlayedCluster(this::write, _ -> stored);
+    servers.createIndex("jobs", "{}");
+    servers.define(
+        "jobs",
+        """
+        {"mappings": {"properties": {"text": {"type": "text", "analyzer": "grams"}}},
+         "settings": {"analysis": {"analyzer": {"grams": {"tokenizer": "grams"}},
+           "tokenizer": {"grams": {"type": "ngram", "min_gram": 1, "max_gram": 9}}}}}""");
+    String text =
+        new Random(1).ints(3_000, 0, 10_000).mapToObj(Integer::toString).collect(joining());
+    var actions = new ArrayList<Action>();
+    for (int i = 0; i < 10; i++) {
+      actions.add(action(Action.Type.INDEX, "wordy" + i, "{\"text\": \"" + text + "\"}"));
+    }
+    actions.add(action(Action.Type.INDEX, "A", "{\"zip\": \"SW1\"}"));
+    for (int i = 0; i < 25; i++) { // Enough bytes for a second thread to check the last.
+      actions.add(action(Action.Type.INDEX, "large" + i, "{" + " ".repeat(100_000) + "}"));
+    }
+    actions.add(action(Action.Type.INDEX, "B", "{\"zip\": [10001, \"SW1\"]}"));
+
+    assertThat(servers.apply(actions)).extracting(Outcome::status).containsOnly(200);
   }
 
   private List<Integer> apply(List<Action> actions) {
