@@ -216,6 +216,15 @@ class SeveralIndexesIT {
   }
 
   @Test
+  void aWriteByQueryRefusesTwoDifferentLimits() {
+    String path = "/jobs/_delete_by_query?q=*&refresh&max_docs=";
+
+    assertThat(cluster.send("POST", path + 50, "{\"max_docs\": 1}").status()).isEqualTo(400);
+    assertThat(send("POST", path + 1, "{'max_docs': 1}").get("deleted").asInt()).isOne();
+    assertThat(count("jobs", "*")).isEqualTo(LISTINGS - 1);
+  }
+
+  @Test
   void aReindexShowsItsProgressAndEndsWhenItsDestinationIsDeleted() {
     String task =
         "/_tasks/"

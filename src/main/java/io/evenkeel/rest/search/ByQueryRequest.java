@@ -79,7 +79,9 @@ record ByQueryRequest(
         kind == Kind.REINDEX
             ? Set.of("source", "dest", "conflicts", "max_docs")
             : Set.of("query", "conflicts", "max_docs"));
-    var values = new HashMap<>(Json.scalars(body).values());
+    Params inBody = Json.scalars(body);
+    refuseTwoLimits(inBody, request.params());
+    var values = new HashMap<>(inBody.values());
     values.putAll(request.params().values());
     if (kind != Kind.REINDEX) {
       if (kind == Kind.DELETE && !body.has("query") && !values.containsKey("q")) {
@@ -139,6 +141,15 @@ record ByQueryRequest(
         maxDocs,
         perSecond(params.get("requests_per_second", "-1")),
         params.flag("refresh", false));
+  }
+
+  private static void refuseTwoLimits(Params body, Params url) {
+    int stated = body.count("max_docs", Integer.MAX_VALUE, Integer.MAX_VALUE);
+    int used = url.count("max_docs", stated, Integer.MAX_VALUE);
+    if (body.has("max_docs") && used != stated) {
+      throw ApiException.badRequest(
+          "[max_docs] set to two different values [" + stated + "] and [" + used + "]");
+    }
   }
 
   /** The parser takes a null for a clause that was left out, which matches more listings. */
