@@ -14,6 +14,7 @@ import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.tasks.TaskState;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,13 +81,29 @@ public record RedefinitionTask(IndexInfo index, Redefinition redefinition) {
     Redefinition.End end = requireNonNull(redefinition.end());
     ObjectNode result;
     try {
-      result = StrictJson.newObject().set("response", response());
+      result = StrictJson.newObject().set("response", withCounters(response(), end.listings()));
     } catch (ApiException failure) {
       result = error(failure);
     }
     boolean cancelled = end.outcome() == Redefinition.Outcome.CANCELLED;
     return state(
         end.millis(), cancelled, StrictJson.newObject().put("indexed", end.listings()), result);
+  }
+
+  /** The official Java client reads every task's response as a reindex's, and requires these. */
+  private static ObjectNode withCounters(ObjectNode response, long listings) {
+    response.put("total", listings).put("timed_out", false).put("requests_per_second", -1.0);
+    Stream.of(
+            "deleted",
+            "batches",
+            "version_conflicts",
+            "noops",
+            "throttled_millis",
+            "throttled_until_millis")
+        .forEach(counter -> response.put(counter, 0));
+    response.putObject("retries").put("bulk", 0).put("search", 0);
+    response.putArray("failures");
+    return response;
   }
 
   /** The end of one that is not the latest in the map. */

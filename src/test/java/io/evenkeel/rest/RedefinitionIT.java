@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
 import io.evenkeel.local.Wait;
 import io.evenkeel.testing.TestCluster;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,6 +150,20 @@ class RedefinitionIT {
     assertThat(count("pay:[290 TO 1000]")).isEqualTo(11);
     assertThat(cluster.send("GET", "/_search/scroll/" + byPay, "").status()).isEqualTo(404);
     assertThat(send("GET", "/_search/scroll/" + byId, "").at("/hits/hits")).hasSize(10);
+  }
+
+  @Test
+  void theOfficialClientReadsTheTaskOfOneThatHasEnded() throws IOException {
+    String task =
+        send("POST", "/jobs/_redefine?wait_for_completion=false", PAY_AS_NUMBER)
+            .get("task")
+            .asText();
+    assertThat(finished(task).at("/response/indexed").asInt()).isEqualTo(LISTINGS);
+
+    try (var client = OfficialClient.of(cluster.url())) {
+      assertThat(client.api().tasks().get(get -> get.taskId(task)).response().total())
+          .isEqualTo(LISTINGS);
+    }
   }
 
   @Test
