@@ -20,11 +20,12 @@ import org.junit.jupiter.api.Test;
 import org.opensearch.client.opensearch._types.OpenSearchException;
 import org.opensearch.client.transport.httpclient5.ResponseException;
 
-/** What the official client, with its default retries, reports while two of three servers hang. */
+/** Requests that are made while servers hang. */
 class FrozenServersIT {
   private static final int WRITES = 10;
   private static final int OLD_LISTINGS = 2000;
 
+  /** Two of three hang. The official client has its default retries. */
   @Test
   void aRefusalMeansThatNothingWasAppliedAndNothingIsAppliedTwice() throws IOException {
     try (var cluster = TestCluster.start(3, 2);
@@ -70,6 +71,37 @@ class FrozenServersIT {
       assertThat(2 * OLD_LISTINGS - count(cluster, -1) - report.get("deleted").asLong())
           .as("deletes that the reply gave as unknown")
           .isBetween(0L, (long) report.get("failures").size());
+    }
+  }
+
+  @Test
+  void aReindexThatWaitsStaysWithItsDestinationWhenTheAliasMoves() {
+    try (var cluster = TestCluster.start(3, 1)) {
+      cluster.send("PUT", "/jobs/_doc/1", "{}").orThrow();
+      cluster.send("PUT", "/first", "{\"aliases\": {\"copy\": {}}}").orThrow();
+      cluster.send("PUT", "/second", "").orThrow();
+      String copy = "{\"source\": {\"index\": \"jobs\"}, \"dest\": {\"index\": \"copy\"}}";
+      String move =
+          """
+          {"actions": [{"remove": {"index": "first", "alias": "copy"}},
+                       {"add": {"index": "second", "alias": "copy"}}]}""";
+      JsonNode status = cluster.send("GET", "/_evenkeel/status", "").orThrow().json();
+      // The first server lists the tasks.
+      NodeFolder frozen = cluster.local().node(status.at("/servers/2/name").asText());
+
+      frozen.pause();
+      JsonNode begun =
+          cluster.send("POST", "/_reindex?wait_for_completion=false", copy).orThrow().json();
+      cluster.send("POST", "/_aliases", move).orThrow();
+      frozen.resume();
+      cluster.local().awaitHealth("green", Duration.ofSeconds(90));
+
+      String task = "/_tasks/" + begun.get("task").asText() + "?wait_for_completion";
+      JsonNode ended = cluster.send("GET", task, "").orThrow().json();
+      assertThat(cluster.send("GET", "/second/_doc/1", "").status()).isEqualTo(404);
+      if (ended.at("/response/created").asInt() > 0) {
+        assertThat(cluster.send("GET", "/first/_doc/1", "").status()).isEqualTo(200);
+      }
     }
   }
 

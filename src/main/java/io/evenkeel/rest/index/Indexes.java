@@ -124,12 +124,6 @@ public final class Indexes {
     coordination.latest().join();
   }
 
-  /** The name of the index that this router would send writes to that name to, or else the same. */
-  public String concrete(String name) {
-    OpenIndex index = catalog().toWrite(name);
-    return index == null ? name : index.name();
-  }
-
   /** The group that holds the id, in every index. */
   public int groupOf(String id) {
     return coordination.map().groupOf(Hashes.of(id)).id();

@@ -73,7 +73,9 @@ public final class ByQuery implements Operation {
   /** Where the request came among the versions, by index id and group. */
   private Map<Long, Map<Integer, Horizon>> horizons = Map.of();
 
-  /** The index that a reindex writes to, from its first write on. */
+  /**
+   * The index that a reindex writes to. If there is none at its start, its first write makes it.
+   */
   private @Nullable OpenIndex target;
 
   public static List<Route> routes(Searcher searcher, Refresher refresher, Tasks tasks) {
@@ -119,7 +121,8 @@ public final class ByQuery implements Operation {
             .toList();
     Destination destination = request.destination();
     if (destination != null) {
-      refuseIfSource(indexes.concrete(destination.index()));
+      target = indexes.catalog().toWrite(destination.index());
+      refuseIfSource(target == null ? destination.index() : target.name());
     }
   }
 
@@ -332,7 +335,7 @@ public final class ByQuery implements Operation {
     }
     if (target == null) {
       target = indexes.toWrite(destination.index(), true, permit);
-      refuseIfSource(target.name()); // Its alias may have moved since the request came.
+      refuseIfSource(target.name()); // The name may have become an alias since the request came.
     }
     return rewrites.copy(found, stored -> stillMatches(page, stored), destination, target);
   }
