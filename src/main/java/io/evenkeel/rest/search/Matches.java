@@ -102,17 +102,24 @@ record Matches(
     byte[] bytes =
         Surrogates.escaped((after == null ? search : search.set("search_after", after)).toString())
             .getBytes(UTF_8);
-    OpenIndex known = searcher.indexes().reopen(index);
-    CompletableFuture<SearchResult> first = search(known, bytes, fixed);
-    first.exceptionally(_ -> null).join();
-    // If this router lacked a change to the mapping, the servers' replies have made it catch up.
-    OpenIndex newest = searcher.indexes().reopen(index);
-    SearchResult result =
-        (newest.info().equals(known.info()) ? first : search(newest, bytes, fixed)).join();
+    SearchResult result = searchLatest(bytes, fixed);
     if (!result.missing().isEmpty()) {
       throw Searcher.incomplete(result);
     }
     return result;
+  }
+
+  private SearchResult searchLatest(byte[] bytes, @Nullable Statistics fixed) {
+    for (int tries = 1; ; tries++) {
+      OpenIndex known = searcher.indexes().reopen(index);
+      CompletableFuture<SearchResult> found = search(known, bytes, fixed);
+      Throwable failure = found.handle((_, thrown) -> thrown).join();
+      // If this router lacked a change to the mapping, the servers' replies have made it catch up.
+      boolean current = tries > 1 || searcher.indexes().isCurrent(known);
+      if (current && !NewerListings.callForAnotherTry(failure, tries)) {
+        return found.join();
+      }
+    }
   }
 
   private CompletableFuture<SearchResult> search(

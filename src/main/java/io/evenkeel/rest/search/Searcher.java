@@ -72,18 +72,18 @@ public record Searcher(
               default ->
                   Futures.attempt(() -> searchEach(selected, only, parse, caller, partialAllowed));
             };
-    return searchLatest(expression, run, true);
+    return searchLatest(expression, run, 1);
   }
 
   /**
    * This router's map may have lacked a change to the indexes that was acknowledged before the
    * search began. The servers' replies have made it catch up, so one more search is enough, unless
-   * an index is deleted under that one too.
+   * an index is deleted under that one too, or it meets {@link NewerListings}.
    */
   private CompletableFuture<Answer> searchLatest(
       IndexExpression expression,
       Function<List<OpenIndex>, CompletableFuture<Answer>> run,
-      boolean first) {
+      int tries) {
     return indexes
         .select(expression)
         .thenCompose(
@@ -91,12 +91,15 @@ public record Searcher(
               CompletableFuture<Answer> answer = run.apply(selected);
               return answer
                   .handle(
-                      (_, _) ->
-                          (first
-                                  ? indexes.stillSelects(expression, selected)
-                                  : stillExist(selected))
-                              ? answer
-                              : searchLatest(expression, run, false))
+                      (_, failure) -> {
+                        boolean current =
+                            tries == 1
+                                ? indexes.stillSelects(expression, selected)
+                                : stillExist(selected);
+                        return current && !NewerListings.callForAnotherTry(failure, tries)
+                            ? answer
+                            : searchLatest(expression, run, tries + 1);
+                      })
                   .thenCompose(Function.identity());
             });
   }
@@ -180,7 +183,7 @@ public record Searcher(
     return Preference.servers(params.get("preference", ""), map);
   }
 
-  /** As {@link SearchService#search}. */
+  /** As {@link SearchService#search}, with the check of {@link NewerListings}. */
   CompletableFuture<SearchResult> search(
       OpenIndex index,
       long nowMillis,
@@ -188,7 +191,15 @@ public record Searcher(
       @Nullable Set<Integer> only,
       Function<SearchParser, SearchRequest> parse,
       Executor caller) {
-    return service.search(index.info(), on(index, nowMillis, parse), fixed, only, caller, payer);
+    var newer =
+        new NewerListings(
+            indexes,
+            coordination,
+            index,
+            mapped -> on(mapped, nowMillis, parse).apply(new NoStatistics()).plan());
+    return service
+        .search(index.info(), on(index, nowMillis, parse), fixed, only, caller, payer)
+        .thenCompose(result -> newer.check(result, caller));
   }
 
   static Function<TermStatistics, SearchRequest> on(

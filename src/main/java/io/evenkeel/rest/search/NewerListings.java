@@ -1,0 +1,98 @@
+package io.evenkeel.rest.search;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.index.Recheck;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.search.SearchResult;
+import io.evenkeel.store.Listing;
+import io.evenkeel.wire.Codec;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a search from showing a listing that it may have misjudged: one that was written under a
+ * later mapping than its plan's, and so may have a field that the plan takes for unmapped.
+ *
+ * @param planned the index as the search's plan knew it
+ * @param reading the search's plan under a mapping, with no statistics
+ */
+record NewerListings(
+    Indexes indexes,
+    Coordination coordination,
+    OpenIndex planned,
+    Function<OpenIndex, Plan> reading) {
+  private static final int MOST_TRIES = 10;
+  private static final Codec<Plan> PLANS = Codec.of(Plan.class);
+
+  private static final class Misjudged extends ApiException {
+    private static final long serialVersionUID = 1;
+
+    Misjudged(String index) {
+      super(
+          503,
+          "search_phase_execution_exception",
+          "in each try, ["
+              + index
+              + "] was given a field that changes what the search means. Try again");
+    }
+  }
+
+  /** Whether a search whose latest try ended so should be planned and run again. */
+  static boolean callForAnotherTry(@Nullable Throwable failure, int tries) {
+    return failure != null && Futures.cause(failure) instanceof Misjudged && tries < MOST_TRIES;
+  }
+
+  /** The same result, or else a 503. */
+  CompletableFuture<SearchResult> check(SearchResult result, Executor caller) {
+    int version = newestShown(result);
+    if (version <= planned.info().mappingVersion()) {
+      return completedFuture(result);
+    }
+    CompletableFuture<?> known =
+        version <= indexes.reopen(planned).info().mappingVersion()
+            ? completedFuture(null)
+            : coordination.latest();
+    return known.thenApplyAsync(
+        _ -> {
+          if (!holdsUnder(indexes.reopen(planned), result)) {
+            throw new Misjudged(planned.name());
+          }
+          return result;
+        },
+        caller);
+  }
+
+  private static int newestShown(SearchResult result) {
+    int version = 0;
+    for (SearchResult.Shown shown : result.page()) {
+      version = Math.max(version, shown.listing().mappingVersion());
+    }
+    for (Listing listing : result.inner().listings().values()) {
+      version = Math.max(version, listing.mappingVersion());
+    }
+    return version;
+  }
+
+  private boolean holdsUnder(OpenIndex newest, SearchResult result) {
+    if (!Arrays.equals(PLANS.encode(reading.apply(planned)), PLANS.encode(reading.apply(newest)))) {
+      return false;
+    }
+    // An edited hit, always whole, was checked without what a new field copies to an older one.
+    Plan plan = result.request().plan().withAfter(List.of());
+    return result.page().stream()
+        .filter(SearchResult.Shown::whole)
+        .map(SearchResult.Shown::listing)
+        .filter(listing -> listing.mappingVersion() > planned.info().mappingVersion())
+        .allMatch(listing -> Recheck.hit(newest.schema(), plan, listing) != null);
+  }
+}
