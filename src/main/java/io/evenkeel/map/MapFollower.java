@@ -40,6 +40,9 @@ public final class MapFollower extends MapHistory {
   /** Only a server has one. A router holds nothing that a map could erase. */
   private final @Nullable MapGuard guard;
 
+  /** Only a router has one. */
+  private final @Nullable Rejoining rejoining;
+
   private MapFollower(
       ClusterConfig cluster,
       List<Address> seeds,
@@ -48,6 +51,7 @@ public final class MapFollower extends MapHistory {
       Network network) {
     super(loop);
     guard = kept == null ? null : new MapGuard(kept, this::current);
+    rejoining = kept == null ? new Rejoining(cluster.coordinators(), loop, network) : null;
     this.loop = loop;
     this.network = network;
     feed = new MapFeed(loop, network);
@@ -163,6 +167,10 @@ public final class MapFollower extends MapHistory {
       }
       case MapMessage.Deltas(long version, List<MapDelta> deltas) -> {
         upstreams.heard(from);
+        if (rejoining != null && rejoining.doubtsAfterWord(current())) {
+          rejoin(rejoining, from, version, deltas);
+          return;
+        }
         if (current().version() < known().version()) {
           takeWhole(fromTheStart(deltas));
         } else {
@@ -174,12 +182,26 @@ public final class MapFollower extends MapHistory {
       }
       case MapMessage.Whole(ClusterMap map) -> {
         upstreams.heard(from);
+        if (rejoining != null && rejoining.doubtsAfterWord(current())) {
+          rejoining.compare(current(), map);
+        }
         takeWhole(map);
       }
       case MapMessage.AskThere(Address other) -> {
         upstreams.busy(from);
         followReferral(other);
       }
+    }
+  }
+
+  private void rejoin(Rejoining rejoining, Address from, long version, List<MapDelta> deltas) {
+    newestHeard.accumulateAndGet(version, Math::max);
+    ClusterMap whole = fromTheStart(deltas);
+    if (whole.version() == version) {
+      rejoining.compare(current(), whole);
+      takeWhole(whole);
+    } else if (version >= current().version()) {
+      rejoining.askForWhole(from);
     }
   }
 

@@ -21,7 +21,7 @@ final class Upstreams {
   private static final int WATCHED = 2;
 
   /** One lost answer to a watch is forgiven. */
-  private static final long SILENCE_NANOS = MapFeed.WATCH_PERIOD.toNanos() * 5 / 2;
+  static final long SILENCE_NANOS = MapFeed.WATCH_PERIOD.toNanos() * 5 / 2;
 
   private static final int MEAN_PERIODS_BEFORE_ROTATION = 60;
 

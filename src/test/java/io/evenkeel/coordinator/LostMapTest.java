@@ -425,6 +425,31 @@ class LostMapTest {
     assertThat(rig.leadersMap().indexes()).extracting(IndexInfo::name).containsExactly("first");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aRouterThatWasCutOffWhileAnOlderMapReachedItsVersionTakesThatMap(int further) {
+    List<byte[]> backup = stores();
+    servers.forEach(server -> server.node().crash(false));
+    IntStream.range(0, 20).forEach(i -> apply(new Command.PinWords(List.of("w" + i), List.of())));
+    Rig.Follower router = client;
+    rig.world.isolate(router.node().self());
+    long lost = router.maps().current().version();
+    THREE.forEach(i -> restart(i, backup.get(i)));
+    client = rig.follower(new Address("router-1", 1), List.of());
+    servers = THREE.stream().map(rig::server).toList();
+    rig.world.runFor(LONG);
+    create("fresh");
+    for (int i = 0; rig.leadersMap().version() < lost + further; i++) {
+      apply(new Command.ChangePins(List.of("word-" + i), List.of()));
+    }
+    assertThat(rig.leadersMap().version()).isEqualTo(lost + further);
+
+    rig.world.heal();
+    rig.world.runFor(LONG);
+
+    assertThat(router.maps().current()).isEqualTo(rig.leadersMap());
+  }
+
   @Test
   void aRouterThatAloneHasALostVersionIsOvertaken() {
     List<byte[]> backup = stores();

@@ -1,0 +1,59 @@
+package io.evenkeel.map;
+
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Network;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Keeps a router that has been out of touch from building on its map until it has seen a whole one.
+ * The coordinators may have gone on from a backup meanwhile, and used its versions for other
+ * changes. They compare their map with every server's, but know of no routers.
+ */
+final class Rejoining {
+  private static final long ASK_GAP_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final List<Address> coordinators;
+  private final Clock clock;
+  private final Network network;
+  private long heardNanos;
+  private long askedNanos;
+  private boolean doubts;
+
+  Rejoining(List<Address> coordinators, Clock clock, Network network) {
+    this.coordinators = coordinators;
+    this.clock = clock;
+    this.network = network;
+    heardNanos = clock.nowNanos();
+    askedNanos = heardNanos - ASK_GAP_NANOS;
+  }
+
+  /** Notes word of the map from another node, and says whether the router's own is in doubt. */
+  boolean doubtsAfterWord(ClusterMap own) {
+    long now = clock.nowNanos();
+    doubts |= own.version() > 0 && now - heardNanos > Upstreams.SILENCE_NANOS;
+    heardNanos = now;
+    return doubts;
+  }
+
+  void askForWhole(Address node) {
+    if (clock.nowNanos() - askedNanos >= ASK_GAP_NANOS) {
+      askedNanos = clock.nowNanos();
+      network.send(node, new MapMessage.Pull(0, false));
+    }
+  }
+
+  /**
+   * A version cannot be replaced. If it has two meanings, the router claims the next one, since a
+   * leader skips ahead of any version that it lacks.
+   */
+  void compare(ClusterMap own, ClusterMap whole) {
+    if (whole.version() > own.version() || whole.equals(own)) {
+      doubts = false;
+    } else if (whole.version() == own.version()) {
+      var claim = new MapMessage.Pull(own.version() + 1, false);
+      coordinators.forEach(coordinator -> network.send(coordinator, claim));
+    }
+  }
+}
