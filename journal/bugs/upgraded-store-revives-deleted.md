@@ -18,19 +18,26 @@ A count alone was rejected: a missing table with as many new ids as forgotten on
 A member that was minutes behind at the upgrade has the listing as live, and the others' rewritten stores have no row to make a tombstone from. So a rescue that RocksDB can open also stores the spans of keys that it could not read (`Holes`).
 When that copy pools another's listings, one that is older than its state, outside those spans and absent becomes a tombstone. This was tried on stores, and not on a cluster.
 
+A tester of the operator's tools then started a replaced server's old disk in such a recovery, long after a green upgrade. With the manifests lost, 508 of 1,000 deleted listings returned, since no `Holes` was stored.
+With bad bytes in listings, 12 did, since a span also covers the ids beside the bad one. So if every key in the files is sound, the rescue now stores an empty mark for each listing of which it has only the key.
+If its rows and marks are as many as the state counts, it stores `Holes` with no span.
+
+From a lead of the same tester: a second rescue that could not read a copy's flaw took it for absent, so a doubted copy could be mended into a sound one. It now stays doubted.
+
 **Still open.** Two cases, both only when the group has no sound copy and its holders are declared lost.
 
 - Every member that has the old row has also lost a table of keys, or the block that would hold the key. No fix is possible. A store in which A is live and B was deleted can differ from one in which B is live and A was deleted
   only in that table, so dropping the row can lose a live listing.
-- A member was so far behind that it has the listing as live, and the copy that goes on cannot prove it absent: the key lies in a hole, RocksDB could not open the store, or it was damaged twice.
+- A member was so far behind that it has the listing as live, and the copy that goes on cannot prove it absent: a table or log of keys is damaged or missing, or the store was damaged twice.
   Another member's proof helps only if that member pooled first.
 
 Using `Holes` for the rescue's own proof too was rejected. A read of the key also proves the absence of an id inside a hole, such as one beside a listing with a bad byte.
 
 **Test.** In `RescueTest`: `aListingThatAnEarlierReleaseDeletedIsNotRescued` and the three after it. Their set-up also lowers the group's count, as a real deletion does, and a tombstone among the spares counts as deleted.
 With that, the first passed without the rewrite, so it also asserts that no row of the listing is left.
-`aMemberThatIsBehindFillsTheHolesAndRevivesNothing` has the member that is behind.
+`aMemberThatIsBehindFillsTheHolesAndRevivesNothing` and the one after it have the member that is behind. `aCopyWhoseFlawCannotBeReadIsDoubted` has the second rescue.
 `aForgottenListingIsNotRescuedEvenIfTheTableOfKeysIsLost` is expected to fail.
 
 **Cost.** The first start after the upgrade rewrites the record store, about a quarter at a time, and needs that much spare disk. The store has one more row, and so has each flawed copy.
 A rescue with no manifest, in a cluster that an earlier release made, reads the files a third time and takes about 40 bytes of heap for each listing.
+The marks take one more reading, and a key's worth of disk each until the copy is mended or replaced.

@@ -123,6 +123,20 @@ final class Gleaning {
     return absences;
   }
 
+  /** Gives the key of every listing that was ever in the files, unless some key is damaged. */
+  void readKeys(Consumer<byte[]> reader) throws IOException {
+    if (KeyReplay.hasAllKeys(folder)) {
+      RocksScraps.read(
+          folder,
+          _ -> {},
+          (key, _, put) -> {
+            if (put && Keys.isOfKind(key, Keys.LISTING)) {
+              reader.accept(key);
+            }
+          });
+    }
+  }
+
   private void read(Consumer<Disk.Row> reader) throws IOException {
     RocksScraps.read(
         folder,

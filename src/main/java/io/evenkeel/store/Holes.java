@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Where a rescue could not read a copy's listings. Anywhere else, an id that the copy has no row
- * for was absent in that state, whatever a member that is behind has of it.
+ * Where a rescue could not read a copy's keys. Anywhere else, an id that the copy has no row or
+ * mark for was absent in that state, whatever a member that is behind has of it.
  */
 record Holes(GroupState state, List<Span> spans) {
   static final Codec<Holes> CODEC = Codec.of(Holes.class);
@@ -18,13 +18,22 @@ record Holes(GroupState state, List<Span> spans) {
     }
   }
 
+  /** The empty row that stands for a listing whose key is all that could be read. */
+  static byte[] markOf(byte[] listingKey) {
+    return Keys.asKind(Keys.HOLES, listingKey);
+  }
+
   Absences absences(Disk disk, int slot) {
     return new Absences(
         state,
-        listing -> {
-          byte[] key = Keys.listing(slot, listing.indexId(), listing.hash(), listing.id());
-          return disk.get(Disk.Table.RECORDS, key) == null
-              && spans.stream().noneMatch(span -> span.has(key));
-        });
+        slot,
+        key ->
+            disk.get(Disk.Table.RECORDS, key) == null
+                && disk.get(Disk.Table.RECORDS, markOf(key)) == null
+                && spans.stream().noneMatch(span -> span.has(key)));
+  }
+
+  Disk.Step storeIn(int slot) {
+    return RecordStore.put(Keys.of(slot, Keys.HOLES), CODEC.encode(this));
   }
 }

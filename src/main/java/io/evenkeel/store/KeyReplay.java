@@ -31,14 +31,17 @@ final class KeyReplay implements RocksScraps.Steps {
 
   /** Null unless the manifest alone is damaged. */
   static @Nullable KeyReplay of(RocksFolder folder) throws IOException {
-    if (folder.isCondemned()
-        || folder.hasSoundManifest()
-        || !folder.files().stream().allMatch(KeyReplay::hasAllItsKeys)) {
+    if (folder.isCondemned() || folder.hasSoundManifest() || !hasAllKeys(folder)) {
       return null;
     }
     var replay = new KeyReplay();
     RocksScraps.read(folder, _ -> {}, replay);
     return replay;
+  }
+
+  /** Whether no key in the folder's files is damaged. A whole file may still be missing. */
+  static boolean hasAllKeys(RocksFolder folder) throws IOException {
+    return folder.files().stream().allMatch(KeyReplay::hasAllItsKeys);
   }
 
   private static boolean hasAllItsKeys(Path file) {
@@ -77,9 +80,9 @@ final class KeyReplay implements RocksScraps.Steps {
     }
     return new Absences(
         state,
-        listing -> {
-          byte[] key = Keys.listing(slot, listing.indexId(), listing.hash(), listing.id());
-          LongLongHashMap steps = lastSteps.get(new Range(slot, listing.indexId()));
+        slot,
+        key -> {
+          LongLongHashMap steps = lastSteps.get(new Range(slot, Keys.number(key, 0)));
           return steps == null || steps.get(Hashes.of(key, 0, key.length)) % 2 == 0;
         });
   }

@@ -56,6 +56,10 @@ final class Keys {
     return ByteBuffer.wrap(key.clone()).putInt(slot).array();
   }
 
+  static byte[] asKind(int kind, byte[] key) {
+    return ByteBuffer.wrap(key.clone()).put(Integer.BYTES, (byte) kind).array();
+  }
+
   static int kindOf(byte[] key) {
     return key[Integer.BYTES];
   }

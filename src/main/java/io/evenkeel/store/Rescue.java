@@ -117,7 +117,11 @@ final class Rescue {
     }
     flush();
     if (!flawed.isEmpty()) {
-      gleaning.keep(flawed, mayHaveForgotten() ? absences() : Map.of());
+      Map<Integer, Absences> known = mayHaveForgotten() ? absences() : Map.of();
+      gleaning.keep(flawed, known);
+      if (!known.isEmpty()) {
+        narrowHoles(known);
+      }
     }
     batch.add(RecordStore.stamp(RecordStore.FORMAT, clusterId, new byte[0]));
     flush();
@@ -131,6 +135,49 @@ final class Rescue {
 
   private Map<Integer, Absences> absences() throws IOException {
     return remains == null ? gleaning.absences() : absences;
+  }
+
+  /**
+   * Marks the listings of which only the key was read. A copy that then accounts for as many as its
+   * state counts has no other holes, and so can overrule a member that still has a forgotten one.
+   */
+  private void narrowHoles(Map<Integer, Absences> known) throws IOException {
+    gleaning.readKeys(
+        key -> {
+          int group = Keys.groupIn(Keys.slotOf(key));
+          Absences had = known.get(group);
+          Spares copy = flawed.get(group);
+          if (had == null || copy == null || had.slot() != Keys.slotOf(key)) {
+            return;
+          }
+          byte[] own = Keys.movedTo(copy.slot(), key);
+          if (disk.get(Disk.Table.RECORDS, own) == null && !had.lacks().test(key)) {
+            var mark = new Disk.Row(Holes.markOf(own), new byte[0]);
+            add(List.of(RecordStore.put(mark.key(), mark.value())), mark);
+          }
+        });
+    flush();
+    flawed.forEach(
+        (group, copy) -> {
+          Absences had = known.get(group);
+          if (had != null
+              && count(copy.slot(), Keys.LISTING) + count(copy.slot(), Keys.HOLES)
+                  == had.state().size()) {
+            batch.add(new Holes(had.state(), List.of()).storeIn(copy.slot()));
+          }
+        });
+  }
+
+  /** The rows of that kind that belong to some index. */
+  private long count(int slot, int kind) {
+    long rows = 0;
+    try (Disk.Cursor cursor =
+        disk.cursor(Disk.Table.RECORDS, Keys.of(slot, kind, 0), Keys.of(slot, kind + 1))) {
+      while (cursor.next() != null) {
+        rows++;
+      }
+    }
+    return rows;
   }
 
   private boolean wasDropped(int group) {
@@ -197,14 +244,9 @@ final class Rescue {
     boolean allRead = missed.isEmpty();
     Flaw flaw = copyLog(remains, slot, state, allRead);
     if (remains.lacks(Keys.of(slot, Keys.FLAW)) && (!allRead || listings == state.size())) {
-      absences.put(
-          Keys.groupIn(slot),
-          new Absences(
-              state,
-              each -> remains.lacks(Keys.listing(slot, each.indexId(), each.hash(), each.id()))));
+      absences.put(Keys.groupIn(slot), new Absences(state, slot, remains::lacks));
       if (flaw != Flaw.NONE && mayHaveForgotten()) {
-        byte[] holes = Holes.CODEC.encode(new Holes(state, missed));
-        batch.add(RecordStore.put(Keys.of(slot, Keys.HOLES), holes));
+        batch.add(new Holes(state, missed).storeIn(slot));
       }
     }
     return flaw;
@@ -213,7 +255,10 @@ final class Rescue {
   /** Ends the copying, and judges the copy. */
   private Flaw copyLog(RocksRemains remains, int slot, GroupState state, boolean allRead) {
     byte[] earlier = remains.get(Keys.of(slot, Keys.FLAW));
-    boolean wasDoubted = earlier != null && RecordStore.FLAW.decode(earlier) == Flaw.DOUBTED;
+    boolean wasDoubted =
+        earlier == null
+            ? !remains.lacks(Keys.of(slot, Keys.FLAW))
+            : RecordStore.FLAW.decode(earlier) == Flaw.DOUBTED;
     if (!copyUnapplied(remains, slot, state) || remains.doubted() || wasDoubted) {
       return Flaw.DOUBTED;
     }

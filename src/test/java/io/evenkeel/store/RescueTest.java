@@ -522,6 +522,49 @@ class RescueTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesItWhenAllKeysAreReadableButNoListingIs(boolean withManifest) throws IOException {
+    forgetADeletion();
+    open().close();
+    for (Path file : new RocksFolder(folder).files()) {
+      if (file.toString().endsWith(".blob")) {
+        String text = Files.readString(file, ISO_8859_1);
+        Files.writeString(file, text.replace("<id-", "<ID-"), ISO_8859_1);
+      }
+    }
+    new RocksFolder(folder).markDamaged("by a test", false);
+    if (!withManifest) {
+      Files.delete(folder.resolve("CURRENT"));
+    }
+
+    try (RecordStore store = open()) {
+      assertThat(liveSpares(store)).isEmpty();
+      List<Listing> pooled = IDS.stream().map(id -> listing(id, 1, 0)).toList();
+      RecordStore.writeNow(store.disk(), new GroupRepair(store, 0, logOf(store, 0)).pool(pooled));
+
+      assertThat(liveSpares(store)).hasSameElementsAs(IDS.subList(1, LISTINGS));
+      goOnFrom(store, 0);
+      try (var rest = store.cursor(Keys.of(0, Keys.HOLES), Keys.slot(1))) {
+        assertThat(rest.next()).isNull();
+      }
+    }
+  }
+
+  @Test
+  void aCopyWhoseFlawCannotBeReadIsDoubted() throws IOException {
+    try (RecordStore store = open()) {
+      RecordStore.writeNow(store.disk(), List.of(RecordStore.mark(0, Flaw.DOUBTED)));
+    }
+    open().close();
+    flipAfter(file(".sst"), "", 5);
+    new RocksFolder(folder).markDamaged("by a test", false);
+
+    try (RecordStore store = open()) {
+      assertThat(store.flaw(0)).isEqualTo(Flaw.DOUBTED);
+    }
+  }
+
   @Test
   void aListingWhoseTableIsMissingIsNotTakenForDeleted() throws IOException {
     forgetADeletion();
