@@ -14,7 +14,7 @@ Afterwards it gave a 404 for a listing in a new index, listed pins that no other
 
 **Rejected.** Skipping ahead after every restart of most coordinators. The leader would no longer notice a running server's higher version, and would lose the drains and generations that it takes from that server's map.
 
-**Not covered.** A paused server is compared by its [fingerprint](maps-fork-behind-stale-servers.md), which leaves out the servers' states and the generations. Whether it can keep a map that differs only in those was not tried.
+**Not covered.** [Servers that were paused too](paused-server-forks-its-map.md), and a router that takes its map from them.
 
 **Test.** `LostMapTest.aRouterThatWasCutOffWhileAnOlderMapReachedItsVersionTakesThatMap`.
 

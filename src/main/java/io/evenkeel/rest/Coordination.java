@@ -193,7 +193,7 @@ public final class Coordination {
         .filter(awaited -> !awaited.isEmpty())
         .map(
             awaited ->
-                "The coordinators have restarted, and change no index and add no server until they have compared their map with that of %s. Start any that is down, or use declare-lost if its disk is gone for good."
+                "The coordinators have restarted, and change no index or pin and add no server until they have compared their map with that of %s. Start any that is down, or use declare-lost if its disk is gone for good."
                     .formatted(Health.names(awaited)))
         .findAny();
   }

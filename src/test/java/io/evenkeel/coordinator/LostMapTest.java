@@ -11,6 +11,7 @@ import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -448,6 +449,26 @@ class LostMapTest {
     rig.world.runFor(LONG);
 
     assertThat(router.maps().current()).isEqualTo(rig.leadersMap());
+  }
+
+  @Test
+  @KnownBug("paused-server-forks-its-map")
+  void aServerThatWasCutOffWhileAnOlderMapPassedItsVersionEndsWithTheLeadersMap() {
+    List<byte[]> backup = stores();
+    Group group = rig.leadersMap().group(1);
+    apply(new Command.PublishGeneration(1, group.epoch(), group.generation() + 1));
+    rig.world.runFor(Duration.ofSeconds(3));
+    ClusterMap kept = servers.getFirst().maps().current();
+    servers.forEach(server -> rig.world.isolate(server.node().self()));
+    client.node().crash(false);
+    THREE.forEach(i -> restart(i, backup.get(i)));
+    client = rig.follower(new Address("router-0", 1), List.of());
+    climbPast(kept);
+
+    rig.world.heal();
+    rig.world.runFor(LONG);
+
+    assertThat(servers).allMatch(server -> server.maps().current().equals(rig.leadersMap()));
   }
 
   @Test
