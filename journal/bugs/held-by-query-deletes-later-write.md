@@ -12,12 +12,18 @@ A long delete needed no fault for it: each page found what had been written mean
 
 **Fix.** When it settles the earlier writes, each leader tells it where its request came among the index's versions (`Horizon`). A hit from there on is a conflict. One that is surely a new listing is passed over.
 
+A tester of the fix found three faults in it, each every time.
+
+- Earlier writes through another router were conflicts, if this one had been idle for 13 s: its reading of the leader's clock had drifted. The leader now declines so vague a date, and the next attempt has a fresh one.
+- Writes that were pipelined before the query were conflicts, since everything after the first later request was doubted. The horizon now lists the doubtful spans.
+- Listings that a later update had found unchanged were still deleted. The leader now refuses those deletes, as far as it remembers the ids.
+
 **Considered and dropped.** Its deletes could have yielded as plain writes do, but members remember arrivals for two minutes, so a longer task would have been refused altogether.
 Refusing a query that was slow to start would have failed it whenever one group of thousands was changing its leader, and would not have helped a long one.
 
 **The same mistake elsewhere.** An update by query writes the source that is there. A reindex is meant to replace what its destination has, as in OpenSearch.
 
-**Test.** `LongOperationsIT.aDeleteByQuerySparesWhatIsWrittenWhileItRuns` and `TwoRoutersIT.norDoesOneThatWaitedInAFrozenRoutersSocket` failed without it. `HeldUpWritesTest.aHorizonPartsTheVersionsOfEarlierAndLaterRequests` has a change of leader.
+**Test.** `LongOperationsIT.aDeleteByQuerySparesWhatIsWrittenWhileItRuns` and `TwoRoutersIT.norDoesOneThatWaitedInAFrozenRoutersSocket` failed without it. `HeldUpWritesTest.aHorizonPartsTheVersionsOfEarlierAndLaterRequests` has a change of leader, and the three tests after it have the tester's cases.
 
-**Cost.** A match that is edited during the delete is a conflict, where it used to be deleted. So is a listing that an edit makes match, which OpenSearch would not see.
+**Cost.** A match that is edited during the delete is a conflict, where it used to be deleted. So is a listing that an edit makes match, or a new one with an external version or over a tombstone, which OpenSearch would not see. A listing does not record when it was made.
 A leader that started after the request came cannot date its versions, so all its matches are conflicts. A write by query logs one empty entry for each index and group, and not just for each group.

@@ -9,8 +9,8 @@ Kind: wrong answer
 
 **Cause.** After a change of mapping a search was planned again once. The second plan could be outdated too, and was then run on a listing that had the field.
 
-**Fix.** `NewerListings` looks at every result. If a shown listing was written under a later mapping than the plan's, the search must read the same under the newest, and that listing must still match. Otherwise it is planned and run again. Other new fields cause no further try. A search that shows no such listing is left alone, so a total or a facet can still count one by the older reading.
+**Fix.** `NewerListings` looks at every result. If a shown listing was written under a later mapping than the plan's, the search must read the same under the newest, and that listing must still match. Otherwise it is planned and run again. Other new fields cause no further try. The same check follows any search during which the router has heard of a later mapping, since a total or a facet may have counted such a listing. That part comes from reading the code, and has no test.
 
 **Test.** `NewFieldsIT` failed without it, for searches and for scrolls.
 
-**Cost.** Every search compares one number for each hit. One that meets a newer listing is parsed twice more. It is a 503 if ten tries in a row each meet a listing with a new field that changes its meaning, as any new field does for a query of all fields.
+**Cost.** Every search compares one number for each hit. One that meets a newer listing is parsed twice more. It is a 503 if ten tries in a row each meet a new field that changes its meaning, as any new field does for a query of all fields.

@@ -98,7 +98,9 @@ public sealed interface ClientMessage extends Message {
     UNEVEN,
     NO_INDEX,
     OLD_MAPPING,
-    /** One of its ids was written after it was sent, or another part waits to write it. */
+    /**
+     * One of its ids may have been written after it was sent, or another part waits to write it.
+     */
     OVERTAKEN;
 
     /** Whether only checking the writes against a newer map can help. */

@@ -2,17 +2,25 @@ package io.evenkeel.replication;
 
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Place;
+import java.util.List;
 
 /**
  * Where a request came among the versions of one index and group. It holds for as long as the
  * request runs, whoever leads.
  *
- * @param doubtful no version before this is the work of a request that came well after it
+ * @param doubtful the versions before {@code later} that may be the work of requests that came well
+ *     after it
  * @param later every version from this on was logged after it came
  */
-public record Horizon(Place doubtful, Place later) {
+public record Horizon(List<Span> doubtful, Place later) {
+  /** The places from one up to just before another. */
+  public record Span(Place from, Place to) {}
+
   public boolean mayPrecede(Listing version) {
-    return Place.of(version).compareTo(doubtful) >= 0;
+    Place place = Place.of(version);
+    return place.compareTo(later) >= 0
+        || doubtful.stream()
+            .anyMatch(span -> place.compareTo(span.from) >= 0 && place.compareTo(span.to) < 0);
   }
 
   /** Whether the listing was surely added after the request came. */

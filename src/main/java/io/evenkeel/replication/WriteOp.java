@@ -57,6 +57,17 @@ public record WriteOp(
     return arrival != null && arrival.yields();
   }
 
+  /**
+   * Whether it is a delete by query's. Its {@link Horizon} tells it of later versions, but not of a
+   * later update that found a version unchanged.
+   */
+  public boolean yieldsOnlyToNoops() {
+    return arrival != null
+        && !arrival.yields()
+        && kind == Kind.DELETE
+        && condition instanceof Condition.IfSeqNo;
+  }
+
   public WriteOp arrived(Arrival when) {
     return new WriteOp(
         kind,

@@ -195,21 +195,61 @@ class HeldUpWritesTest {
     if (failover) {
       rig.kill(rig.leader());
     }
-    Horizon horizon = rig.await(rig.router.settleAll(rig.indexId(), request, Permit.ALWAYS)).get(0);
+    Horizon horizon = horizon(request);
     Stream.of("d", "e", "e").forEach(id -> written(write(rig.otherRouter, rig.op(id, "later"))));
 
-    List<Listing> stored =
-        rig
-            .await(
-                rig.router.read(
-                    rig.indexId(), List.of("a", "b", "c", "d", "e"), Duration.ofSeconds(5)))
-            .stream()
-            .map(result -> ((ReadResult.Found) result).listing())
-            .toList();
+    List<Listing> stored = stored("a", "b", "c", "d", "e");
     assertThat(stored.stream().filter(horizon::mayPrecede).map(Listing::id))
         .containsExactly("a", "c", "d", "e");
     assertThat(stored.stream().filter(horizon::precedesAllOf).map(Listing::id))
         .containsExactly("d");
+  }
+
+  @Test
+  void aHorizonDoubtsNoEarlierRequestThatWasLoggedAfterALaterOne() {
+    WriteOp pipelined = arrived(rig.router, rig.op("b", "earlier"));
+    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
+    rig.run(1);
+    written(write(rig.otherRouter, rig.op("a", "meanwhile")));
+    written(rig.write(pipelined));
+
+    assertThat(stored("a", "b").stream().map(horizon(request)::mayPrecede))
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void norOneThatCameJustBeforeThoughItsRouterWasLongIdle() {
+    written(write(rig.router, rig.op("b", "for a reading of the leader's clock")));
+    rig.run(25);
+    written(write(rig.otherRouter, rig.op("a", "earlier")));
+
+    Horizon horizon = horizon(new WriteOp.Arrival(rig.nowNanos(rig.router), false));
+
+    assertThat(stored("a", "b")).noneMatch(horizon::mayPrecede);
+  }
+
+  @Test
+  void aDeleteByQuerySparesAListingThatALaterUpdateFoundUnchanged() {
+    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
+    rig.run(1);
+    settle(List.of("a"));
+
+    for (Listing hit : stored("a", "b")) {
+      var found = new Condition.IfSeqNo(hit.seqNo(), hit.term());
+      rig.write(WriteOp.delete(rig.indexId(), 1, hit.id(), found).arrived(request));
+    }
+
+    assertThat(Stream.of("a", "b").map(rig::get)).containsExactly("first", "absent");
+  }
+
+  private Horizon horizon(WriteOp.Arrival request) {
+    return rig.await(rig.router.settleAll(rig.indexId(), request, Permit.ALWAYS)).get(0);
+  }
+
+  private List<Listing> stored(String... ids) {
+    return rig.await(rig.router.read(rig.indexId(), List.of(ids), Duration.ofSeconds(5))).stream()
+        .map(result -> ((ReadResult.Found) result).listing())
+        .toList();
   }
 
   /** The leader remembers the id, has forgotten it for others, or has died. */

@@ -133,8 +133,10 @@ class LongOperationsIT {
 
     send("PUT", "/jobs/_mapping", "{'properties': {'note': {'type': 'text'}}}");
 
-    assertEndedWholeOrSaidWhy(finished(task), "deleted", LISTINGS / 3);
+    JsonNode ended = finished(task);
+    assertEndedWholeOrSaidWhy(ended, "deleted", LISTINGS / 3);
     send("POST", "/jobs/_refresh", "");
+    assertThat(count("n:0")).isEqualTo(LISTINGS / 3 - ended.at("/response/deleted").asInt());
     assertThat(count("-n:0")).isEqualTo(2 * LISTINGS / 3);
   }
 
@@ -159,8 +161,14 @@ class LongOperationsIT {
 
     send("PUT", "/jobs/_mapping", "{'properties': {'note': {'type': 'text'}}}");
 
+    send("PUT", "/jobs/_doc/9", "{'n': 0, 'note': 'withdrawn'}");
+
     JsonNode ended = finished(task);
+    cluster.send("POST", "/whole/_refresh", "");
+    JsonNode copies = cluster.send("GET", "/whole/_search?size=100", "").json();
     cluster.send("DELETE", "/whole", "");
+    assertThat(copies.at("/hits/hits")).hasSize(ended.at("/response/created").asInt());
+    assertThat(copies.toString().contains("withdrawn")).isEqualTo(!stops);
     assertThat(ended.toString().contains("given a field")).as("%s", ended).isEqualTo(stops);
     assertEndedWholeOrSaidWhy(ended, "created", LISTINGS);
   }

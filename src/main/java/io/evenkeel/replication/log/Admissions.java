@@ -98,6 +98,13 @@ public final class Admissions {
     if (host.now() - attempt.expiresNanos() >= 0) {
       return Obstacle.EXPIRED;
     }
+    Horizon horizon = horizon(member, attempt, part);
+    if (horizon != null
+        && !horizon.doubtful().isEmpty()
+        && host.now() - attempt.sentAfterNanos() > Timing.SIMULTANEOUS) {
+      // So vague a date would cast doubt on earlier writes. The next attempt has a fresh one.
+      return Obstacle.OVERTAKEN;
+    }
     if (receipt == null) {
       int[] candidates = leader.moves().candidates();
       Obstacle obstacle =
@@ -117,8 +124,7 @@ public final class Admissions {
       return Obstacle.TOO_FEW_REPLICAS;
     }
     RequestId number = attempt.attempt();
-    leader.acknowledgeLater(
-        receipt, horizon(member, attempt, part), verdict -> reply(from, number, List.of(verdict)));
+    leader.acknowledgeLater(receipt, horizon, verdict -> reply(from, number, List.of(verdict)));
     return null;
   }
 

@@ -135,7 +135,7 @@ final class Sequencer {
       return Versions.conflict(before);
     }
     Optional<Arrivals.Time> later = laterRequest(op, before);
-    if (later.isPresent() && op.yields()) {
+    if (later.isPresent() && givesWay(op, before)) {
       late.add(op.id());
       return Receipt.Item.LATE;
     }
@@ -182,6 +182,14 @@ final class Sequencer {
         : member.arrivals.follower(before, times.apply(op.arrival()), member.host.now());
   }
 
+  private boolean givesWay(WriteOp op, @Nullable Listing before) {
+    return op.yields()
+        || (op.yieldsOnlyToNoops()
+            && before != null
+            && member.arrivals.isSettledAfter(
+                before, times.apply(Objects.requireNonNull(op.arrival()))));
+  }
+
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {
     return op.source() == null && (before == null || before.deleted());
   }
@@ -203,7 +211,7 @@ final class Sequencer {
       Listing before = stored(op, hash);
       bytes += before == null || before.source() == null ? 0 : before.source().length;
       if (Versions.allow(op, before)
-          && !(op.yields() && laterRequest(op, before).isPresent())
+          && !(givesWay(op, before) && laterRequest(op, before).isPresent())
           && !isWordless(op, before)) {
         steps.add(stepOf(op, hash, before));
       }

@@ -8,6 +8,7 @@ import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Marks;
 import io.evenkeel.store.Place;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -155,15 +156,23 @@ public final class Arrivals {
 
   /** Takes a request that came before the log {@linkplain #reached reached} its present end. */
   public Horizon horizon(long indexId, Time request) {
-    TreeMap<Place, Note> notes = byIndex.getOrDefault(indexId, new TreeMap<>());
-    Place doubtful = Place.FIRST;
-    for (Map.Entry<Place, Note> note : notes.entrySet()) {
+    var doubtful = new ArrayList<Horizon.Span>();
+    Place from = Place.FIRST;
+    for (Map.Entry<Place, Note> note : byIndex.getOrDefault(indexId, new TreeMap<>()).entrySet()) {
       if (note.getValue().request.isWellAfter(request)) {
-        break;
+        boolean adjoins = !doubtful.isEmpty() && doubtful.getLast().to().equals(from);
+        doubtful.add(
+            new Horizon.Span(adjoins ? doubtful.removeLast().from() : from, note.getKey()));
       }
-      doubtful = note.getKey();
+      from = note.getKey();
     }
-    return new Horizon(doubtful, notes.isEmpty() ? Place.FIRST : notes.lastKey());
+    return new Horizon(doubtful, from);
+  }
+
+  /** Whether a request that came well after this one is known to have settled that id. */
+  public boolean isSettledAfter(Listing stored, Time request) {
+    Note note = settled.get(new Id(stored.indexId(), stored.hash()));
+    return note != null && note.request.isWellAfter(request);
   }
 
   /** Merges each index's old notes into one, and its oldest if there are too many. */

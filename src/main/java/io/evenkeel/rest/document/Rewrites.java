@@ -8,6 +8,7 @@ import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.index.Indexes;
@@ -70,10 +71,7 @@ public record Rewrites(
             return null;
           }
           if (horizon.mayPrecede(hit)) {
-            throw ApiException.conflict(
-                "["
-                    + hit.id()
-                    + "]: version conflict, the document was written after the request came");
+            throw writtenLater(hit.id());
           }
           if (stored != null && stored.seqNo() == hit.seqNo() && !matches.test(stored)) {
             LOG.warn(
@@ -173,13 +171,17 @@ public record Rewrites(
     var results = new HashMap<String, Result>();
     for (int i = 0; i < actions.size(); i++) {
       Outcome outcome = outcomes.get(i);
-      results.put(
-          actions.get(i).id(),
-          new Result(
-              outcome instanceof Outcome.Failed(ApiException error) ? error : null,
-              outcome.status() == 201));
+      String id = actions.get(i).id();
+      ApiException error = outcome instanceof Outcome.Failed(ApiException why) ? why : null;
+      boolean late = error != null && WriteErrors.LATE.reason().equals(error.getMessage());
+      results.put(id, new Result(late ? writtenLater(id) : error, outcome.status() == 201));
     }
     return results;
+  }
+
+  private static ApiException writtenLater(String id) {
+    return ApiException.conflict(
+        "[" + id + "]: version conflict, the document was written after the request came");
   }
 
   private Action ifUnchanged(Action.Type type, Listing read, Bytes body) {

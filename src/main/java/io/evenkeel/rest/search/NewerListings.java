@@ -20,8 +20,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a search from showing a listing that it may have misjudged: one that was written under a
- * later mapping than its plan's, and so may have a field that the plan takes for unmapped.
+ * Keeps a search from showing or counting a listing that it may have misjudged: one that was
+ * written under a later mapping than its plan's, and so may have a field that the plan takes for
+ * unmapped.
  *
  * @param planned the index as the search's plan knew it
  * @param reading the search's plan under a mapping, with no statistics
@@ -54,14 +55,12 @@ record NewerListings(
 
   /** The same result, or else a 503. */
   CompletableFuture<SearchResult> check(SearchResult result, Executor caller) {
-    int version = newestShown(result);
-    if (version <= planned.info().mappingVersion()) {
+    int heard = indexes.reopen(planned).info().mappingVersion();
+    int shown = newestShown(result);
+    if (Math.max(heard, shown) <= planned.info().mappingVersion()) {
       return completedFuture(result);
     }
-    CompletableFuture<?> known =
-        version <= indexes.reopen(planned).info().mappingVersion()
-            ? completedFuture(null)
-            : coordination.latest();
+    CompletableFuture<?> known = shown <= heard ? completedFuture(null) : coordination.latest();
     return known.thenApplyAsync(
         _ -> {
           if (!holdsUnder(indexes.reopen(planned), result)) {

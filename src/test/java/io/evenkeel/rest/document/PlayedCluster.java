@@ -203,8 +203,7 @@ final class PlayedCluster {
     if (failure != null) {
       throw failure.toException();
     }
-    var end = new Place(Long.MAX_VALUE, 0);
-    return Map.of(0, new Horizon(end, end));
+    return Map.of(0, new Horizon(List.of(), new Place(Long.MAX_VALUE, 0)));
   }
 
   private WriteResult admit(WriteOp op) {

@@ -88,6 +88,19 @@ class PagingIT {
   }
 
   @Test
+  @KnownBug("constant-score-cursor-outlives-a-new-field")
+  void alsoIfItsQueryWeighsNoTerm() {
+    create("jobs");
+    String query =
+        "{'bool': {'must': {'match_all': {}}, 'should': {'match': {'note': {'query': '', 'zero_terms_query': 'all'}}}}}";
+    JsonNode paged = after("jobs", query, null).orThrow().json();
+
+    jobs.send("PUT", "/jobs/_mapping", "{'properties': {'note': {'type': 'text'}}}");
+
+    assertEnded(after("jobs", query, paged));
+  }
+
+  @Test
   void aCursorOfOtherIndexesIsRefused() {
     List.of("east", "west", "north").forEach(this::create);
 
