@@ -9,7 +9,8 @@ Kind: wrong answer
 
 **Cause.** A server answers once for its own shares and those that it covers, and cut their values together at one server's limit.
 
-**Fix.** The limit is multiplied by the number of owners in the answer (`Plan.forOwners`). If that makes more buckets than an answer may have, it is cut as before, with its error bound.
+**Fix.** The limit is multiplied by the number of owners in the answer (`Plan.forOwners`). If that takes the answer past a limit, it is cut as before, with its error bound.
+At first only the limit on buckets counted. A tester of the fix found a facet of over 8 MiB that was a 400 while a server was away.
 
 **Test.** `CoveredFacetsTest`.
 

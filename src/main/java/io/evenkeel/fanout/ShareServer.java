@@ -8,7 +8,6 @@ import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.query.result.AnswerWriter;
@@ -215,7 +214,7 @@ public final class ShareServer {
     return (int) shares.stream().mapToInt(Share::owner).distinct().count();
   }
 
-  /** Where several owners' buckets are too many for one answer, it is cut as one owner's is. */
+  /** Where several owners' buckets take one answer past a limit, it is cut as one owner's is. */
   private static void run(
       Plan asked, int owners, ShareIndex.Snapshot snapshot, AnswerWriter writer) {
     Plan plan = owners == 1 ? asked : asked.forOwners(owners);
@@ -224,7 +223,7 @@ public final class ShareServer {
       snapshot.search(plan, writer);
       writer.end();
     } catch (ApiException failure) {
-      if (owners > 1 && failure.type().equals(AggPlan.TOO_MANY_BUCKETS)) {
+      if (!plan.equals(asked)) {
         run(asked, 1, snapshot, writer);
       } else {
         writer.fail(failure);

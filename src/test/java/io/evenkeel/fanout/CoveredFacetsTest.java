@@ -15,7 +15,9 @@ import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AggPartial;
+import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.query.result.AnswerWriter;
+import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
@@ -33,6 +35,9 @@ class CoveredFacetsTest {
   private static final IndexInfo INDEX =
       new IndexInfo(1, "jobs", Schema.define(MAPPINGS.getBytes(UTF_8)), 1, 0);
 
+  /** So many values take all the room that one answer may have. */
+  private static final int HEAVY = 150;
+
   @Test
   void aFacetThatIsExactForEachOwnerIsExactThoughOneIsCovered() {
     AggPartial.Terms tags = tags(100, 1);
@@ -44,6 +49,11 @@ class CoveredFacetsTest {
   @Test
   void aCoverWithTooManyBucketsIsCutAndNotRefused() {
     assertThat(tags(400, 100).errorBound()).isPositive();
+  }
+
+  @Test
+  void soIsOneWithTooManyBytes() {
+    assertThat(tags(HEAVY, 1).errorBound()).isPositive();
   }
 
   /** The first of some equal facets, within a filter. */
@@ -81,7 +91,11 @@ class CoveredFacetsTest {
                 router.nowNanos() + FanOut.LONGEST_WAIT.toNanos());
     assertThat(world.runUntil(answer::isDone, FanOut.LONGEST_WAIT)).isTrue();
     assertThat(answer.join().coverage().missing()).isEmpty();
-    var filtered = (AggPartial.Buckets) answer.join().partial().aggs().getFirst();
+    return tagsIn(answer.join().partial());
+  }
+
+  private static AggPartial.Terms tagsIn(Partial found) {
+    var filtered = (AggPartial.Buckets) found.aggs().getFirst();
     return (AggPartial.Terms) filtered.subs().getFirst().getFirst();
   }
 
@@ -101,7 +115,11 @@ class CoveredFacetsTest {
           listings.add(new Listing(1, n, id, source, 1, false, 1, 1, 1, Owner.of(share.owner())));
         }
       }
-      answer.write(listings.search(plan));
+      Partial found = listings.search(plan);
+      if (values == HEAVY && tagsIn(found).keys().size() > HEAVY) {
+        answer.expectKeys(AnswerRoom.ofHeap().mostBytes());
+      }
+      answer.write(found);
     }
 
     @Override
