@@ -103,7 +103,31 @@ final class Prober {
               .whenCompleteAsync(
                   (_, failure) -> unreachable.set(server.id(), isRefusal(failure)), loop),
           loop,
-          reply -> answered(server, reply, askedNanos, patience));
+          reply ->
+              weigh(
+                  server,
+                  census,
+                  reply,
+                  counted -> answered(server, counted, askedNanos, patience)));
+    }
+  }
+
+  /**
+   * Changes to indexes wait for every server that is up. So if no group has a server in sync, and
+   * it answers only through another coordinator, that counts as silence while the servers miss it.
+   */
+  private void weigh(
+      ServerInfo server,
+      Census census,
+      Probe.@Nullable Reply reply,
+      Consumer<Probe.@Nullable Reply> then) {
+    if (reply == null || census.isInSyncAnywhere(server.id()) || !calls.misses(server.address())) {
+      then.accept(reply);
+    } else {
+      Replies.onLoop(
+          Witnesses.miss(server.id(), census, calls),
+          loop,
+          missed -> then.accept(Boolean.TRUE.equals(missed) ? null : reply));
     }
   }
 

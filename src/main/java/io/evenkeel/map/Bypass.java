@@ -73,6 +73,11 @@ public final class Bypass {
                 .thenApply(Result::new));
   }
 
+  /** Whether the last direct call to that node failed. */
+  public boolean misses(Address node) {
+    return missed.contains(node);
+  }
+
   /** As {@link Calls#call}. A knock has the whole timeout too. */
   public <R> CompletableFuture<R> call(Address to, Passable<R> request, Duration timeout) {
     return missed.contains(to)

@@ -1,0 +1,65 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.runtime.Address;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A server that the leading coordinator reaches only through another. */
+class WalledOffServerTest {
+  private static void cut(Outages run, Address server, Stream<Address> others) {
+    others
+        .filter(other -> !other.equals(server))
+        .forEach(
+            other -> {
+              run.world.cut(server, other);
+              run.world.cut(other, server);
+            });
+  }
+
+  private static Address coordinator(Outages run, int placesAfterLeader) {
+    int index = (run.cluster.coordinators.leader() + placesAfterLeader) % 3;
+    return run.cluster.config.coordinators().get(index);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void itIsDownAndIsReplacedWhileNoOtherServerReachesIt(int id) {
+    var run = new Outages(id, 6, 1, 24).settle();
+    Address spared = coordinator(run, 1);
+    cut(
+        run,
+        run.cluster.map().server(id).address(),
+        run.cluster.addresses().stream().filter(each -> !each.equals(spared)));
+    run.runMillis(15_000);
+
+    for (int second = 0; second < 120; second++) {
+      assertThat(run.cluster.map().server(id).live()).isFalse();
+      run.runMillis(1_000);
+    }
+    assertThat(run.cluster.map().groups())
+        .allMatch(group -> !group.members().contains(id) && group.inSync().size() == 3);
+
+    run.world.heal();
+    run.runMillis(15_000);
+    assertThat(run.cluster.map().server(id).live()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void itRejoinsOnceTheOtherServersReachItAgain(int id) {
+    var run = new Outages(id, 6, 1, 24).settle();
+    Address server = run.cluster.map().server(id).address();
+    cut(run, server, run.cluster.addresses().stream());
+    run.runMillis(20_000);
+    assertThat(run.cluster.map().server(id).live()).isFalse();
+
+    run.world.heal();
+    cut(run, server, Stream.of(coordinator(run, 0)));
+
+    run.cluster.awaitRest(Duration.ofSeconds(30));
+  }
+}
