@@ -8,6 +8,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.CoordinatorCalls.Standing;
+import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapFeed;
 import io.evenkeel.map.MapState;
 import io.evenkeel.map.Probe;
@@ -225,9 +226,12 @@ public final class Coordinator {
   }
 
   private void heard(Address from, long version) {
+    RaftRunner runner = membership.runner();
     Leadership duties = leadership();
     if (duties != null) {
       duties.heard(from, version);
+    } else if (runner != null && runner.inTouch() && runner.map().lineage().equals(Lineage.LOST)) {
+      passOffer(from); // The leader waits to hear from any server, and may miss them all.
     }
   }
 

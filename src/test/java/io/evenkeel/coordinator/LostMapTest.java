@@ -268,6 +268,26 @@ class LostMapTest {
   }
 
   @Test
+  void soItDoesThoughTheNewLeaderMissesThem() {
+    servers.forEach(server -> rig.world.isolate(server.node().self()));
+    THREE.forEach(i -> restart(i, EMPTY));
+    rig.world.runFor(Duration.ofSeconds(4));
+    THREE.forEach(i -> rig.await(client.coordinators().declareLost(i)));
+    rig.world.runFor(LONG);
+    Address leader = rig.cluster.coordinators().get(rig.coordinators.leader());
+    rig.world.heal();
+    for (Rig.Follower server : servers) {
+      rig.world.cut(leader, server.node().self());
+      rig.world.cut(server.node().self(), leader);
+    }
+
+    rig.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(rig.leadersMap().indexes()).extracting(IndexInfo::name).containsExactly("first");
+    create("next");
+  }
+
+  @Test
   void aDeletionCountsWhicheverSideKnowsOfIt() {
     create("second");
     create("third");
