@@ -21,3 +21,8 @@ Having the coordinators judge was considered. They cannot tell an eviction from 
 **Still open.** The choice is made once. If the server that stayed is itself cut off before a new member has its copy, which takes over 10 s, the group's writes wait for the links.
 The evicted peer has every acknowledged write, but the map lets it take over only from a run that has provably stopped, and only after it has heard from that server.
 Relaxing either rule risks lost data to cure a stall, and was not tried. `OneWayCutsTest.norIsOneThatLosesItsOtherLinksJustAfterItHasEvictedItsPeer` is expected to fail.
+
+A tester of this fix found a second way there. If the coordinators are away for 3 s when the cut begins, the question gets no answer, both members propose, and the first proposal to reach the returning leader wins.
+2 to 8 of 24 groups were left to the cut-off server. `OneWayCutsTest.norIsOneThatIsCutOffWhileTheCoordinatorsAreOutOfReach` is expected to fail.
+No fix was tried. Having a server that hears nobody always wait would delay the last survivor of three servers beyond its lease, and fail its searches.
+The better way is to withdraw a waiting proposal until the question has been put again, which changes every eviction in a set of two.

@@ -70,6 +70,19 @@ class OneWayCutsTest {
     assertItGivesUpItsGroupsWhenCutOff(run, run.cluster.map().group(0).leader());
   }
 
+  @Test
+  @KnownBug("cut-off-server-keeps-its-pairs")
+  void norIsOneThatIsCutOffWhileTheCoordinatorsAreOutOfReach() {
+    for (int id = 0; id < 6; id++) {
+      var run = new Outages(1, new SimCluster.Shape(3, 6, 1, 24, 2, 2)).settle();
+      run.cluster.addresses().forEach(run.world::isolate);
+      run.runMillis(4_000);
+      run.world.heal();
+
+      assertItGivesUpItsGroupsWhenCutOff(run, id);
+    }
+  }
+
   private static void assertItGivesUpItsGroupsWhenCutOff(Outages run, int id) {
     ClusterMap map = run.cluster.map();
     var alone = map.server(id);
