@@ -9,7 +9,7 @@ Kind: other
 
 **Cause.** The client passed over only a URL that refused a connection, and a frozen router's kernel accepts. Half of the retries went to B again, and two timeouts use up a batch's patience.
 
-**Fix.** At a command's start, and after a timeout, every one of several URLs is sent a `HEAD /`, and has no turn until it has answered. Silent ones are asked again every 10 s. The one that timed out also rests for five minutes while another answers, since a bad path can pass probes and no pages. All commands share that client, `export` too.
+**Fix.** At a command's start, and after a timeout, every one of several URLs is sent a `HEAD /`, and has no turn until it has answered. Silent ones are asked again every 10 s. The one that timed out also rests for five minutes, [unless another fails](resting-router-starves-load.md), since a bad path can pass probes and no pages. All commands share that client, `export` too.
 
 **Elsewhere.** A reply could also [stop part way](export-hangs.md).
 

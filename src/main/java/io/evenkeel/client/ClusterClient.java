@@ -83,6 +83,11 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
+  /** Gives the URLs that have timed out their turns again, as when the others do no better. */
+  public void endRests() {
+    urls.endRests();
+  }
+
   /** Whether a failure proves that the request reached nobody. */
   public static boolean neverSent(Throwable failure) {
     return failure instanceof ConnectException

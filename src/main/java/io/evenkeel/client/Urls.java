@@ -63,6 +63,10 @@ final class Urls {
     }
   }
 
+  synchronized void endRests() {
+    lateAtNanos.clear();
+  }
+
   synchronized void doubtAll() {
     if (all.size() > 1) {
       doubtedAtNanos = System.nanoTime();

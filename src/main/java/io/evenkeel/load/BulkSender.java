@@ -96,7 +96,7 @@ record BulkSender(Target target, Purpose purpose, Tally tally) {
       }
       explain(conflicts);
       if (!again.isEmpty()) {
-        retry.pause(trouble);
+        retry.pause(target.client(), trouble);
       }
       return again;
     }

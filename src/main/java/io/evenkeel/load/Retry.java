@@ -5,6 +5,7 @@ import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import io.evenkeel.local.Wait;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -43,8 +44,12 @@ final class Retry {
       } catch (CommandException noReply) {
         trouble = String.valueOf(noReply.getMessage());
         inDoubt |= !ClusterClient.neverSent(noReply);
+        if (noReply.getCause() instanceof HttpTimeoutException) {
+          sleep(trouble);
+          continue;
+        }
       }
-      pause(trouble);
+      pause(client, trouble);
     }
   }
 
@@ -53,8 +58,17 @@ final class Retry {
     return inDoubt;
   }
 
+  /**
+   * Waits after any failure but a timeout. The fault may be the router's, so those that are resting
+   * get their turns again: a rest outlasts the patience.
+   */
+  void pause(ClusterClient client, String trouble) {
+    client.endRests();
+    sleep(trouble);
+  }
+
   /** Waits longer each time, and throws once it has waited enough. */
-  void pause(String trouble) {
+  private void sleep(String trouble) {
     if (System.nanoTime() - deadlineNanos > 0) {
       throw new CommandException(
           "Gave up after %d s of trying: %s".formatted(PATIENCE.toSeconds(), trouble));

@@ -40,7 +40,7 @@ record Target(ClusterClient client, String name) {
       docs.valueStream()
           .filter(doc -> !doc.has("found"))
           .findFirst()
-          .ifPresent(failed -> retry.pause(failed.at("/error/reason").asText()));
+          .ifPresent(failed -> retry.pause(client, failed.at("/error/reason").asText()));
     }
     return found;
   }
@@ -55,6 +55,7 @@ record Target(ClusterClient client, String name) {
         return;
       }
       retry.pause(
+          client,
           "the rows are stored, but may not be searchable yet on "
               + String.join(", ", shards.findValuesAsText("node")));
     }

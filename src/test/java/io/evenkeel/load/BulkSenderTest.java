@@ -2,24 +2,31 @@ package io.evenkeel.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Endpoint;
 import io.evenkeel.client.Json;
+import io.evenkeel.client.Request;
 import io.evenkeel.testing.StubServer;
 import io.evenkeel.testing.StubServer.Reply;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BulkSenderTest {
   private final Map<String, String> stored = new ConcurrentHashMap<>();
@@ -75,6 +82,43 @@ class BulkSenderTest {
     }
 
     assertThat(tally.describe()).isEqualTo("0 new, 1 replaced a listing with the same id");
+  }
+
+  @ParameterizedTest
+  @EnumSource(Failure.class)
+  void aRouterThatTimedOutTakesOverWhenTheOtherFails(Failure failure) throws IOException {
+    var thaw = new CompletableFuture<Reply>();
+    try (var thawed =
+            new StubServer((path, body) -> path.endsWith("_bulk") ? bulk(body) : thaw.join());
+        var failing =
+            new StubServer(
+                (path, _) -> path.equals("/") ? Reply.json(200, "{}") : failure.reply());
+        var client = new ClusterClient(Endpoint.of(List.of(thawed.url(), failing.url())))) {
+      try {
+        Request hasty = Request.get("/jobs").withTimeout(Duration.ofSeconds(1));
+        assertThatThrownBy(() -> client.send(hasty)).isInstanceOf(CommandException.class);
+      } finally {
+        thaw.complete(Reply.json(200, "{}"));
+      }
+
+      sender(client).send(List.of(item(1, "a", "x")));
+    }
+
+    assertThat(stored).containsOnlyKeys("a");
+  }
+
+  enum Failure {
+    HANGS_UP,
+    BAD_GATEWAY,
+    REFUSES_EACH_ROW;
+
+    Reply reply() {
+      return switch (this) {
+        case HANGS_UP -> throw new IllegalStateException("the stub closes the connection");
+        case BAD_GATEWAY -> Reply.json(502, "{}");
+        case REFUSES_EACH_ROW -> Reply.json(200, "{\"items\": [{\"index\": {\"status\": 503}}]}");
+      };
+    }
   }
 
   private BulkSender sender(ClusterClient client) {
