@@ -9,7 +9,7 @@ Kind: balance
 
 **Cause.** Writes claim no room while a member is away. After a return, the server's filling keeps health yellow until the words are level. A replacement owns no listings in the group, so nobody is marked as filling.
 
-**Fix.** The doubt that a router had of [a redefined index](unlevel-after-a-redefinition.md) is now one rule, in `UncheckedWords`. Its causes are a group that lacks a copy, any change of a server but the start of a drain, a redefinition, and the router's own start.
+**Fix.** The doubt that a router had of [a redefined index](unlevel-after-a-redefinition.md) is now one rule, in `UncheckedWords`. Its causes are a group that lacks a copy, any change of a server ([a drain too](green-above-limit-at-a-drain.md)), a redefinition, and the router's own start.
 After any of them, health is yellow until one whole count has found every tracked word level, or named and near its best. It also covers a filling that is given up before its words are named. Nothing is added to the map.
 
 The count is made within the check of health, so a level cluster does not turn yellow for it. A handover is no cause.

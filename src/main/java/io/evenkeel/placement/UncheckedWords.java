@@ -21,9 +21,10 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Tells a router's health whether the words are level again after writes that claimed no room for
  * them. There are such writes while a server is away or filling, and before a redefinition's
- * switch. After any sign of either in the map, the words are in doubt until one whole count has
- * found them level, or as level as they can be. Claims keep them so from then on. A router's first
- * map is such a sign, since it cannot know what came before. Thread-safe.
+ * switch. The start of a drain has the same effect, since its server leaves the means. After any
+ * sign of these in the map, the words are in doubt until one whole count has found them level, or
+ * as level as they can be. Claims keep them so from then on. A router's first map is such a sign,
+ * since it cannot know what came before. Thread-safe.
  */
 public final class UncheckedWords {
   private static final double PROMISED_RATIO = 1.3;
@@ -67,18 +68,18 @@ public final class UncheckedWords {
         .exceptionally(_ -> Optional.of(UNCOUNTED));
   }
 
-  /** A handover or a drain is no cause for doubt, because claims go on. */
+  /** A handover is no cause for doubt, because claims go on. */
   private synchronized void follow(ClusterMap map) {
     if (map.version() <= last.version()) {
       return;
     }
     List<Group> changed = map.groupsChangedSince(last);
-    if (!changed.isEmpty()) {
+    boolean serversChanged = !map.serversChangedSince(last).isEmpty();
+    if (serversChanged || !changed.isEmpty()) {
       changedAtNanos = System.nanoTime();
     }
-    if (changed.stream().anyMatch(group -> map.serving(group).size() < group.members().size())
-        || map.serversChangedSince(last).stream()
-            .anyMatch(server -> server.state() != ServerInfo.State.DRAINING)) {
+    if (serversChanged
+        || changed.stream().anyMatch(group -> map.serving(group).size() < group.members().size())) {
       doubtedAt = map.version();
     }
     last = map;

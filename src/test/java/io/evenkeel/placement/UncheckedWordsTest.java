@@ -36,11 +36,25 @@ class UncheckedWordsTest {
 
   @Test
   void nothingIsCountedWhileClaimsGoOn() {
+    List<Integer> members = maps.current().group(0).members();
     assertThat(problem()).isEmpty();
-    apply(new Command.Drain(member));
+    apply(new Command.SetMembers(0, members, members.reversed()));
     assertThat(problem()).isEmpty();
 
     assertThat(counts.taken).isZero();
+  }
+
+  @Test
+  void aDrainChangesTheMeansSoTheWordsAreCountedUntilTheyAreLevel() {
+    apply(new Command.Drain(member));
+
+    counts.most = 131;
+    assertThat(problem()).get().asString().contains("nurse in [jobs]");
+    counts.most = 130;
+    assertThat(problem()).isEmpty();
+
+    assertThat(problem()).isEmpty();
+    assertThat(counts.taken).isEqualTo(2);
   }
 
   @Test
