@@ -132,8 +132,8 @@ class MendingTest {
 
   /** The holder's newest state is unreadable, so it reports less than the member has. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void aSoundMemberThatWasAwayDoesNotReplaceWhatADoubtedHolderCanRead(int seed) {
+  @CsvSource({"1, true", "2, true", "3, true", "1, false", "2, false", "3, false"})
+  void aSoundMemberThatWasAwayDoesNotReplaceWhatADoubtedHolderCanRead(int seed, boolean inTime) {
     var rig = new Rig(3, 1, seed);
     rig.put("a", "one");
     rig.run(1);
@@ -150,7 +150,7 @@ class MendingTest {
     List.of(0, 1).forEach(rig::kill);
     rig.disks.put(0, doubted);
     rig.disks.put(1, new MemoryDisk());
-    ALL.forEach(rig::start);
+    (inTime ? ALL : List.of(0, 1)).forEach(rig::start);
     rig.run(30);
 
     for (int server : List.of(0, 1)) {
@@ -160,10 +160,44 @@ class MendingTest {
       rig.startAs(server + 3, "server-" + server);
       rig.run(10);
     }
+    if (!inTime) {
+      rig.start(2);
+    }
     setMembers(rig, 0, 2, 3, 4);
     rig.settle();
 
     assertThat(List.of("a", "b", "c")).map(rig::get).containsExactly("two", "one", "two");
+  }
+
+  /** A spare may never have been committed, or may have been deleted by an earlier release. */
+  @Test
+  void aLostHolderThatReturnsSoundTakesNoSpares() {
+    var other = new Rig();
+    other.put("a", "one");
+    other.put("spare", "text");
+    other.run(1);
+    var rig = new Rig();
+    rig.put("a", "one");
+    rig.run(1);
+    rig.start(3);
+    rig.kill(3); // It is awaited, so nothing is decided until both disks are back.
+    ALL.forEach(rig::kill);
+    rig.disk(0).loseLogAndSpare(0, requireNonNull(other.stored(0, "spare")));
+    for (int server : ALL) {
+      rig.coordinator.apply(new Command.MarkServer(rig.server(server).self(), false));
+      rig.coordinator.apply(new Command.DeclareLost(server));
+    }
+    for (int server : List.of(0, 1)) {
+      rig.disks.put(server + 4, rig.disk(server));
+      rig.startAs(server + 4, "server-" + server);
+    }
+    rig.run(5);
+    rig.start(3);
+    setMembers(rig, 0, 4, 5);
+    rig.settle();
+
+    assertThat(rig.get("a")).isEqualTo("one");
+    assertThat(rig.stored(4, "spare")).isNull();
   }
 
   @ParameterizedTest

@@ -198,6 +198,7 @@ public final class Recovery {
         && member.log().flaw() == Flaw.NONE
         && mayEnter(group, host.self.server())
         && own.equals(best(group))
+        && !mustPool(group)
         && own.epoch() <= group.epoch()
         && member.searchableIfNeeded() >= member.log().applied();
   }
@@ -233,8 +234,31 @@ public final class Recovery {
     return report.flaw() == Flaw.NONE && report.last().position() > 0;
   }
 
+  /**
+   * Whether this sound copy would win only because the holders are lost, while a flawed one may
+   * have writes beyond the point that it reports. A copy that was made from the pool has them.
+   */
+  private boolean mustPool(Group group) {
+    LogReport own = ownReport();
+    return holdersAreLost(group)
+        && own.flaw() == Flaw.NONE
+        && own.last().equals(best(group))
+        && !unpooled.gaveUpHere(group)
+        && heard.keySet().stream().noneMatch(server -> wasHolder(server, group) && vouches(server))
+        && candidates(group)
+            .anyMatch(each -> each.flaw() == Flaw.DOUBTED || each.last().compareTo(own.last()) > 0);
+  }
+
+  /** A lost server returns under its name, with a new number. */
+  private boolean wasHolder(int server, Group group) {
+    return group.holders().stream().map(host::name).anyMatch(host.name(server)::equals);
+  }
+
   private void mend(Group group) {
     if (hasSoundCopy(group)) {
+      if (mustPool(group)) {
+        mending.fallShortOf(ownReport().last());
+      }
       return;
     }
     List<LogReport> others =
@@ -265,6 +289,7 @@ public final class Recovery {
     }
     unpooled.pooled(others);
     if (mayGiveUp(group) && isBestFlawed(group)) {
+      unpooled.givingUp(group);
       mending.giveUpTheRest();
     } else if (pooledEpoch != group.epoch() && !others.isEmpty()) {
       pooledEpoch = group.epoch();

@@ -35,6 +35,7 @@ public final class Unpooled {
   private final Set<Copy> flawed = new HashSet<>();
   private final Set<Copy> presumed = new HashSet<>();
   private final Set<Copy> pooled = new HashSet<>();
+  private final Map<Integer, Long> gaveUpInEpoch = new HashMap<>();
   private final Map<Integer, List<String>> warnedOf = new HashMap<>();
 
   public Unpooled(Host host) {
@@ -55,6 +56,15 @@ public final class Unpooled {
 
   void pooled(Collection<LogReport> sources) {
     sources.forEach(each -> pooled.add(new Copy(each.group(), each.from().server())));
+  }
+
+  void givingUp(Group group) {
+    gaveUpInEpoch.put(group.id(), group.epoch());
+  }
+
+  /** Whether this run has made its copy from the pool, since the group went down. */
+  boolean gaveUpHere(Group group) {
+    return gaveUpInEpoch.getOrDefault(group.id(), -1L) == group.epoch();
   }
 
   /** The group is running. A holder that is away may still have the last copy of another. */
