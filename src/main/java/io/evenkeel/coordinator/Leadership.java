@@ -48,7 +48,7 @@ final class Leadership {
     links = new CutLinks(loop, calls, planner.shortGrace());
     vouchers =
         new Vouchers(
-            runner::map, parts.cluster().coordinators().size(), loop, calls, this::offered);
+            runner::map, parts.cluster().coordinators().size(), loop, calls, this::offered, from -> consider(from, true));
   }
 
   CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands) {
@@ -146,20 +146,25 @@ final class Leadership {
    * folder left from an earlier one would take it over.
    */
   void offered(Address from) {
+    consider(from, false);
+  }
+
+  /** A merge skips ahead, so every node then takes a whole map. That also ends a fork. */
+  private void consider(Address from, boolean forked) {
     if (weighingOffer || runner.map().needsUpgrade() || !(runner.map().laidOut() || awaitsMap())) {
       return;
     }
     weighingOffer = true;
     Replies.onLoop(
-        Salvage.from(from, calls).thenComposeAsync(found -> weigh(from, found), loop),
+        Salvage.from(from, calls).thenComposeAsync(found -> weigh(from, found, forked), loop),
         loop,
         _ -> weighingOffer = false);
   }
 
-  private CompletableFuture<CoordinatorCalls.Reply> weigh(Address from, ClusterMap found) {
+  private CompletableFuture<CoordinatorCalls.Reply> weigh(Address from, ClusterMap found, boolean forked) {
     ClusterMap map = runner.map();
     if (!found.laidOut()
-        || MapMerger.covers(map, found)
+        || (!forked && MapMerger.covers(map, found))
         || MapMerger.conflict(map, found) != null) {
       return completedFuture(NOTHING_DONE);
     }

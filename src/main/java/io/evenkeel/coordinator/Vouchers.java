@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After most elections it is enough that most coordinators are {@linkplain Assurance assured},
  * since one of those has every committed entry. Otherwise any one server may be alone in knowing of
- * a change, so every server that is not gone must show that it knows nothing more.
+ * a change, so every server that is not gone must show that it knows nothing more, and has not
+ * put the leader's steps on top of versions that were lost.
  */
 final class Vouchers {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -32,6 +33,7 @@ final class Vouchers {
   private final Loop loop;
   private final Bypass calls;
   private final Consumer<Address> knowsMore;
+  private final Consumer<Address> forked;
   private final BitSet assured = new BitSet();
   private final BitSet asked = new BitSet();
   private final BitSet vouching = new BitSet();
@@ -44,12 +46,14 @@ final class Vouchers {
       int coordinators,
       Loop loop,
       Bypass calls,
-      Consumer<Address> knowsMore) {
+      Consumer<Address> knowsMore,
+      Consumer<Address> forked) {
     this.map = map;
     this.coordinators = coordinators;
     this.loop = loop;
     this.calls = calls;
     this.knowsMore = knowsMore;
+    this.forked = forked;
   }
 
   boolean areEnough() {
@@ -83,13 +87,14 @@ final class Vouchers {
       return;
     }
     long own = MapMerger.fingerprint(map.get());
+    var question = new Probe.Compare(map.get().version(), MapMerger.checksum(map.get()));
     for (int i = Math.min(SERVERS_PER_ROUND, awaited.size()); i > 0; i--) {
       cursor = (cursor + 1) % awaited.size();
       ServerInfo server = awaited.get(cursor);
       if (!asked.get(server.id())) {
         asked.set(server.id());
         Replies.onLoop(
-            calls.call(server.address(), new Probe.Compare(), TIMEOUT),
+            calls.call(server.address(), question, TIMEOUT),
             loop,
             print -> compared(server, own, print));
       }
@@ -104,10 +109,14 @@ final class Vouchers {
 
   /** Another server may have taken over its address. */
   private void compared(ServerInfo server, long own, Probe.@Nullable Fingerprint print) {
-    boolean itself = print != null && print.server().equals(server.name());
-    if (print != null && itself && print.map() == own) {
+    if (print == null || !print.server().equals(server.name())) {
+      asked.clear(server.id());
+    } else if (print.match() != Probe.Match.SAME) {
+      asked.clear(server.id());
+      (print.match() == Probe.Match.FORKED ? forked : knowsMore).accept(server.address());
+    } else if (print.map() == own) {
       vouched(server);
-    } else if (itself && fetches < FETCHES_AT_ONCE) {
+    } else if (fetches < FETCHES_AT_ONCE) {
       fetches++;
       Replies.onLoop(Salvage.from(server.address(), calls), loop, known -> fetched(server, known));
     } else {

@@ -24,6 +24,12 @@ public final class MapMerger {
       Lineage lineage, List<String> servers, List<Long> epochs, List<IndexInfo> indexes) {}
 
   private static final Codec<Essentials> ESSENTIALS = Codec.of(Essentials.class);
+  private static final Codec<ClusterMap> WHOLE = Codec.of(ClusterMap.class);
+
+  /** Of two undated lists, the newer is the one that an earlier release went on with for longer. */
+  private static final Comparator<Lineage> BY_PINS =
+      Comparator.comparingLong((Lineage each) -> each.pinnedAt())
+          .thenComparingLong(each -> each.upgradedAt());
 
   private MapMerger() {}
 
@@ -38,6 +44,12 @@ public final class MapMerger {
                 map.servers().stream().map(ServerInfo::name).toList(),
                 map.groups().stream().map(Group::epoch).toList(),
                 map.indexes()));
+    return Hashes.of(bytes, 0, bytes.length);
+  }
+
+  /** Two maps with one checksum are equal. */
+  public static long checksum(ClusterMap map) {
+    byte[] bytes = WHOLE.encode(map);
     return Hashes.of(bytes, 0, bytes.length);
   }
 
@@ -100,7 +112,7 @@ public final class MapMerger {
     }
     ClusterMap later = found.version() > map.version() ? found : map;
     ClusterMap earlier = found.version() > map.version() ? map : found;
-    ClusterMap pinned = earlier.lineage().pinnedAt() > later.lineage().pinnedAt() ? earlier : later;
+    ClusterMap pinned = BY_PINS.compare(earlier.lineage(), later.lineage()) > 0 ? earlier : later;
     Lineage lineage =
         map.lineage()
             .with(found.lineage().deleted())

@@ -20,11 +20,26 @@ public record Probe(boolean forwardable) implements Bypass.Passable<Probe.Reply>
   /** Tells a coordinator that the sender knows a map which the coordinators' may not cover. */
   public record Offer() implements Message {}
 
-  /** Asks whether a server knows the same map, at less cost than a {@link Fetch}. */
-  public record Compare() implements Bypass.Passable<Fingerprint> {}
+  /**
+   * Asks whether a server knows the same map, at less cost than a {@link Fetch}. One that follows a
+   * map answers once it has reached that version.
+   *
+   * @param checksum {@linkplain MapMerger#checksum that} of the leader's map of that version
+   */
+  public record Compare(long version, long checksum) implements Bypass.Passable<Fingerprint> {}
 
   /** A server's name, and the {@linkplain MapMerger#fingerprint fingerprint} of its map. */
-  public record Fingerprint(String server, long map) {}
+  public record Fingerprint(String server, long map, Match match) {}
+
+  /** How the map that a server follows compares with the leader's, at one version. */
+  public enum Match {
+    /** Also if it follows none yet, since it will start from a whole one. */
+    SAME,
+    /** It has versions that the coordinators lost and then used again. */
+    FORKED,
+    /** It has skipped that version, or passed it too long ago. */
+    UNKNOWN
+  }
 
   /** Asks for a server's whole map, when it may have what the coordinators' lacks. */
   public record Fetch() implements Bypass.Passable<ClusterMap> {

@@ -6,6 +6,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,17 +62,29 @@ public final class Registration {
         Probe.class,
         loop,
         _ -> completedFuture(new Probe.Reply(self.bootId(), maps.known().version())));
-    calls.serve(
-        Probe.Compare.class,
-        loop,
-        _ ->
-            completedFuture(
-                new Probe.Fingerprint(self.name(), MapMerger.fingerprint(maps.known()))));
+    calls.serve(Probe.Compare.class, loop, ask -> compare(ask, self.name(), maps));
     calls.serve(Probe.Fetch.class, loop, _ -> completedFuture(maps.known()));
     calls.serve(Probe.Reach.class, loop, ask -> reaches(ask.server(), maps.current(), calls));
     var registration = new Registration(self, holdsGroups, maps, coordinators, loop);
     var _ = maps.started().thenRun(registration::begin);
     return registration.registered;
+  }
+
+  private static CompletableFuture<Probe.Fingerprint> compare(
+      Probe.Compare ask, String name, MapFollower maps) {
+    CompletableFuture<Probe.Match> matching =
+        maps.current().version() == 0
+            ? completedFuture(Probe.Match.SAME)
+            : maps.atLeast(ask.version()).thenApply(_ -> match(maps.at(ask.version()), ask));
+    return matching.thenApply(
+        match -> new Probe.Fingerprint(name, MapMerger.fingerprint(maps.known()), match));
+  }
+
+  private static Probe.Match match(@Nullable ClusterMap own, Probe.Compare ask) {
+    if (own == null) {
+      return Probe.Match.UNKNOWN;
+    }
+    return MapMerger.checksum(own) == ask.checksum() ? Probe.Match.SAME : Probe.Match.FORKED;
   }
 
   /** A server that this one has yet to learn of is not to blame. */

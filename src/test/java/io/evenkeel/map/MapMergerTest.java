@@ -2,6 +2,7 @@ package io.evenkeel.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,27 @@ class MapMergerTest {
       assertThat(merged.pinnedWords()).containsExactly("nurse");
       assertThat(List.of(restored, kept)).allMatch(each -> MapMerger.covers(merged, each));
     }
+  }
+
+  @Test
+  void soDoesOneThatTheEarlierReleaseMade() {
+    ClusterMap backup = upgraded(9);
+    ClusterMap kept = after(backup, new Command.PinWords(List.of("nurse"), List.of())).upgraded();
+    ClusterMap restored = backup.withVersion(12);
+
+    assertThat(MapMerger.covers(restored, kept)).isFalse();
+    assertThat(List.of(MapMerger.merge(restored, kept), MapMerger.merge(kept, restored)))
+        .allSatisfy(merged -> assertThat(merged.pinnedWords()).containsExactly("nurse"));
+  }
+
+  @Test
+  @KnownBug("restored-map-loses-pins")
+  void soDoesOneThatWasMadeUnderFormat5Or6() {
+    ClusterMap backup = upgraded(9);
+    ClusterMap kept = after(backup, new Command.PinWords(List.of("nurse"), List.of()));
+
+    assertThat(MapMerger.merge(backup.withVersion(12), kept).pinnedWords())
+        .containsExactly("nurse");
   }
 
   @Test
