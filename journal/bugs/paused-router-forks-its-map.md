@@ -14,7 +14,7 @@ Afterwards it gave a 404 for a listing in a new index, listed pins that no other
 
 **Rejected.** Skipping ahead after every restart of most coordinators. The leader would no longer notice a running server's higher version, and would lose the drains and generations that it takes from that server's map.
 
-**Not covered.** [Servers that were paused too](paused-server-forks-its-map.md), and a router that takes its map from them.
+**Fixed separately.** [Servers that were paused too](paused-server-forks-its-map.md), and [a router that is ahead of the restored map](paused-router-feeds-lost-steps.md).
 
 **Test.** `LostMapTest.aRouterThatWasCutOffWhileAnOlderMapReachedItsVersionTakesThatMap`.
 

@@ -161,7 +161,7 @@ public final class MapFollower extends MapHistory {
   private void receive(Address from, MapMessage message) {
     switch (message) {
       case MapMessage.Pull pull -> {
-        if (current().version() > 0) {
+        if (current().version() > 0 && (rejoining == null || !rejoining.doubts(current()))) {
           feed.answer(from, pull);
         }
       }
@@ -202,6 +202,8 @@ public final class MapFollower extends MapHistory {
       takeWhole(whole);
     } else if (version >= current().version()) {
       rejoining.askForWhole(from);
+    } else {
+      rejoining.claim(current().version());
     }
   }
 

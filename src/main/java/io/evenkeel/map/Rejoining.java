@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Keeps a router that has been out of touch from building on its map until it has seen a whole one.
+ * Keeps a router that has been out of touch from building on its map, or passing it on, until it has seen a whole one.
  * The coordinators may have gone on from a backup meanwhile, and used its versions for other
  * changes. They compare their map with every server's, but know of no routers.
  */
@@ -19,6 +19,7 @@ final class Rejoining {
   private final Network network;
   private long heardNanos;
   private long askedNanos;
+  private long claimedNanos;
   private boolean doubts;
 
   Rejoining(List<Address> coordinators, Clock clock, Network network) {
@@ -27,13 +28,17 @@ final class Rejoining {
     this.network = network;
     heardNanos = clock.nowNanos();
     askedNanos = heardNanos - ASK_GAP_NANOS;
+    claimedNanos = askedNanos;
+  }
+
+  boolean doubts(ClusterMap own) {
+    return doubts || (own.version() > 0 && clock.nowNanos() - heardNanos > Upstreams.SILENCE_NANOS);
   }
 
   /** Notes word of the map from another node, and says whether the router's own is in doubt. */
   boolean doubtsAfterWord(ClusterMap own) {
-    long now = clock.nowNanos();
-    doubts |= own.version() > 0 && now - heardNanos > Upstreams.SILENCE_NANOS;
-    heardNanos = now;
+    doubts = doubts(own);
+    heardNanos = clock.nowNanos();
     return doubts;
   }
 
@@ -44,15 +49,20 @@ final class Rejoining {
     }
   }
 
-  /**
-   * A version cannot be replaced. If it has two meanings, the router claims the next one, since a
-   * leader skips ahead of any version that it lacks.
-   */
+  /** A version cannot be replaced. If it has two meanings, the router claims the next one. */
   void compare(ClusterMap own, ClusterMap whole) {
     if (whole.version() > own.version() || whole.equals(own)) {
       doubts = false;
-    } else if (whole.version() == own.version()) {
-      var claim = new MapMessage.Pull(own.version() + 1, false);
+    } else {
+      claim(whole.version() == own.version() ? own.version() + 1 : own.version());
+    }
+  }
+
+  /** Makes the leader skip ahead if it lacks that version. */
+  void claim(long version) {
+    if (clock.nowNanos() - claimedNanos >= ASK_GAP_NANOS) {
+      claimedNanos = clock.nowNanos();
+      var claim = new MapMessage.Pull(version, false);
       coordinators.forEach(coordinator -> network.send(coordinator, claim));
     }
   }
