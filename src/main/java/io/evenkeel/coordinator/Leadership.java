@@ -48,7 +48,12 @@ final class Leadership {
     links = new CutLinks(loop, calls, planner.shortGrace());
     vouchers =
         new Vouchers(
-            runner::map, parts.cluster().coordinators().size(), loop, calls, this::offered, from -> consider(from, true));
+            runner::map,
+            parts.cluster().coordinators().size(),
+            loop,
+            calls,
+            this::offered,
+            from -> consider(from, true));
   }
 
   CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands) {
@@ -161,7 +166,8 @@ final class Leadership {
         _ -> weighingOffer = false);
   }
 
-  private CompletableFuture<CoordinatorCalls.Reply> weigh(Address from, ClusterMap found, boolean forked) {
+  private CompletableFuture<CoordinatorCalls.Reply> weigh(
+      Address from, ClusterMap found, boolean forked) {
     ClusterMap map = runner.map();
     if (!found.laidOut()
         || (!forked && MapMerger.covers(map, found))

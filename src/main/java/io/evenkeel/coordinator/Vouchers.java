@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After most elections it is enough that most coordinators are {@linkplain Assurance assured},
  * since one of those has every committed entry. Otherwise any one server may be alone in knowing of
- * a change, so every server that is not gone must show that it knows nothing more, and has not
- * put the leader's steps on top of versions that were lost.
+ * a change, so every server that is not gone must show that it knows nothing more, and has not put
+ * the leader's steps on top of versions that were lost.
  */
 final class Vouchers {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);

@@ -7,9 +7,9 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Keeps a router that has been out of touch from building on its map, or passing it on, until it has seen a whole one.
- * The coordinators may have gone on from a backup meanwhile, and used its versions for other
- * changes. They compare their map with every server's, but know of no routers.
+ * Keeps a router that has been out of touch from building on its map, or passing it on, until it
+ * has seen a whole one. The coordinators may have gone on from a backup meanwhile, and used its
+ * versions for other changes. They compare their map with every server's, but know of no routers.
  */
 final class Rejoining {
   private static final long ASK_GAP_NANOS = Duration.ofMillis(100).toNanos();

@@ -11,7 +11,6 @@ import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -472,7 +471,6 @@ class LostMapTest {
   }
 
   @Test
-  @KnownBug("paused-server-forks-its-map")
   void aServerThatWasCutOffWhileAnOlderMapPassedItsVersionEndsWithTheLeadersMap() {
     List<byte[]> backup = stores();
     Group group = rig.leadersMap().group(1);
@@ -489,6 +487,32 @@ class LostMapTest {
     rig.world.runFor(LONG);
 
     assertThat(servers).allMatch(server -> server.maps().current().equals(rig.leadersMap()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRouterThatWasCutOffWithLaterVersionsGivesThemToNoServerAndIsOvertaken(boolean asked) {
+    List<byte[]> backup = stores();
+    List<Long> first = List.of(rig.leadersMap().indexes().getFirst().id());
+    Rig.Follower router = client;
+    Address address = router.node().self();
+    IntStream.range(0, 10).forEach(i -> apply(new Command.PinWords(List.of("w" + i), List.of())));
+    apply(new Command.DeleteIndex(first.getFirst()));
+    rig.world.isolate(address);
+    THREE.forEach(i -> restart(i, backup.get(i)));
+    servers = THREE.stream().map(rig::server).toList();
+    rig.world.runFor(Duration.ofSeconds(8));
+    long lost = router.maps().current().version();
+    assertThat(rig.leadersMap().version()).isLessThan(lost);
+
+    rig.world.heal();
+    if (asked) {
+      servers.forEach(each -> each.node().execute(() -> each.maps().heard(address, lost)));
+    }
+    rig.world.runFor(LONG);
+
+    assertThat(rig.leadersMap().indexes()).extracting(IndexInfo::id).isEqualTo(first);
+    assertThat(router.maps().current()).isEqualTo(rig.leadersMap());
   }
 
   @Test
