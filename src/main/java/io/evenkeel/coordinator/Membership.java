@@ -53,8 +53,13 @@ final class Membership {
   private final Calls calls;
   private final Excuses excuses;
   private final Seat seat;
-  // True while the store was made in this run and no leader has listed it: it has never voted.
-  private boolean unlisted;
+
+  /**
+   * The roster that this run made its store to join. Under any other the store may have been listed
+   * and removed again, and a node that replays its own removal ends.
+   */
+  private @Nullable Roster joining;
+
   private String activity = "is asking the other coordinators what they hold";
 
   Membership(RaftRunner.Parts parts, int index, Disk disk, Calls calls, Excuses excuses) {
@@ -176,7 +181,7 @@ final class Membership {
     RaftRunner runner = runner();
     Member listed = lead.roster().at(index);
     if (runner != null && listed != null && listed.equals(seat.store().self())) {
-      unlisted = false;
+      joining = null;
       announce("is catching up with " + Member.name(lead.leader()));
       // The promotion must find the learner's own admission applied, and so on its disk.
       if (!lead.roster().voters().contains(listed)
@@ -193,9 +198,11 @@ final class Membership {
       announce("is rejoining with a fresh store, since the others went on without it");
       ask(lead, listed, REMOVE_MEMBER);
     } else {
-      if (runner == null || !unlisted || !seat.store().founders().equals(lead.founders())) {
+      if (runner == null
+          || !lead.roster().equals(joining)
+          || !seat.store().founders().equals(lead.founders())) {
         seat.startFresh(newMember(), lead.founders(), List.of());
-        unlisted = true;
+        joining = lead.roster();
         excuses.forget();
       }
       ask(lead, seat.store().self(), ADD_LEARNER);
@@ -279,7 +286,7 @@ final class Membership {
                 ? MapState.Snapshot.of(ClusterMap.LOST)
                 : seat.store().replayAll(cluster.groupSize()));
     Member self = newMember();
-    unlisted = false;
+    joining = null;
     seat.startFresh(
         self,
         Roster.founding(List.of(self)),
@@ -292,7 +299,7 @@ final class Membership {
 
   private void stopRaft() {
     seat.stop();
-    unlisted = false;
+    joining = null;
   }
 
   private void announce(String next) {
