@@ -9,6 +9,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.wire.ByteWriter;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -52,7 +53,9 @@ public final class Relay {
     var reply = new CompletableFuture<Reply>();
     fanOut.submit(
         new Backlog.Kind(
-            new Scope(ask.first(), ask.last(), null), ask.frame().indexId(), asOf.version()),
+            new Scope(ask.first(), ask.last(), null, Set.of()),
+            ask.frame().indexId(),
+            asOf.version()),
         new Backlog.Ticket(
             ask.frame().jobs(),
             asOf,

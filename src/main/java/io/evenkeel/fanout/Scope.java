@@ -4,11 +4,21 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The owners whose shares a search is for. */
-public record Scope(int first, int last, @Nullable Set<Integer> only) {
-  public static final Scope ALL = new Scope(0, Integer.MAX_VALUE, null);
+public record Scope(int first, int last, @Nullable Set<Integer> only, Set<Integer> except) {
+  public static final Scope ALL = new Scope(0, Integer.MAX_VALUE, null, Set.of());
 
   /** Those servers, which are asked without relays. */
   public static Scope of(Set<Integer> servers) {
-    return new Scope(0, Integer.MAX_VALUE, servers);
+    return new Scope(0, Integer.MAX_VALUE, servers, Set.of());
+  }
+
+  /** The same but for those servers. If there are any, the rest are asked without relays. */
+  public Scope without(Set<Integer> servers) {
+    return servers.isEmpty() ? this : new Scope(first, last, only, Set.copyOf(servers));
+  }
+
+  /** A relay is told only a range of owners. */
+  boolean isRange() {
+    return only == null && except.isEmpty();
   }
 }

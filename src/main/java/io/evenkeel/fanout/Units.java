@@ -43,7 +43,8 @@ final class Units {
           if (scope.only() != null) {
             owners.keySet().retainAll(scope.only());
           }
-          boolean direct = scope.only() != null || owners.size() <= directOwners;
+          owners.keySet().removeAll(scope.except());
+          boolean direct = !scope.isRange() || owners.size() <= directOwners;
           List<Integer> ids = List.copyOf(owners.keySet());
           return new Cut(ids, direct ? shares(owners) : ranges(asOf, ids), !direct);
         });

@@ -78,6 +78,7 @@ final class Amendments {
 
   private int rounds;
   private long untilNanos;
+  private boolean omitsServers;
 
   /** The listings are indexed and searched on the executor, which no other search may wait for. */
   Amendments(SearchService.Parts parts, IndexInfo index, Executor indexing) {
@@ -119,15 +120,24 @@ final class Amendments {
     return unconfirmedServers;
   }
 
+  /** Those of them that are asked no more, since leaving out hit after hit has taken too long. */
+  Set<Integer> omittedServers() {
+    return omitsServers ? unconfirmedServers : Set.of();
+  }
+
   /**
    * Takes in the outdated listings and some of the others, ready for the next round. Throws a 503
-   * if there have been too many.
+   * if there have been too many, and omitting servers cannot help or has not.
    */
   CompletableFuture<Void> add(List<String> outdated, List<String> others, Duration timeout) {
     if (rounds == 0) {
       untilNanos = parts.loop().nowNanos() + PATIENCE.toNanos();
     } else if (rounds >= FEWEST_ROUNDS && parts.loop().nowNanos() - untilNanos >= 0) {
-      throw outrun(rounds + 1);
+      if (omitsServers || unconfirmedServers.isEmpty()) {
+        throw outrun(rounds + 1);
+      }
+      omitsServers = true;
+      untilNanos = parts.loop().nowNanos() + PATIENCE.toNanos();
     }
     rounds++;
     List<String> ids =

@@ -165,7 +165,7 @@ final class Search {
                 job,
                 index.id(),
                 asOf,
-                scope,
+                scope.without(amendments.omittedServers()),
                 parts.loop().nowNanos() + waitNanos,
                 this::payForAnswer);
     return (amendments.isEmpty()
@@ -339,7 +339,7 @@ final class Search {
         new Partial(merged.total() - page.uncounted(), merged.hits(), merged.aggs()),
         shown,
         maxScore,
-        Math.max(asked(answer.owners()), missing.size()),
+        Math.max(asked(answer.owners() + amendments.omittedServers().size()), missing.size()),
         named(missing),
         false,
         answer.coverage().slowest(),

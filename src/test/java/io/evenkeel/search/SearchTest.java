@@ -220,6 +220,27 @@ class SearchTest {
     assertFacetIsOf(List.of(stored.get("0"), stored.get("2")), result);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'aggs': {%s}}",
+        "{'size': 0, 'aggs': {%s, 'top': {'top_hits': {}}}}",
+        "{'aggs': {%s}, 'collapse': {'field': 'group'}}",
+        "{'aggs': {%s}, 'collapse': {'field': 'group', 'inner_hits': {'name': 'all'}}}"
+      })
+  void aServerWithMoreUnconfirmedHitsThanRoundsCanLeaveOutIsNamed(String body) {
+    IntStream.range(0, 1000).forEach(this::store);
+
+    var result = searchStored(body.formatted(SUM), () -> {}, _ -> false);
+
+    assertThat(result).isCompleted();
+    assertThat(result.join().missing()).map(ServerInfo::id).containsExactly(0);
+    assertThat(result.join().servers()).isEqualTo(12);
+    assertThat(result.join().page()).isEmpty();
+    assertThat(result.join().merged().total()).isZero();
+    assertThat(result.join().merged().aggs()).isEmpty();
+  }
+
   @Test
   void aHitThatNobodyVouchesForNamesItsServerWithoutAFacetToo() {
     IntStream.range(0, 3).forEach(this::store);
