@@ -20,7 +20,7 @@ The planner now trusts a known version that is later than the stored one. So it 
 
 Letting the edit carry the move was rejected: no member's index, counts or claims expect both in one change, and a mistake there is a wrong answer.
 
-**Test.** Three cases of `MoveDriverTest`, and `MovesTest.aTombstoneLeavesAFormerMemberThoughItsIdIsDeletedWithoutAPause`.
+**Test.** Four cases of `MoveDriverTest`, and `MovesTest.aTombstoneLeavesAFormerMemberThoughItsIdIsDeletedWithoutAPause`.
 They replace a test that handed the log a move of a version that was already replaced, and expected it to be made. That would move words for which no room was claimed.
 
 `LeavingServersIT.aDrainEndsThoughOneOfItsListingsIsEditedWithoutAPause` runs it on real processes, but under two choices it passed without the fix too: on an overloaded machine the edits leave gaps.

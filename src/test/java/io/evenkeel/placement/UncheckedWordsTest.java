@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Outcome;
@@ -81,6 +82,20 @@ class UncheckedWordsTest {
     apply(new Command.Filled(run));
     counts.most = 131;
 
+    assertThat(problem()).isPresent();
+  }
+
+  @Test
+  void aGroupThatLacksACopyIsACauseThoughNoServerHasChanged() {
+    ClusterMap before = maps.current();
+    Group group = before.group(0);
+    int evicted =
+        group.members().stream().filter(id -> id != group.leader()).findAny().orElseThrow();
+    List<Replica> rest = group.inSync().stream().filter(run -> run.server() != evicted).toList();
+    apply(new Command.ChangeGroup(0, group.epoch(), group.leader(), rest, false));
+    counts.most = 131;
+
+    assertThat(maps.current().serversChangedSince(before)).isEmpty();
     assertThat(problem()).isPresent();
   }
 

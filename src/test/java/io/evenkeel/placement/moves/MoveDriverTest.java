@@ -8,15 +8,22 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.placement.Admitters;
+import io.evenkeel.placement.claims.Desk;
 import io.evenkeel.placement.claims.Protocol.Answer;
 import io.evenkeel.placement.claims.Protocol.Ask;
 import io.evenkeel.placement.claims.Protocol.Item;
 import io.evenkeel.placement.claims.Protocol.Subject;
 import io.evenkeel.placement.claims.Tickets;
+import io.evenkeel.placement.limits.Ledger;
 import io.evenkeel.placement.moves.KnownListings.Known;
 import io.evenkeel.placement.rule.Leaders;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Mover;
+import io.evenkeel.replication.Placer;
+import io.evenkeel.replication.WriteOp;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
@@ -155,6 +162,33 @@ class MoveDriverTest {
   }
 
   @Test
+  void aWriteThatNeedsNoRoomWaitsWhileItsListingIsHeld() {
+    MoveDriver driver = evacuating(new Leader(), true);
+    var desk = new Desk(loop, new Ledger(new NoWords()), () -> true, () -> {});
+    Placer placer = Admitters.beside(driver, tools, maps, desk);
+    var same =
+        new WriteOp(
+            WriteOp.Kind.INDEX,
+            index.id(),
+            1,
+            "a",
+            SOURCE,
+            new long[] {1},
+            new byte[0],
+            new Condition.None(),
+            false,
+            null);
+    var step = new Placer.Step(same, 0, version(0, "a", 7, Owner.of(0)), Owner.of(0), 0);
+    var write = new Placer.Write(0, 8, 8, new int[] {1, 2}, step, List.of(), _ -> List.of());
+
+    assertThat(placer.admit(write)).isEqualTo(Placer.WAIT);
+
+    answer.complete(new Answer(List.of(), List.of()));
+    world.runFor(Duration.ofMillis(100));
+    assertThat(placer.admit(write)).as("once its move is refused").isZero();
+  }
+
+  @Test
   void aListingThatFindsNoRoomTakesWritesAgain() {
     MoveDriver driver = evacuating(new Leader(), true);
 
@@ -259,6 +293,23 @@ class MoveDriverTest {
     return group.plan(maps.current(), members, 0, 1).stream()
         .map(move -> move.listing().id().id())
         .toList();
+  }
+
+  private static final class NoWords implements Ledger.Counts {
+    @Override
+    public int count(long word) {
+      return 0;
+    }
+
+    @Override
+    public int[] counts(SteeredWords list) {
+      return new int[list.size()];
+    }
+
+    @Override
+    public int[] mostOutside(SteeredWords list) {
+      return new int[0];
+    }
   }
 
   private final class Records implements RecordReader {

@@ -1,0 +1,17 @@
+package io.evenkeel.placement;
+
+import io.evenkeel.map.MapSource;
+import io.evenkeel.placement.claims.Desk;
+import io.evenkeel.placement.moves.MoveDriver;
+import io.evenkeel.replication.Placer;
+
+/** Gives the tests of other packages the placer that a leader has. */
+public final class Admitters {
+  private Admitters() {}
+
+  public static Placer beside(MoveDriver moves, MoveDriver.Tools tools, MapSource maps, Desk desk) {
+    var waits = new Waits(tools.loop(), () -> {});
+    var intents = new Intents(tools.loop(), tools.tickets(), tools.loads(), waits);
+    return new Admitter(maps, tools.loads(), moves, desk, intents);
+  }
+}
