@@ -11,6 +11,7 @@ If no server fetched them, a router whose version was above the restored map's k
 **Cause.** A router that doubted its map still answered pulls, and its requests told servers that it was ahead. It also watched only servers, so the leader never heard of its version.
 
 **Fix.** A router in doubt gives out no map. If a node answers it with a lower version, it names its own to the coordinators, and a leader that lacks it skips ahead.
+The leader first asks the router for its map, and took no command for 10 s, since a router could not read that request. A router now refuses it at once. Only separate processes show that wait.
 
 **Test.** `LostMapTest.aRouterThatWasCutOffWithLaterVersionsGivesThemToNoServerAndIsOvertaken`, and the tester's two scripts.
 

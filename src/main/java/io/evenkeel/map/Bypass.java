@@ -57,12 +57,12 @@ public final class Bypass {
   public Bypass(List<Address> coordinators, Calls calls) {
     this.coordinators = coordinators;
     this.calls = calls;
+    Codec.accept(Passable.class); // So a router refuses a fetch, and the leader need not wait.
     calls.serve(Knock.class, Runnable::run, _ -> completedFuture(true));
   }
 
   /** Makes this node, a coordinator, pass others' calls on. */
   public void runErrands() {
-    Codec.accept(Passable.class);
     calls.serve(
         Errand.class,
         Runnable::run,
