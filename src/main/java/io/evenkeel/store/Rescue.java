@@ -150,6 +150,9 @@ final class Rescue {
           if (had == null || copy == null || had.slot() != Keys.slotOf(key)) {
             return;
           }
+          if (!had.state().shares().containsKey(Keys.number(key, 0))) {
+            return; // The keys of a deleted index stay in the files.
+          }
           byte[] own = Keys.movedTo(copy.slot(), key);
           if (disk.get(Disk.Table.RECORDS, own) == null && !had.lacks().test(key)) {
             var mark = new Disk.Row(Holes.markOf(own), new byte[0]);

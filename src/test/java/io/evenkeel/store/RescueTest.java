@@ -526,7 +526,17 @@ class RescueTest {
   @ValueSource(booleans = {true, false})
   void norDoesItWhenAllKeysAreReadableButNoListingIs(boolean withManifest) throws IOException {
     forgetADeletion();
-    open().close();
+    try (RecordStore store = open()) {
+      long deleted = INDEX + 1;
+      var listing = new Listing(deleted, 1, "other", null, 1, false, 0, 1, 1, Owner.of(0));
+      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, listing));
+      var drop =
+          new Disk.Step.DeleteRange(
+              Disk.Table.RECORDS,
+              Keys.of(0, Keys.LISTING, deleted),
+              Keys.of(0, Keys.LISTING, deleted + 1));
+      RecordStore.writeNow(store.disk(), List.of(drop));
+    }
     for (Path file : new RocksFolder(folder).files()) {
       if (file.toString().endsWith(".blob")) {
         String text = Files.readString(file, ISO_8859_1);
