@@ -9,11 +9,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | No fix is possible |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
-| [Behind a proxy, a delete by query that was given up deletes later writes](held-by-query-deletes-later-write.md) | Open |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
 | [An export could not be restored once its mapping had been tightened](backup-drops-listings.md) | Fixed |
+| [A member that was far behind became the group's copy, though a damaged holder could read the later writes](behind-member-wins.md) | Fixed |
 | [A blank name deleted an index, and a null query every listing](blank-name-deletes-indexes.md) | Fixed |
+| [A bulk went on with an id whose write was refused as held up](bulk-goes-on-after-held-up-429.md) | Fixed |
 | [A delete by query widened half-way when its index was redefined](by-query-changes-meaning.md) | Fixed |
 | [A write by query took more listings once a new field was mapped](by-query-widens-at-a-new-field.md) | Fixed |
 | [`certify` overwrote another authority's certificate and key](certify-replaces-bought-certificate.md) | Fixed |
@@ -21,6 +22,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A router that dropped off the network brought deleted listings back](cut-off-router-revives-deleted.md) | Fixed |
 | [A delete by query with `min_score` deleted listings that had not matched](delete-by-query-widens-as-it-goes.md) | Fixed |
 | [A delete through an alias went to the index that the alias had left](delete-through-switched-alias.md) | Fixed |
+| [Deleting another index let an earlier release's deleted listings return from a stale disk](deleted-index-voids-the-proof.md) | Fixed |
 | [After `groups` was edited in `cluster.json`, exports lacked listings](export-trusts-settings-file.md) | Fixed |
 | [A damaged copy that could not be read counted as pooled](failed-pooling-counts-as-done.md) | Fixed |
 | [One bad bit in an index file made a delete by query remove a good listing](flipped-index-bit-deletes-listing.md) | Fixed |
@@ -30,7 +32,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A task started after its client had hung up](given-up-task-deletes-later-write.md) | Fixed |
 | [Health was green while groups lacked a zone](green-before-zones-are-whole.md) | Fixed |
 | [Health was green without asking the servers](green-without-asking-servers.md) | Fixed |
+| [A delete by query that was given up deleted later writes](held-by-query-deletes-later-write.md) | Fixed |
 | [Behind a proxy, a write that was given up still undid a later one](held-write-slips-past.md) | Fixed |
+| [A large bulk at a frozen router looked new, and undid later writes](large-bulk-at-frozen-router-looks-new.md) | Fixed |
 | [The steps for a damaged group threw away its only copy](last-holder-is-not-waited-for.md) | Fixed |
 | [A damaged last copy was thrown away if nobody had pooled it](last-holder-still-thrown-away.md) | Fixed |
 | [A write that was delayed on its way could follow a newer one](late-write-follows-a-newer-one.md) | Fixed |
@@ -40,18 +44,24 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A reindex that was reported lost went on writing](lost-task-runs-on.md) | Fixed |
 | [The steps for a damaged group emptied the sound groups of the same server](manual-steps-empty-sound-groups.md) | Fixed |
 | [A restored map could fork if most of a group was as old as the backup](maps-fork-behind-stale-servers.md) | Fixed |
+| [`max_docs` in the URL overrode the body's](max-docs-in-the-url-overrides-the-body.md) | Fixed |
 | [The backup of an index with a `$oid` field did not restore](mongo-fields-backup-does-not-restore.md) | Fixed |
 | [A move from OpenSearch left out a shard that was away](move-drops-a-shard.md) | Fixed |
 | [A move from OpenSearch missed the last writes](move-misses-last-writes.md) | Fixed |
 | [Moving from OpenSearch, or an export, changed listings](moving-changes-listings.md) | Fixed |
+| [A new field changed the meaning of a scroll, a reindex or a delete by query](new-field-changes-a-running-query.md) | Fixed |
 | [A large export from 0.1.0, or from a smaller cluster, could not be restored](old-export-does-not-restore.md) | Fixed |
 | [An older map made the servers erase every index that it lacked](old-map-erases-index.md) | Fixed |
 | [A refused write under a restored map erased a mapping, or shadowed an alias](old-map-takes-definitions.md) | Fixed |
+| [One bad byte in each store of 47c6f86 cost every listing at the upgrade](old-store-left-unread.md) | Fixed |
 | [A server deleted the last copy of its groups](only-copies-deleted.md) | Fixed |
 | [A write that got a 500 was applied after a later noop, 404 or write by query](outcomes-before-unknown-writes.md) | Fixed |
 | [Two exports to one file destroyed it](overlapping-exports.md) | Fixed |
+| [A router that was paused through a restore of the map gave its lost steps to a server, or kept them](paused-router-feeds-lost-steps.md) | Fixed |
+| [The saved pins had question marks if the locale was not installed](pins-saved-as-question-marks.md) | Fixed |
 | [A power cut after a command's success left empty certificates, or no export](power-cut-after-success.md) | Fixed |
 | [Query strings and `multi_match` found other listings than OpenSearch's](query-string-differences.md) | Fixed |
+| [A reindex followed its destination alias after it had started](reindex-follows-a-moved-alias.md) | Fixed |
 | [A group started again empty, though a server had its listings](replaced-member-not-asked.md) | Fixed |
 | [Parts of a request were dropped or garbled without a word](requests-read-in-part.md) | Fixed |
 | [A bad byte just after a rescue cost hundreds of listings](rescued-listings-sit-in-the-log.md) | Fixed |
@@ -75,15 +85,22 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [A cursor by score ends early at a new field, if its query weighs no term](constant-score-cursor-outlives-a-new-field.md) | Open |
 | [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | No fix is possible |
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
-| [A large page with facets names a healthy server under steady edits](large-page-outrun-by-edits.md) | Open |
-| [`load` misread a few odd numbers](load-misreads-odd-numbers.md) | Partly fixed |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
 | [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Partly fixed |
+| [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
 | [Five small faults of aliases and tasks](aliases-and-tasks-small-cases.md) | Fixed |
+| [A boost of 0 on a function_score changed its matches](boost-and-min-score.md) | Fixed |
+| [A large bulk refused a listing that fits](bulk-refuses-a-listing-that-fits.md) | Fixed |
+| [A collapsed search with no match emptied its global facets](collapse-empties-global-facets.md) | Fixed |
+| [A listing with several values was an inner hit of several groups](collapse-inner-hits-twice.md) | Fixed |
 | [Collapsing joined the value -2^63 with the listings that have none](collapse-on-the-least-long.md) | Fixed |
+| [A collapsed page with inner hits came short under edits](collapse-page-short-under-edits.md) | Fixed |
+| [A collapsed page kept the gaps of an outage that had ended, and named no server](collapsed-page-keeps-an-outages-gaps.md) | Fixed |
+| [A terms facet was no longer exact while a server was away](cover-cuts-terms-facet.md) | Fixed |
 | [Paging by a very large long skipped listings or never ended](cursor-near-the-largest-long.md) | Fixed |
 | [A first server that reached no other gave a new index no statistics](cut-off-root-flattens-scores.md) | Fixed |
 | [Six small wrong answers about aliases and definitions](definition-wrong-answers.md) | Fixed |
@@ -95,20 +112,27 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A cluster that grew to three machines and lost one was green with two copies](grown-cluster-green-with-two-copies.md) | Fixed |
 | [A text cut inside an emoji could not be found](half-emoji-hides-listing.md) | Fixed |
 | [A collapsed search showed one version of a listing and counted another](inner-hits-disagree-with-facets.md) | Fixed |
+| [A large page with facets named a healthy server under steady edits](large-page-outrun-by-edits.md) | Fixed |
 | [`load` reported success although servers had not confirmed its refresh](load-ignores-its-refresh.md) | Fixed |
+| [`load` misread a few odd numbers](load-misreads-odd-numbers.md) | Fixed |
 | [Five ways in which `load` exited 0 with other data](load-small-cases.md) | Fixed |
 | [A sound copy rejoined a group that had given up listings, and differed from it](lost-holder-returns-and-differs.md) | Fixed |
 | [Listings that were mended or copied back stayed out of searches after a kill](mended-listings-stay-unsearchable.md) | Fixed |
+| [A function_score with min_score scored from within a filter](min-score-filter-scores.md) | Fixed |
+| [A negated word on unmapped fields dropped every listing](negation-on-an-unmapped-field.md) | Fixed |
 | [A backup from before the upgrade brought back a deleted index](old-backup-revives-deleted-index.md) | Fixed |
 | [After a group went on from an older disk, a third of its listings were in no search](orphans-after-rollback.md) | Fixed |
 | [One index's outage made another's searches partial](outage-of-another-index.md) | Fixed |
 | [Scrolls and search_after skipped or repeated unchanged listings](pages-lose-their-weights.md) | Fixed |
+| [Pages of two indexes skipped listings if unmapped_type was not the other's type](paging-with-another-unmapped-type.md) | Fixed |
+| [A router that was paused through a restore of the map kept a map of its own for good](paused-router-forks-its-map.md) | Fixed |
 | [A range facet from 1e19 counted the largest long](range-facet-beyond-the-longs.md) | Fixed |
 | [A reindex copied listings that its query excluded](reindex-copies-what-its-query-excludes.md) | Fixed |
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
 | [A scroll skipped or repeated listings when its sort field was mapped meanwhile](scroll-by-a-field-mapped-meanwhile.md) | Fixed |
 | [A search that met an index's deletion stalled, and failed if it then met a second](search-fails-at-alias-switch.md) | Fixed |
+| [A search showed a hit whose new field its query excludes](search-shows-excluded-listing.md) | Fixed |
 | [Searches of several indexes were refused as mapped differently when they were not](several-indexes-falsely-refused.md) | Fixed |
 | [A terms facet gave low counts with an error bound of 0](terms-error-bound-zero.md) | Fixed |
 | [`declare-lost` of a coordinator succeeded although no coordinator ran](unheard-declaration.md) | Fixed |
@@ -126,14 +150,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [A server that reaches no other server keeps its groups of two, which refuse writes](cut-off-server-keeps-its-pairs.md) | Open |
-| [Servers that miss only the leading coordinator cannot evict a failed peer](leader-misses-a-few-servers.md) | Open |
-| [One bad byte on a disk that was over half full kept its server out for good](rescue-fills-the-disk.md) | Partly fixed |
+| [A server that reached no other server kept its groups of two, which refused writes](cut-off-server-keeps-its-pairs.md) | Partly fixed |
+| [After every coordinator's disk was lost, a leader that missed the running servers never got their map](all-lost-leader-cut-off.md) | Fixed |
 | [Small bulks of updates ran a router out of heap](bulk-updates-kill-router.md) | Fixed |
 | [Edits were refused for good when a word's mean was 33 and a third](cap-rounded-below-its-limit.md) | Fixed |
 | [A search of a few large listings ran past its limit of CPU time](costly-search-never-ends.md) | Fixed |
 | [A store with an unreadable sector, or on its own mount point, was never repaired](damage-never-repaired.md) | Fixed |
 | [Optional fields ran servers out of heap](deltas-weighed-too-light.md) | Fixed |
+| [`export` waits for ever if a router goes silent in the middle of a reply](export-hangs.md) | Fixed |
 | [A fold met a null that the code cannot make](fold-meets-a-null.md) | Fixed |
 | [A server that started on a full disk exited](full-disk.md) | Fixed |
 | [One highlighted search ended a router](highlight-kills-router.md) | Fixed |
@@ -141,6 +165,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Many large updates at once stalled a router](large-updates-stall-router.md) | Fixed |
 | [A leading coordinator that was cut off from the servers kept the lead](leader-cut-off-from-the-servers.md) | Fixed |
 | [A leading coordinator that heard only its own machine's servers kept the lead](leader-hears-only-its-own-machine.md) | Fixed |
+| [Servers that missed only the leading coordinator could not evict a failed peer](leader-misses-a-few-servers.md) | Fixed |
 | [One listing with long object names ended a router](long-field-names-kill-router.md) | Fixed |
 | [The keys of refused searches filled a router's heap](long-keys-fill-heap.md) | Fixed |
 | [A search waited 30 s for replies that were lost with a connection](lost-replies-hang-search.md) | Fixed |
@@ -152,7 +177,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One cut link made a green cluster refuse writes](one-cut-link-refuses-writes.md) | Fixed |
 | [One search could run every server out of heap](one-search-kills-servers.md) | Fixed |
 | [One cut link stopped the writes of a group of two for as long as it lasted](pair-link-cut-refuses-for-good.md) | Fixed |
+| [The coordinators could hang in an election after all their disks were lost](readmitted-coordinator-ends-itself.md) | Fixed |
 | [After the loss of every coordinator, the new ones never took the map from running servers](refounding-ignores-running-servers.md) | Fixed |
+| [One bad byte on a disk that was over half full kept its server out for good](rescue-fills-the-disk.md) | Fixed |
 | [One restored definition stopped every server for over 20 s](restored-definition-stops-all-writes.md) | Fixed |
 | [One small edit in each of many indexes ended every server](roomy-deltas-kill-servers.md) | Fixed |
 | [A router that could not reach the first server ranked nothing](router-cut-off-from-the-root.md) | Fixed |
@@ -170,16 +197,19 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One listing, definition or query could end a process through analysis](unbounded-analysis.md) | Fixed |
 | [Listings with unique links ran servers out of heap](unique-keywords-fill-the-heap.md) | Fixed |
 | [A hundred large listings ended a router while they waited for a turn at analysis](waiting-listings-kill-router.md) | Fixed |
+| [A server that only one following coordinator reached was never marked down](walled-off-server-stays-up.md) | Fixed |
 | [Many distinct words ran servers out of heap, at every start too](word-counts-fill-the-heap.md) | Fixed |
 
 ## Balance
 
 | Bug | Status |
 |---|---|
-| [Health is green with a word above 1.3x after a lost server is replaced](green-after-loss-above-limit.md) | Open |
 | [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Partly fixed |
+| [Edits crawl if their word can only just be levelled](uneven-edits-crawl.md) | Not a bug |
 | [A word that a redefinition makes is above 1.3x just after the switch](unlevel-after-a-redefinition.md) | Partly fixed |
 | [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | No fix is possible |
+| [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Fixed |
+| [Health is green with a word above 1.3x after a lost server is replaced](green-after-loss-above-limit.md) | Fixed |
 | [A recount left out the words of nested fields](nested-words-uncounted.md) | Fixed |
 | [A listing whose id was once deleted skipped the two-choice rule](relisted-ids-skip-placement.md) | Fixed |
 
@@ -195,28 +225,34 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [A bulk gets 429s for ids that no other request wrote](bulk-refused-for-another-id.md) | Open |
-| [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Open |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
-| [A restored map can lose the pins that were made after its backup](restored-map-loses-pins.md) | Open |
-| [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Partly fixed |
+| [A restored map lost the pins that were made after its backup](restored-map-loses-pins.md) | Partly fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
+| [A bulk got 429s for ids that no other request wrote](bulk-refused-for-another-id.md) | Fixed |
+| [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Fixed |
 | [An export through an alias failed when the alias moved](export-leaves-its-index.md) | Fixed |
 | [A facet of several indexes was refused if one lacked its field](facet-on-a-field-that-one-index-lacks.md) | Fixed |
+| [`load` gives up when one of the routers in `--url` is frozen](frozen-router-in-url.md) | Fixed |
 | [Green came and went while groups changed hands](green-comes-and-goes.md) | Fixed |
+| [With `--placement hash` a drain never ends](hash-placement-never-drains.md) | Fixed |
 | [One id that is written hundreds of times a second times out](hot-id-collapses.md) | Fixed |
+| [The official Java client threw on a finished redefinition's task](java-client-cannot-read-redefinition.md) | Fixed |
 | [A router never told the keepers a mark again](keepers-not-told-again.md) | Fixed |
 | [Bulks got 429s for a later request that there had not been](later-request-falsely-seen.md) | Fixed |
 | [The id of a large search's scroll did not fit in a URL](long-scroll-id-in-a-url.md) | Fixed |
 | [A nested facet or sort was refused if one of several indexes lacked the path](nested-facet-over-an-index-without-it.md) | Fixed |
 | [One accepted listing made every export of its index fail](one-listing-stops-exports.md) | Fixed |
 | [Paging by score got a 404 although its weights were still kept](pages-end-without-cause.md) | Fixed |
+| [Servers that were paused through a restore of the map kept one that differed from the coordinators'](paused-server-forks-its-map.md) | Fixed |
 | [`pin --from` took a byte order mark for part of the first word](pin-list-with-a-byte-order-mark.md) | Fixed |
 | [The list of pins could not be pinned again, and `pin Nurse` pinned nothing](pins-not-restored.md) | Fixed |
 | [A date mapping with print_format was refused](print-format-refused.md) | Fixed |
 | [The Python client's `Document.init()` failed when its index existed](python-init-fails-on-existing-index.md) | Fixed |
 | [While one index was rebuilt, the others refused writes by query](refresh-waits-for-another-index.md) | Fixed |
 | [The release archive had broken links, and unpacked where the systemd unit does not look](release-archive.md) | Fixed |
+| [`load` gives up on a dead router while the one that is resting is well](resting-router-starves-load.md) | Fixed |
 | [One cut link makes a router refuse a third of its writes](router-cut-from-a-leader.md) | Fixed |
 | [A router started with a key that is not its certificate's](router-starts-with-a-wrong-key.md) | Fixed |
+| [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Fixed |
+| [When two servers failed under a feed, a search with facets was a 503 and named none](unconfirmed-hits-refuse-the-search.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |

@@ -3,7 +3,7 @@
 Status: partly fixed
 Kind: balance
 
-`verify --listings 12000 --clients 2` had shown spells of up to 6.6 s in which the ratio did not change. `VerifyIT` failed at random, and one of its histories showed
+**Found by** the runs of `verify` and CI. `verify --listings 12000 --clients 2` had shown spells of up to 6.6 s in which the ratio did not change. `VerifyIT` failed at random, and one of its histories showed
 a word within 1.3x after a return, and at 1.54x in the next look.
 
 ## The rise
