@@ -16,6 +16,9 @@ import java.time.Duration;
  */
 @SuppressWarnings("deprecation") // Netty's own interface returns the deprecated Handle.
 final class DatedReads implements RecvByteBufAllocator {
+  /** Bytes that come later than this after the last round were not waiting for it. */
+  private static final long PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Channel channel;
   private final RecvByteBufAllocator allocator;
   private long cameNanos = Clock.SYSTEM.nowNanos();
@@ -73,9 +76,12 @@ final class DatedReads implements RecvByteBufAllocator {
 
     @Override
     public void reset(ChannelConfig config) {
-      heldNanos += waitedNanos;
-      waitedNanos = quietFor().toNanos();
-      cameNanos = Clock.SYSTEM.nowNanos() - waitedNanos;
+      long now = Clock.SYSTEM.nowNanos();
+      long waited = quietFor().toNanos();
+      boolean prompt = now - waited - (cameNanos + waitedNanos) < PROMPT_NANOS;
+      heldNanos = prompt ? heldNanos + waitedNanos : 0;
+      waitedNanos = waited;
+      cameNanos = now - waited;
       super.reset(config);
     }
 

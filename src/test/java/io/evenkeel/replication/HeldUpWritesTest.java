@@ -242,6 +242,34 @@ class HeldUpWritesTest {
     assertThat(Stream.of("a", "b").map(rig::get)).containsExactly("first", "absent");
   }
 
+  @Test
+  void butNotOneThatAnEarlierUpdateDidHoweverLongItRuns() {
+    settle(List.of("a"));
+    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
+    rig.run(60);
+    written(write(rig.router, rig.op("b", "for a reading of the leader's clock")));
+    Listing hit = stored("a").getFirst();
+    var found = new Condition.IfSeqNo(hit.seqNo(), hit.term());
+
+    written(rig.write(WriteOp.delete(rig.indexId(), 1, "a", found).arrived(request)));
+  }
+
+  @Test
+  void aSlowLinkDelaysAHorizonAndDoesNotRefuseIt() {
+    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
+    rig.run(0.3);
+    written(write(rig.otherRouter, rig.op("a", "meanwhile")));
+
+    var horizons = rig.router.settleAll(rig.indexId(), request, Permit.ALWAYS);
+    while (!horizons.isDone()) {
+      rig.world.holdBulk(new Address("router-0", 1), Duration.ofMillis(400));
+      rig.run(0.01);
+    }
+
+    assertThat(stored("a", "b").stream().map(horizons.join().get(0)::mayPrecede))
+        .containsExactly(true, false);
+  }
+
   private Horizon horizon(WriteOp.Arrival request) {
     return rig.await(rig.router.settleAll(rig.indexId(), request, Permit.ALWAYS)).get(0);
   }

@@ -212,10 +212,15 @@ class TwoRoutersIT {
     assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
   }
 
-  /** A TLS client's first bytes wait in the same way, and its request only follows them. */
-  @Test
+  /**
+   * A TLS client's first bytes wait in the same way, and its request only follows them. But one
+   * that comes after the connection has idled is new.
+   */
+  @ParameterizedTest
   @Order(1)
-  void norDoesOneWhoseHeadCouldEndOnlyAfterTheFreeze() throws IOException {
+  @CsvSource({"200, a later request", "3000, deleted"})
+  void norDoesOneWhoseHeadCouldEndOnlyAfterTheFreeze(int idleMillis, String reply)
+      throws IOException {
     cluster.deleteIndex();
     cluster.send("PUT", "/jobs/_doc/1", "{}").orThrow();
     NodeFolder router = cluster.local().node("router-0");
@@ -233,11 +238,14 @@ class TwoRoutersIT {
       } finally {
         router.resume();
       }
-      Wait.sleep(Duration.ofMillis(500));
+      try (var probe = new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort())) {
+        sendLast(probe, "GET /");
+        assertThat(probe.getInputStream().readAllBytes()).as("it is awake").isNotEmpty();
+      }
+      Wait.sleep(Duration.ofMillis(idleMillis));
       sendLast(held, " /jobs/_doc/1");
 
-      assertThat(new String(held.getInputStream().readAllBytes(), UTF_8))
-          .contains("a later request");
+      assertThat(new String(held.getInputStream().readAllBytes(), UTF_8)).contains(reply);
     }
   }
 

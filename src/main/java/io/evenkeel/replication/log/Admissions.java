@@ -99,10 +99,7 @@ public final class Admissions {
       return Obstacle.EXPIRED;
     }
     Horizon horizon = horizon(member, attempt, part);
-    if (horizon != null
-        && !horizon.doubtful().isEmpty()
-        && host.now() - attempt.sentAfterNanos() > Timing.SIMULTANEOUS) {
-      // So vague a date would cast doubt on earlier writes. The next attempt has a fresh one.
+    if (horizon != null && !horizon.doubtful().isEmpty() && mayBeDatedBetter(attempt, part)) {
       return Obstacle.OVERTAKEN;
     }
     if (receipt == null) {
@@ -136,12 +133,23 @@ public final class Admissions {
     return member.arrivals.horizon(part.indexId(), timeOf(part.settler(), attempt));
   }
 
+  /**
+   * A vague date casts doubt on earlier writes. The next attempt has a fresh one, unless the link
+   * is slow, so this holds only while the request is young.
+   */
+  private boolean mayBeDatedBetter(WriteAttempt attempt, Part part) {
+    return host.now() - attempt.sentAfterNanos() > Timing.SIMULTANEOUS
+        && part.settler() != null
+        && attempt.sentNanos() - part.settler().nanos() < 2 * Timing.SECOND;
+  }
+
+  /** A request that does not yield may be hours old, so drift would put it before earlier ones. */
   private Arrivals.Time timeOf(WriteOp.Arrival arrival, WriteAttempt attempt) {
     long age = attempt.sentNanos() - arrival.nanos();
     return new Arrivals.Time(
         attempt.attempt().router(),
         arrival.nanos(),
-        attempt.sentAfterNanos() - age - Timing.drift(age),
+        attempt.sentAfterNanos() - age - (arrival.yields() ? Timing.drift(age) : 0),
         host.now() - age + Timing.drift(age));
   }
 
