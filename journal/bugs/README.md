@@ -8,6 +8,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | No fix is possible |
+| [A delete by query can delete a listing that a later update found unchanged](by-query-forgets-later-noops.md) | Partly fixed |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
@@ -204,11 +205,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Partly fixed |
 | [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Partly fixed |
 | [Edits crawl if their word can only just be levelled](uneven-edits-crawl.md) | Not a bug |
 | [A word that a redefinition makes is above 1.3x just after the switch](unlevel-after-a-redefinition.md) | Partly fixed |
 | [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | No fix is possible |
-| [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Fixed |
 | [Health is green with a word above 1.3x after a lost server is replaced](green-after-loss-above-limit.md) | Fixed |
 | [A recount left out the words of nested fields](nested-words-uncounted.md) | Fixed |
 | [A listing whose id was once deleted skipped the two-choice rule](relisted-ids-skip-placement.md) | Fixed |

@@ -1,6 +1,6 @@
 # The start of a drain puts a word above 1.3x while health is green
 
-Status: fixed
+Status: partly fixed
 Kind: balance
 
 **Found by** a tester of the fix for [green after a loss](green-after-loss-above-limit.md).
@@ -13,6 +13,6 @@ Kind: balance
 
 The ratio still jumps, and while groups are handed over the census forces no moves for a word that holds nothing up. Listing such words then was not tried: it would judge them by groups that are about to change, and could raise caps that need no raising.
 
-**Test.** `UncheckedWordsTest.aDrainChangesTheMeansSoTheWordsAreCountedUntilTheyAreLevel`. `nothingIsCountedWhileClaimsGoOn` asked for no count at a drain, which was the bug, and now asks for none at another change of a group. The tester's script saw no green above 1.3x with no word named.
+**Test.** `UncheckedWordsTest.aDrainChangesTheMeansSoTheWordsAreCountedUntilTheyAreLevel`. `nothingIsCountedWhileClaimsGoOn` asked for no count at a drain, which was the bug, and now asks for none at another change of a group. The tester's script saw no green above 1.3x with no word named. `LeavingServersIT.theStartOfADrainPutsNoWordAboveTheLimit` is expected to fail.
 
 **Cost.** Each router takes a balance report at its next check of health. Yellow lasted 7 to 22 s in six runs, and can last as long as the drain.

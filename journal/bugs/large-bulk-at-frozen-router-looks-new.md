@@ -11,7 +11,7 @@ Kind: lost data
 
 **Fix.** The kernel is asked before each round of reads (`DatedReads`), and a request has the date of the round that brought its head.
 The second tester suspected the same of a proxy that must first shake hands with a frozen router. So the time that earlier rounds had waited since the last request is taken off too.
-A tester of that step found that it backdated the first request of a pooled connection, however long that had idled. It now takes a request that follows within 1 s. One that was made within that second is still dated too early.
+A tester of that step found that it backdated the first request of a pooled connection, however long that had idled. It now takes a request that follows within 1 s. The earlier date decides only whether that request gives way, so a wrong guess costs a 429 and undoes nothing.
 
 **Test.** `TwoRoutersIT.norDoesABulkThatWasTooLargeForThatSocket` and `norDoesOneWhoseHeadCouldEndOnlyAfterTheFreeze` failed without it.
 

@@ -131,7 +131,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
-    var exchange = new Exchange(head, reads.cameNanos(), limits, context.alloc());
+    var exchange = new Exchange(head, reads.arrived(), limits, context.alloc());
     unanswered.add(exchange);
     arriving = exchange;
     forHeaders.reset();

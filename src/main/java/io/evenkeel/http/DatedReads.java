@@ -1,5 +1,6 @@
 package io.evenkeel.http;
 
+import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Clock;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
@@ -40,12 +41,9 @@ final class DatedReads implements RecvByteBufAllocator {
     return reads;
   }
 
-  /**
-   * When a head that is read now came, or would have if this node had not kept its sender waiting,
-   * as for a TLS handshake.
-   */
-  long cameNanos() {
-    return cameNanos - heldNanos;
+  /** That of a request whose head is read now. */
+  Arrived arrived() {
+    return new Arrived(cameNanos, heldNanos);
   }
 
   /** Notes that the waits so far have held up no later request. */

@@ -1,6 +1,7 @@
 package io.evenkeel.http;
 
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
@@ -62,7 +63,7 @@ final class Exchange {
   private final ByteBufAllocator allocator;
   private final boolean wantsBody;
   private final boolean oldProtocol;
-  private final long arrivedNanos;
+  private final Arrived arrived;
   private Phase phase = Phase.READING;
   private boolean keepAlive;
   private String routeName = "none";
@@ -70,8 +71,8 @@ final class Exchange {
   private @Nullable Accepted accepted;
   private @Nullable Reply reply;
 
-  Exchange(HttpRequest head, long arrivedNanos, HttpLimits limits, ByteBufAllocator allocator) {
-    this.arrivedNanos = arrivedNanos;
+  Exchange(HttpRequest head, Arrived arrived, HttpLimits limits, ByteBufAllocator allocator) {
+    this.arrived = arrived;
     this.limits = limits;
     this.allocator = allocator;
     claim = limits.memory().new Claim();
@@ -177,7 +178,7 @@ final class Exchange {
                   request.params(),
                   request.body().take(),
                   startNanos,
-                  arrivedNanos,
+                  arrived,
                   claim,
                   permit,
                   home,

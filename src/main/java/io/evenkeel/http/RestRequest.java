@@ -2,6 +2,7 @@ package io.evenkeel.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import java.util.concurrent.Executor;
@@ -13,7 +14,7 @@ import java.util.concurrent.Executor;
  * @param params the URL's parameters and the path's placeholders
  * @param body whole and decompressed; empty if there was none
  * @param startNanos when its first line was read, on {@link System#nanoTime}
- * @param arrivedNanos when it reached this machine, on the node's clock
+ * @param arrived when it reached this machine, on the node's clock
  * @param memory what it holds of the budget until the response is sent. A refusal must end it
  * @param permit ends when the client hangs up, or may have done so unseen
  * @param home where to go on after waiting, which is never a network thread
@@ -24,7 +25,7 @@ public record RestRequest(
     Params params,
     byte[] body,
     long startNanos,
-    long arrivedNanos,
+    Arrived arrived,
     MemoryBudget.Claim memory,
     Permit permit,
     Executor home,
@@ -36,7 +37,7 @@ public record RestRequest(
 
   RestRequest within(Permit other) {
     return new RestRequest(
-        role, params, body, startNanos, arrivedNanos, memory, permit.and(other), home, workers);
+        role, params, body, startNanos, arrived, memory, permit.and(other), home, workers);
   }
 
   /** The body as an object, which is empty if there is no body. */

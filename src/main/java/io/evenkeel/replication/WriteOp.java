@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.runtime.Arrived;
 import io.evenkeel.store.Change;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,22 @@ public record WriteOp(
    * When a write's request reached its router, by that router's clock.
    *
    * @param yields whether it must not replace what a later request wrote
+   * @param heldNanos see {@link Arrived}
    */
-  public record Arrival(long nanos, boolean yields) {}
+  public record Arrival(long nanos, boolean yields, long heldNanos) {
+    public Arrival(long nanos, boolean yields) {
+      this(nanos, yields, 0);
+    }
+
+    public static Arrival of(Arrived request, boolean yields) {
+      return new Arrival(request.nanos(), yields, request.heldNanos());
+    }
+
+    /** The date by which it gives way to others. Others give way to it by its own. */
+    public Arrival earliest() {
+      return new Arrival(nanos - heldNanos, yields);
+    }
+  }
 
   /** What the write does. */
   public enum Kind {

@@ -7,13 +7,18 @@ import io.evenkeel.client.Request;
 import io.evenkeel.config.ClusterConfig.Placement;
 import io.evenkeel.local.Wait;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -119,6 +124,42 @@ class LeavingServersIT {
       if (!health[0].path("unlevelable_words").toString().contains("tag=late")) {
         assertThat(counts).as("with a mean of 100, at %s", health[0]).allMatch(each -> each <= 130);
       }
+    }
+  }
+
+  /** The word is in one server's groups, which a fifth shares none of. So it starts near 1.25x. */
+  @Test
+  @KnownBug(value = "green-above-limit-at-a-drain", sometimes = true)
+  void theStartOfADrainPutsNoWordAboveTheLimit() {
+    try (TestCluster cluster = TestCluster.start(5, 1)) {
+      cluster.send("PUT", "/jobs", MAPPING).orThrow();
+      int groups = status(cluster).at("/groups/total").asInt();
+      ToIntFunction<String> groupOf = id -> ClusterMap.groupIndex(Hashes.of(id), groups);
+      write(cluster, IntStream.range(0, 3000).mapToObj(Integer::toString).toList(), "plain");
+      cluster.send("POST", "/jobs/_refresh", "").orThrow();
+      Set<Integer> own =
+          on(cluster, "server-0", "_search", "{\"size\": 1000}").findValuesAsText("_id").stream()
+              .map(groupOf::applyAsInt)
+              .collect(Collectors.toSet());
+      write(
+          cluster,
+          IntStream.iterate(3000, number -> number + 1)
+              .mapToObj(Integer::toString)
+              .filter(id -> own.contains(groupOf.applyAsInt(id)))
+              .limit(400)
+              .toList(),
+          "late");
+      cluster.send("POST", "/jobs/_refresh", "").orThrow();
+      List<String> others = List.of("server-1", "server-2", "server-3", "server-4");
+      String drained =
+          Collections.max(others, Comparator.comparingInt(each -> count(cluster, each, LATE)));
+
+      cluster.send("POST", "/_evenkeel/drain/" + drained, "").orThrow();
+
+      JsonNode worst = cluster.send("GET", "/_evenkeel/balance?size=1", "").json().at("/words/0");
+      assertThat(worst.path("max").asDouble())
+          .as("%s", worst)
+          .isLessThanOrEqualTo(1.3 * worst.path("mean").asDouble());
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Listing;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +118,32 @@ class HeldUpWritesTest {
     written(rig.write(second));
     rig.run(2);
     rig.await(rig.router.write(List.of(second, second))).forEach(Rig::written);
+  }
+
+  @Test
+  void aRequestThatMayHaveWaitedForItsHandshakeIsNotUndoneByAnEarlierOne() {
+    rig.run(5);
+    WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
+    rig.run(1);
+    var request = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), true, 4 * Timing.SECOND);
+    written(rig.await(rig.otherRouter.write(List.of(delete("a").arrived(request)))).getFirst());
+
+    assertThat(rig.write(edit)).isEqualTo(WriteErrors.LATE);
+  }
+
+  @Test
+  @KnownBug("by-query-forgets-later-noops")
+  void aDeleteByQuerySparesALaterNoopHoweverManyFollow() {
+    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
+    rig.run(1);
+    settle(List.of("a"));
+    settle(IntStream.range(0, 10_001).mapToObj(Integer::toString).toList());
+    Listing hit = stored("a").getFirst();
+    var found = new Condition.IfSeqNo(hit.seqNo(), hit.term());
+
+    rig.write(WriteOp.delete(rig.indexId(), 1, "a", found).arrived(request));
+
+    assertThat(rig.get("a")).isEqualTo("first");
   }
 
   @Test

@@ -130,7 +130,7 @@ public final class Admissions {
       return null;
     }
     member.noteArrivals();
-    return member.arrivals.horizon(part.indexId(), timeOf(part.settler(), attempt));
+    return member.arrivals.horizon(part.indexId(), timeOf(part.settler().earliest(), attempt));
   }
 
   /**

@@ -179,7 +179,7 @@ final class Sequencer {
     }
     return written.containsKey(op.id())
         ? Optional.ofNullable(overruled.get(op.id()))
-        : member.arrivals.follower(before, times.apply(op.arrival()), member.host.now());
+        : member.arrivals.follower(before, times.apply(op.arrival().earliest()), member.host.now());
   }
 
   private boolean givesWay(WriteOp op, @Nullable Listing before) {
@@ -187,7 +187,7 @@ final class Sequencer {
         || (op.yieldsOnlyToNoops()
             && before != null
             && member.arrivals.isSettledAfter(
-                before, times.apply(Objects.requireNonNull(op.arrival()))));
+                before, times.apply(Objects.requireNonNull(op.arrival()).earliest())));
   }
 
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {

@@ -325,7 +325,8 @@ final class Job {
   }
 
   WriteOp op(boolean needsNewestMapping, WriteOp.Arrival request) {
-    var arrival = new WriteOp.Arrival(request.nanos(), request.yields() && givesWay());
+    var arrival =
+        new WriteOp.Arrival(request.nanos(), request.yields() && givesWay(), request.heldNanos());
     WriteOp op = Objects.requireNonNull(checked).arrived(arrival);
     return needsNewestMapping ? op.needingNewestMapping() : op;
   }

@@ -100,7 +100,7 @@ public final class Writes {
             ? SourceFilter.fromParameters(params.values())
             : null;
 
-    var arrived = new WriteOp.Arrival(request.arrivedNanos(), true);
+    var arrived = WriteOp.Arrival.of(request.arrived(), true);
     List<Outcome> outcomes =
         new Writer(indexes, documents, null, request.permit(), arrived, request.memory())
             .apply(actions, shown);

@@ -109,7 +109,7 @@ public final class ByQuery implements Operation {
     tally = new ByQueryTally(request);
     waitedFor = http.params().flag("wait_for_completion", true);
     client = waitedFor ? http.permit() : Permit.ALWAYS;
-    arrival = new WriteOp.Arrival(http.arrivedNanos(), false);
+    arrival = WriteOp.Arrival.of(http.arrived(), false);
     long nowMillis = searcher.clock().millis();
     List<OpenIndex> selected = indexes.selectLatest(request.indexes());
     sources =

@@ -1,0 +1,9 @@
+package io.evenkeel.runtime;
+
+/**
+ * When a request reached a node's machine, by that node's clock.
+ *
+ * @param heldNanos how much earlier it may have been made, since the node kept its sender waiting,
+ *     as for a TLS handshake
+ */
+public record Arrived(long nanos, long heldNanos) {}
