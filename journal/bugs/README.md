@@ -86,7 +86,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [A cursor by score ends early at a new field, if its query weighs no term](constant-score-cursor-outlives-a-new-field.md) | Open |
 | [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | No fix is possible |
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
@@ -101,6 +100,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Collapsing joined the value -2^63 with the listings that have none](collapse-on-the-least-long.md) | Fixed |
 | [A collapsed page with inner hits came short under edits](collapse-page-short-under-edits.md) | Fixed |
 | [A collapsed page kept the gaps of an outage that had ended, and named no server](collapsed-page-keeps-an-outages-gaps.md) | Fixed |
+| [A cursor by score ended early at a new field, if its query weighed no term](constant-score-cursor-outlives-a-new-field.md) | Fixed |
 | [A terms facet was no longer exact while a server was away](cover-cuts-terms-facet.md) | Fixed |
 | [Paging by a very large long skipped listings or never ended](cursor-near-the-largest-long.md) | Fixed |
 | [A first server that reached no other gave a new index no statistics](cut-off-root-flattens-scores.md) | Fixed |

@@ -1,14 +1,16 @@
-# A cursor by score ends early at a new field, if its query weighs no term
+# A cursor by score ended early at a new field, if its query weighed no term
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester of the fix for [new fields](new-field-changes-a-running-query.md).
 
-**How it shows.** A `should` clause with no words and `zero_terms_query: all` is on an unmapped field, and no other clause has a word. The field is mapped between two pages, and every score rises by 1. The next page is an empty 200.
+**How it showed.** A `should` clause with no words and `zero_terms_query: all` was on an unmapped field, and no other clause had a word. The field was mapped between two pages, and every score rose by 1. The next page was an empty 200.
 
-**Cause.** A cursor's mark is checked only if the query weighs a term. Otherwise the paging would end whenever unused statistics expire.
+**Cause.** A cursor's mark was checked only if the query weighed a term. Otherwise the paging would have ended whenever unused statistics expired.
 
-**Not made.** Such a cursor needs a second kind of mark, which covers the fields alone, for one index and for several. That is a change to the marks of all paging, for a query that scores every listing alike.
+**Fix.** Such a search has a mark that covers its fields alone, and that is always checked.
 
-**Test.** `PagingIT.alsoIfItsQueryWeighsNoTerm` is expected to fail.
+**Test.** `PagingIT.alsoIfItsQueryWeighsNoTerm`, which was expected to fail until this fix.
+
+**Cost.** A search that is sorted by `_score` explicitly is parsed once more. Over several indexes, it waits for a router's first statistics even if it needs none. A cursor that has lost some digits is a 404 here too.

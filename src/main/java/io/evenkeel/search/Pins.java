@@ -85,6 +85,25 @@ public final class Pins {
     return shifted(version, scoring.hash());
   }
 
+  /** Whether a plan's cursors have marks. */
+  public static boolean applyTo(Plan plan) {
+    return Cursors.hasScores(plan);
+  }
+
+  /**
+   * The mark of a search that weighs no term, whose scores only a new field can change. It throws
+   * if the plan's cursor has another.
+   */
+  static int unweighedMark(List<Scoring> indexes, Plan plan) {
+    String fields = indexes.stream().map(Scoring::newestField).toList().toString();
+    int mark = 1 + Math.floorMod(Hashes.of(fields), MARKS);
+    int wanted = Cursors.markIn(plan);
+    if (wanted != 0 && wanted != mark) {
+      throw expired();
+    }
+    return mark;
+  }
+
   private static int shifted(int number, int by) {
     return 1 + Math.floorMod(number - 1 + by, MARKS);
   }
@@ -101,6 +120,12 @@ public final class Pins {
   /** The newest statistics of an index, once there are any. */
   public CompletableFuture<Statistics> newest(IndexInfo index) {
     return of(index).first();
+  }
+
+  /** The same for a search of several indexes that weighs no term. */
+  public CompletableFuture<Pinned> unweighed(List<Scoring> indexes, Plan plan) {
+    return Futures.all(indexes.stream().map(each -> newest(each.index)).toList())
+        .thenApply(newest -> new Pinned(newest, unweighedMark(indexes, plan)));
   }
 
   /** The weights for a search of several indexes. Their mark is a hash of each one's own. */

@@ -154,10 +154,7 @@ public final class SearchService {
     Parts parts = track.parts.paidBy(payer);
     BiFunction<SearchRequest, Statistics, CompletableFuture<SearchResult>> start =
         (parsed, used) -> {
-          int mark =
-              Cursors.hasScores(parsed.plan()) && used.version() != 0
-                  ? Pins.mark(new Pins.Scoring(index, parsed.newestField()), used.version())
-                  : 0;
+          int mark = markOf(index, parsed, used, () -> fixed != null || weighsTerms.getAsBoolean());
           var amendments = new Amendments(parts, index, amending);
           long startNanos = parts.loop.nowNanos();
           Function<SearchRequest, CompletableFuture<SearchResult>> plain =
@@ -186,6 +183,18 @@ public final class SearchService {
     CompletableFuture<Void> refreshed = statistics.refresh().thenApply(_ -> null);
     absences.completeOnceAServerIsAway(refreshed);
     return refreshed;
+  }
+
+  private static int markOf(
+      IndexInfo index, SearchRequest request, Statistics used, BooleanSupplier weighsTerms) {
+    if (!Pins.applyTo(request.plan())) {
+      return 0;
+    }
+    var scoring = new Pins.Scoring(index, request.newestField());
+    if (!weighsTerms.getAsBoolean()) {
+      return Pins.unweighedMark(List.of(scoring), request.plan());
+    }
+    return used.version() == 0 ? 0 : Pins.mark(scoring, used.version());
   }
 
   /** The statistics to parse the request again with, or null if the newest here will do. */

@@ -144,11 +144,7 @@ public record Searcher(
                               pinned == null ? 0 : pinned.mark());
                       return answer(selected, results, union, partialAllowed);
                     });
-    boolean pins =
-        !request.plan().sort().isEmpty()
-            && selected.stream()
-                .anyMatch(index -> SearchService.pagesByWeights(on(index, nowMillis, each)));
-    if (!pins) {
+    if (!Pins.applyTo(request.plan())) {
       return run.apply(null);
     }
     List<Pins.Scoring> scorings =
@@ -159,7 +155,11 @@ public record Searcher(
                         index.info(),
                         on(index, nowMillis, each).apply(new NoStatistics()).newestField()))
             .toList();
-    var found = service.pins().find(scorings, request.plan());
+    var found =
+        selected.stream()
+                .anyMatch(index -> SearchService.pagesByWeights(on(index, nowMillis, each)))
+            ? service.pins().find(scorings, request.plan())
+            : service.pins().unweighed(scorings, request.plan());
     return found.isDone() ? found.thenCompose(run) : found.thenComposeAsync(run, caller);
   }
 

@@ -87,17 +87,19 @@ class PagingIT {
     assertEnded(after("jobs", query, paged));
   }
 
-  @Test
-  @KnownBug("constant-score-cursor-outlives-a-new-field")
-  void alsoIfItsQueryWeighsNoTerm() {
-    create("jobs");
+  @ParameterizedTest
+  @ValueSource(strings = {"jobs", "jobs,east"})
+  void alsoIfItsQueryWeighsNoTerm(String target) {
+    List.of(target.split(",", -1)).forEach(this::create);
     String query =
         "{'bool': {'must': {'match_all': {}}, 'should': {'match': {'note': {'query': '', 'zero_terms_query': 'all'}}}}}";
-    JsonNode paged = after("jobs", query, null).orThrow().json();
+    JsonNode paged = after(target, query, null).orThrow().json();
+    jobs.load("jobs", "new", 1, _ -> "{'perks': 'lunch'}");
+    assertThat(after(target, query, paged).orThrow().json().at("/hits/hits")).hasSize(20);
 
     jobs.send("PUT", "/jobs/_mapping", "{'properties': {'note': {'type': 'text'}}}");
 
-    assertEnded(after("jobs", query, paged));
+    assertEnded(after(target, query, paged));
   }
 
   @Test
