@@ -59,7 +59,7 @@ The index, the fan-out and the gate were replaced together with their tests, so 
 | Change | Verdict |
 |---|---|
 | No test searched while the indexer wrote, nor in an old view after folds | Lost, and restored in `PlanAnswersTest`. |
-| Index files that are cut short, or damaged in their headers | Lost, and restored in `ServerIndexTest`. |
+| Index files that are cut short, or damaged in their headers | Lost, and restored in `DamagedIndexTest`. |
 | Frames whose messages are lost, and the bound on frames to servers that are all behind | Lost, and restored in `FramesOutTest` with the new bound. |
 | Three exact lists of broken promises in `CheckerTest` became "contains" | Restored. |
 | A facet may now exceed its total, since dropped hits leave only the total | Right, but nothing asked for a reason. Each such listing must now have had a stored form that did not match. |

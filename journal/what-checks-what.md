@@ -7,7 +7,7 @@
 | **Stored data** | |
 | A store with a missing or damaged log vouches for nothing, and is copied again | `DamagedStoresIT`, `RocksDiskTest`, `verify` |
 | The [scrub](../docs/replication.md#the-scrub) finds and replaces a copy that differs | `ScrubTest`, `RocksDiskTest` |
-| A damaged, unfinished or outdated search index is rebuilt, and one that keeps failing takes its server out | `ServerIndexTest`, `ReconciliationTest`, `WritesTest`, `verify` |
+| A damaged, unfinished or outdated search index is rebuilt, and one that keeps failing takes its server out | `DamagedIndexTest`, `ReconciliationTest`, `WritesTest`, `verify` |
 | A server frees the disk space of groups that it has handed over | `RocksDiskTest` |
 | A folder of an earlier release opens whole, and an unknown [format](../docs/formats.md) is refused untouched | `EarlierReleasesIT`, `RocksDiskTest`, `FormatVersionsTest` |
 | **Writes** | |
@@ -24,7 +24,7 @@
 | The `jobs` analyzer copes with Unicode and HTML | `JobsAnalyzerTest` |
 | Anything unsupported or malformed is a 400 | `SearchParserTest`, `SearchFuzzTest` |
 | **Limits** | |
-| No request or connection takes a node down, and one past a [limit](../docs/limits.md) changes nothing | `SmallHeapIT`, `HttpServerTest`, `LargeReadsTest` |
+| No request or connection takes a node down, and one past a [limit](../docs/limits.md) changes nothing | `SmallHeapIT`, `HttpLimitsTest`, `LargeReadsTest` |
 | More load never lowers the rate of answers, and one server's failure fails no search | `LoadTest`, `OutageTest`, the simulator |
 | A server's messages do not grow in step with the cluster | `ScaleTest` |
 | **Operating** | |

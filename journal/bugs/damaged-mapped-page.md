@@ -10,4 +10,4 @@ Kind: wrong answer
 **Why no fix is possible.** A page can change between any check and its use, as any other memory can. Checking each hit against its source would catch a false match, but
 never a listing that was missed, or a wrong count.
 
-**Test.** `ServerIndexTest.aBaseThatHasJustBeenDamagedGivesNoWrongHit`.
+**Test.** `DamagedIndexTest.aBaseThatHasJustBeenDamagedGivesNoWrongHit`.

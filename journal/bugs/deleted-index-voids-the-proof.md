@@ -11,6 +11,6 @@ Kind: lost data
 
 **Fix.** It marks only the keys of indexes that the state counts.
 
-**Test.** `RescueTest.norDoesItWhenAllKeysAreReadableButNoListingIs`, whose store now has a deleted index.
+**Test.** `ForgottenDeletionsTest.norDoesItWhenAllKeysAreReadableButNoListingIs`, whose store now has a deleted index.
 
 **Cost.** None.

@@ -13,6 +13,6 @@ And each step of it took a quarter of the blob files by number, which can be mos
 **Fix.** A rewrite that fails marks a store as damaged only for a failed checksum. The server opens the store again, runs on it as it is, and tries again at its next start.
 A step takes a quarter of the bytes, or else one file. The routine collection of garbage takes the same steps.
 
-**Test.** `RescueTest.aStoreThatCannotBeRewrittenIsUsedAsItIs`. The size of a step is shown only by the tester's script, which needs a small file system.
+**Test.** `ForgottenDeletionsTest.aStoreThatCannotBeRewrittenIsUsedAsItIs`. The size of a step is shown only by the tester's script, which needs a small file system.
 
 **Cost.** A step can still need room for one blob file, of up to 256 MiB. Until the rewrite is done, the store keeps its old rows.

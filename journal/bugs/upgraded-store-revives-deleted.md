@@ -33,9 +33,9 @@ From a lead of the same tester: a second rescue that could not read a copy's fla
 
 Using `Holes` for the rescue's own proof too was rejected. A read of the key also proves the absence of an id inside a hole, such as one beside a listing with a bad byte.
 
-**Test.** In `RescueTest`: `aListingThatAnEarlierReleaseDeletedIsNotRescued` and the three after it. Their set-up also lowers the group's count, as a real deletion does, and a tombstone among the spares counts as deleted.
+**Test.** In `ForgottenDeletionsTest`: `aListingThatAnEarlierReleaseDeletedIsNotRescued` and the three after it. Their set-up also lowers the group's count, as a real deletion does, and a tombstone among the spares counts as deleted.
 With that, the first passed without the rewrite, so it also asserts that no row of the listing is left.
-`aMemberThatIsBehindFillsTheHolesAndRevivesNothing` and the one after it have the member that is behind. `aCopyWhoseFlawCannotBeReadIsDoubted` has the second rescue.
+`aMemberThatIsBehindFillsTheHolesAndRevivesNothing` and the one after it have the member that is behind. `RescueTest.aCopyWhoseFlawCannotBeReadIsDoubted` has the second rescue.
 `aForgottenListingIsNotRescuedEvenIfTheTableOfKeysIsLost` is expected to fail.
 
 **Cost.** The first start after the upgrade rewrites the record store, about a quarter at a time, and needs that much spare disk. The store has one more row, and so has each flawed copy.

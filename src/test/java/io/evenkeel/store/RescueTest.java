@@ -9,20 +9,14 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapMerger;
-import io.evenkeel.runtime.Address;
-import io.evenkeel.sim.SimWorld;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.io.ByteArrayOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -31,79 +25,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
 /** What a new store gets back from a damaged one. */
-class RescueTest {
-  private static final int LISTINGS = 500;
-  private static final long INDEX = 7;
-  private static final List<String> IDS =
-      IntStream.range(0, LISTINGS).mapToObj(i -> "<id-" + i + ">").toList();
-  private static final GroupState STATE =
-      new GroupState(
-          new LogPoint(1, 9),
-          new Marks(1, List.of(new Marks.Counter(INDEX, LISTINGS)), 0, 0),
-          0,
-          Map.of(INDEX, Map.of(0, (long) LISTINGS)));
-
-  @TempDir Path parent;
-  private Path folder;
-
-  /** Leaves groups 0 and 1 in a table and a blob file. The second is in its other slot. */
-  @BeforeEach
-  void fillAStore() {
-    folder = parent.resolve("records");
-    var random = new Random(1);
-    var steps = new ArrayList<Disk.Step>();
-    for (int slot : List.of(0, Keys.besides(1))) {
-      steps.addAll(RecordStore.begin(slot, STATE));
-      for (String id : IDS) {
-        byte[] source = new byte[400];
-        random.nextBytes(source);
-        var listing = new Listing(INDEX, Hashes.of(id), id, source, 1, false, 0, 1, 1, Owner.of(0));
-        steps.addAll(GroupRepair.rowsOf(slot, listing));
-      }
-    }
-    try (RecordStore store = open()) {
-      RecordStore.writeNow(store.disk(), steps);
-    }
-    open().close();
-  }
-
-  private RecordStore open() {
-    return RecordStore.open(folder, "ours");
-  }
-
-  private Path file(String suffix) throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      return files.filter(file -> file.toString().endsWith(suffix)).sorted().toList().getLast();
-    }
-  }
-
-  /** Flips a bit a little after the first place where the file has that text. */
-  private static void flipAfter(Path file, String text, int distance) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[new String(bytes, ISO_8859_1).indexOf(text) + distance] ^= 1;
-    Files.write(file, bytes);
-  }
-
-  private static Set<String> ids(RecordStore store, int group) {
-    var ids = new HashSet<String>();
-    try (var scan = store.scan(group, INDEX)) {
-      for (Listing listing; (listing = scan.next()) != null; ) {
-        ids.add(listing.id());
-      }
-    }
-    return ids;
-  }
-
+class RescueTest extends FilledStore {
   private void meetTheDamage() {
     assertThatThrownBy(
             () -> {
@@ -408,159 +335,6 @@ class RescueTest {
         .containsExactly(Map.of(0, STATE.applied(), 1, STATE.applied()));
   }
 
-  /** Leaves the store as an earlier release does that has forgotten the first id's tombstone. */
-  private void forgetADeletion() {
-    String id = IDS.getFirst();
-    var oneLess =
-        new GroupState(
-            new LogPoint(1, 11), STATE.marks(), 0, Map.of(INDEX, Map.of(0, LISTINGS - 1L)));
-    try (RecordStore store = open()) {
-      RecordStore.writeNow(
-          store.disk(),
-          List.of(
-              RecordStore.delete(Keys.listing(0, INDEX, Hashes.of(id), id)),
-              RecordStore.put(Keys.of(0, Keys.STATE), RecordStore.STATE.encode(oneLess)),
-              RecordStore.delete(Keys.PURGED),
-              RecordStore.stamp(2, "ours", new byte[0])));
-    }
-  }
-
-  private void assertOnlyTheOthersAreRescued() throws IOException {
-    Files.delete(folder.resolve("CURRENT"));
-    try (RecordStore store = open()) {
-      assertThat(liveSpares(store)).hasSameElementsAs(IDS.subList(1, LISTINGS));
-    }
-  }
-
-  private static List<String> liveSpares(RecordStore store) {
-    return spares(store, 0).stream().filter(each -> !each.deleted()).map(Listing::id).toList();
-  }
-
-  @Test
-  void aListingThatAnEarlierReleaseDeletedIsNotRescued() throws IOException {
-    forgetADeletion();
-    open().close();
-
-    assertOnlyTheOthersAreRescued();
-    try (RecordStore store = open()) {
-      assertThat(spares(store, 0)).extracting(Listing::id).doesNotContain(IDS.getFirst());
-    }
-  }
-
-  @Test
-  void norIsItFromAStoreThatWasDamagedBeforeTheUpgrade() throws IOException {
-    forgetADeletion();
-
-    assertOnlyTheOthersAreRescued();
-  }
-
-  /** Leaves the first id's row in its blob file, and no trace of it in the one table. */
-  private void compactAForgottenDeletion() throws RocksDBException {
-    forgetADeletion();
-    var tables = new ArrayList<ColumnFamilyHandle>();
-    try (var settings = new RocksSettings(true);
-        RocksDB db =
-            RocksDB.open(settings.database(), folder.toString(), settings.tables(), tables)) {
-      db.compactRange();
-      tables.forEach(ColumnFamilyHandle::close);
-    }
-  }
-
-  @Test
-  void norWhenItsKeyHasBeenCompactedAway() throws Exception {
-    compactAForgottenDeletion();
-
-    assertOnlyTheOthersAreRescued();
-  }
-
-  @Test
-  void aCopyWithHolesOverrulesOtherCopiesOfAForgottenListing() throws Exception {
-    compactAForgottenDeletion();
-    flipAfter(file(".blob"), IDS.get(1), 100);
-    new RocksFolder(folder).markDamaged("by a test", false);
-
-    try (RecordStore store = open()) {
-      assertThat(store.flaw(0)).isEqualTo(Flaw.HOLES);
-      Listing tombstone = spares(store, 0).getFirst();
-      assertThat(spares(store, 0)).extracting(Listing::id).containsExactly(IDS.getFirst());
-      assertThat(Spares.newest(List.of(listing(IDS.getFirst(), 1, 0), tombstone)))
-          .allMatch(Listing::deleted);
-      assertThat(Spares.newest(List.of(tombstone, listing(IDS.getFirst(), 1, LISTINGS))))
-          .noneMatch(Listing::deleted);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {".blob", ".sst"})
-  void aMemberThatIsBehindFillsTheHolesAndRevivesNothing(String damaged) throws IOException {
-    forgetADeletion();
-    open().close();
-    try (Stream<Path> files = Files.list(folder)) {
-      for (Path file : files.filter(each -> each.toString().endsWith(damaged)).toList()) {
-        byte[] bytes = Files.readAllBytes(file);
-        if (bytes.length > 10_000) {
-          bytes[bytes.length / 4] ^= 1;
-          Files.write(file, bytes);
-        }
-      }
-    }
-    new RocksFolder(folder).markDamaged("by a test", false);
-
-    try (RecordStore store = open()) {
-      assertThat(store.flaw(0)).isEqualTo(Flaw.HOLES);
-      assertThat(spares(store, 0)).extracting(Listing::id).doesNotContain(IDS.getFirst());
-      var pooled = new ArrayList<>(IDS.stream().map(id -> listing(id, 1, 0)).toList());
-      pooled.addAll(List.of(listing("later", 1, LISTINGS), listing("next-epoch", 2, 0)));
-      RecordStore.writeNow(store.disk(), new GroupRepair(store, 0, logOf(store, 0)).pool(pooled));
-      goOnFrom(store, 0);
-
-      assertThat(pooled)
-          .filteredOn(each -> store.get(0, INDEX, each.hash(), each.id()).deleted())
-          .extracting(Listing::id)
-          .containsExactly(IDS.getFirst());
-      assertThat(store.disk().get(Disk.Table.RECORDS, Keys.of(0, Keys.HOLES))).isNull();
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void norDoesItWhenAllKeysAreReadableButNoListingIs(boolean withManifest) throws IOException {
-    forgetADeletion();
-    try (RecordStore store = open()) {
-      long deleted = INDEX + 1;
-      var listing = new Listing(deleted, 1, "other", null, 1, false, 0, 1, 1, Owner.of(0));
-      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, listing));
-      var drop =
-          new Disk.Step.DeleteRange(
-              Disk.Table.RECORDS,
-              Keys.of(0, Keys.LISTING, deleted),
-              Keys.of(0, Keys.LISTING, deleted + 1));
-      RecordStore.writeNow(store.disk(), List.of(drop));
-    }
-    for (Path file : new RocksFolder(folder).files()) {
-      if (file.toString().endsWith(".blob")) {
-        String text = Files.readString(file, ISO_8859_1);
-        Files.writeString(file, text.replace("<id-", "<ID-"), ISO_8859_1);
-      }
-    }
-    new RocksFolder(folder).markDamaged("by a test", false);
-    if (!withManifest) {
-      Files.delete(folder.resolve("CURRENT"));
-    }
-
-    try (RecordStore store = open()) {
-      assertThat(liveSpares(store)).isEmpty();
-      List<Listing> pooled = IDS.stream().map(id -> listing(id, 1, 0)).toList();
-      RecordStore.writeNow(store.disk(), new GroupRepair(store, 0, logOf(store, 0)).pool(pooled));
-
-      assertThat(liveSpares(store)).hasSameElementsAs(IDS.subList(1, LISTINGS));
-      goOnFrom(store, 0);
-      try (var rest = store.cursor(Keys.of(0, Keys.HOLES), Keys.slot(1))) {
-        assertThat(rest.next()).isNull();
-      }
-    }
-  }
-
   @Test
   void aCopyWhoseFlawCannotBeReadIsDoubted() throws IOException {
     try (RecordStore store = open()) {
@@ -573,51 +347,6 @@ class RescueTest {
     try (RecordStore store = open()) {
       assertThat(store.flaw(0)).isEqualTo(Flaw.DOUBTED);
     }
-  }
-
-  @Test
-  void aListingWhoseTableIsMissingIsNotTakenForDeleted() throws IOException {
-    forgetADeletion();
-    Files.delete(file(".sst"));
-    Files.delete(folder.resolve("CURRENT"));
-
-    try (RecordStore store = open()) {
-      assertThat(liveSpares(store)).containsAll(IDS.subList(1, LISTINGS));
-    }
-  }
-
-  @Test
-  @KnownBug("upgraded-store-revives-deleted")
-  void aForgottenListingIsNotRescuedEvenIfTheTableOfKeysIsLost() throws Exception {
-    compactAForgottenDeletion();
-    Files.delete(file(".sst"));
-
-    assertOnlyTheOthersAreRescued();
-  }
-
-  @Test
-  void aStoreThatCannotBeRewrittenIsUsedAsItIs() throws IOException {
-    forgetADeletion();
-    for (int start = 0; start < 3; start++) {
-      try (RecordStore store = RecordStore.open(folder, "ours", this::purgeWithNoNewBlobFile)) {
-        assertThat(ids(store, 0)).hasSize(LISTINGS - 1);
-        assertThat(store.disk().get(Disk.Table.RECORDS, Keys.PURGED)).isNull();
-        RecordStore.writeNow(store.disk(), List.of(RecordStore.mark(0, Flaw.NONE)));
-      }
-    }
-    assertThat(parent.resolve("records.damaged-1")).doesNotExist();
-  }
-
-  /** Folders take the names that the next files would have. */
-  private boolean purgeWithNoNewBlobFile(RocksDisk disk) {
-    List<File> blockers =
-        IntStream.range(0, 500)
-            .mapToObj(number -> folder.resolve("%06d.blob".formatted(number)).toFile())
-            .filter(File::mkdir)
-            .toList();
-    boolean purged = disk.purge();
-    assertThat(blockers).allMatch(File::delete);
-    return purged;
   }
 
   @Test
@@ -639,58 +368,5 @@ class RescueTest {
           .hasSizeBetween(LISTINGS - 160, LISTINGS - 80)
           .allMatch(each -> IDS.contains(each.id()) && each.hash() == Hashes.of(each.id()));
     }
-  }
-
-  private static GroupLog logOf(RecordStore store, int group) {
-    var unheard =
-        new GroupLog.Observer() {
-          @Override
-          public void applied(LogPoint point, List<Change> changes) {}
-
-          @Override
-          public void opened() {}
-
-          @Override
-          public void advanced() {}
-        };
-    return GroupLog.open(store, group, new SimWorld(1).boot(new Address("a", 1)), unheard);
-  }
-
-  /** Mends the copy as the member does that goes on when no sound one is left. */
-  private static void goOnFrom(RecordStore store, int group) {
-    GroupLog log = logOf(store, group);
-    var repair = new GroupRepair(store, group, log);
-    for (byte[] from = GroupRepair.FIRST_PAGE; from != null; ) {
-      GroupRepair.Page page = repair.page(log.last().position(), true, from, 50_000);
-      RecordStore.writeNow(store.disk(), repair.promote(page.listings()));
-      from = page.next();
-    }
-    RecordStore.writeNow(store.disk(), repair.giveUpTheRest(1));
-    assertThat(store.flaw(store.slot(group))).isEqualTo(Flaw.NONE);
-    assertThat(spares(store, group)).isEmpty();
-  }
-
-  private static Listing listing(String id, long term, long seqNo) {
-    return new Listing(
-        INDEX, Hashes.of(id), id, new byte[1], 1, false, seqNo, term, 1, Owner.of(0));
-  }
-
-  private static void log(RecordStore store, LogPoint point, Listing listing) {
-    var entry = new Entry(point, STATE.marks(), List.of(new Edit.Write(listing, false)), null);
-    byte[] key = Keys.entry(0, point.position());
-    RecordStore.writeNow(
-        store.disk(),
-        List.of(new Disk.Step.Put(Disk.Table.LOG, key, RecordStore.ENTRY.encode(entry))));
-  }
-
-  private static List<Listing> spares(RecordStore store, int group) {
-    var spares = new ArrayList<Listing>();
-    int slot = store.slot(group);
-    try (var cursor = store.cursor(Keys.of(slot, Keys.SPARE), Keys.of(slot, Keys.SPARE + 1))) {
-      for (Disk.Row row; (row = cursor.next()) != null; ) {
-        spares.add(RecordStore.LISTING.decode(row.value()));
-      }
-    }
-    return spares;
   }
 }
