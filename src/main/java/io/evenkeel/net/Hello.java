@@ -8,7 +8,7 @@ import io.evenkeel.wire.MalformedException;
 
 /** The first frame on a connection. Its version comes first, so any release can read that. */
 record Hello(String clusterId, Address sender, boolean bulky) {
-  static final int WIRE_VERSION = 14;
+  static final int WIRE_VERSION = 15;
 
   private static final int MAGIC = 0x45564b4c; // "EVKL"
   private static final Codec<Hello> CODEC = Codec.of(Hello.class);
