@@ -22,6 +22,10 @@
     <prometheus.version>1.10.0</prometheus.version>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true</errorprone>
     <argLine>-Xmx3g -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <!-- Test classes run side by side, in this many JVMs for each core and one at least. A cluster's leases run in real time, so it gets four cores. -->
+    <unitForks>0.5C</unitForks>
+    <integrationForks>0.25C</integrationForks>
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
   </properties>
 
   <dependencyManagement>
@@ -268,6 +272,9 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
+        <configuration>
+          <forkCount>${unitForks}</forkCount>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
@@ -305,6 +312,16 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
+        <configuration>
+          <forkCount>${integrationForks}</forkCount>
+          <properties>
+            <!-- A test that waits for a process cannot be interrupted, so it runs on a thread that can be left behind. -->
+            <configurationParameters>
+              junit.jupiter.execution.timeout.default = 15 m
+              junit.jupiter.execution.timeout.thread.mode.default = SEPARATE_THREAD
+            </configurationParameters>
+          </properties>
+        </configuration>
         <executions>
           <execution>
             <goals>
