@@ -33,11 +33,31 @@ public sealed interface ClientMessage extends Message {
       List<WriteOp> ops,
       List<String> settled,
       WriteOp.@Nullable Arrival settler,
-      boolean bulk) {
+      boolean bulk,
+      Stage stage) {
     /** A part that names no id settles every id of the group, in every index. */
     public boolean settlesAll() {
-      return ops.isEmpty() && settled.isEmpty();
+      return ops.isEmpty() && settled.isEmpty() && stage != Stage.WITHDRAWN;
     }
+
+    public Part at(Stage next) {
+      return next == Stage.WITHDRAWN
+          ? new Part(request, group, indexId, List.of(), List.of(), null, bulk, next)
+          : new Part(request, group, indexId, ops, settled, settler, bulk, next);
+    }
+  }
+
+  /** What a router still wants of a part. */
+  enum Stage {
+    /** The leader may decline it as {@link Obstacle#VAGUE}. */
+    FRESH,
+    /** It has been declined so several times, and is to be judged by the date that it has. */
+    REDATED,
+    /**
+     * It is sent without its writes. The leader answers with the receipt of an earlier attempt, or
+     * else logs one that defers them all, so that no attempt can apply them.
+     */
+    WITHDRAWN
   }
 
   /**
@@ -101,7 +121,12 @@ public sealed interface ClientMessage extends Message {
     /**
      * One of its ids may have been written after it was sent, or another part waits to write it.
      */
-    OVERTAKEN;
+    OVERTAKEN,
+    /**
+     * The outcome depends on when its request came, and the router's reading of the leader's clock
+     * was too old to tell. The reply brings a new one.
+     */
+    VAGUE;
 
     /** Whether only checking the writes against a newer map can help. */
     public boolean isIndexChange() {

@@ -48,6 +48,9 @@ public record WriteOp(
     }
   }
 
+  /** Names one request's writes to one id. */
+  public record Chain(long indexId, String id, long arrivedNanos) {}
+
   /** What the write does. */
   public enum Kind {
     /** Adds the listing or replaces it. */
@@ -66,6 +69,10 @@ public record WriteOp(
   public WriteOp needingNewestMapping() {
     return new WriteOp(
         kind, indexId, mappingVersion, id, source, words, analysis, condition, true, arrival);
+  }
+
+  public Chain chain() {
+    return new Chain(indexId, id, arrival == null ? 0 : arrival.nanos());
   }
 
   public boolean yields() {

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Permit;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single writes that wait for one id in one router. */
 class ConvoysTest {
@@ -71,6 +74,41 @@ class ConvoysTest {
 
     assertThat(rig.write(held)).isEqualTo(WriteErrors.LATE);
     assertThat(rig.get("a")).isEqualTo("absent");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatLeavesDuringAFailoverLeavesNoOtherInDoubt(boolean logged) {
+    var first = edit("one");
+    var givenUp = rig.router.write(List.of(arrived(rig.op("a", "given up"))), () -> impatient);
+    var patient = edit("patient");
+    written(rig.await(first));
+    rig.run(logged ? 0.015 : 0);
+    rig.server(rig.leader()).node().pause();
+    rig.run(0.5);
+    impatient = Permit.State.ENDED;
+
+    assertThat(written(rig.await(patient)).version()).isEqualTo(logged ? 4 : 3);
+    assertThat(status(rig.await(givenUp).getFirst())).isEqualTo(logged ? 200 : 503);
+    assertThat(rig.get("a")).isEqualTo("patient");
+  }
+
+  /** With a commit for each, the writes that wait behind them would be late in their turn. */
+  @Test
+  void thoseThatAreLateShareOneCommitToo() {
+    var held = new ArrayList<WriteOp>();
+    for (int number = 0; number < 50; number++) {
+      held.add(arrived(rig.op("a", "held up")));
+      rig.run(0.001);
+    }
+    rig.run(0.3);
+    written(rig.await(edit("newer")));
+    long before = rig.entries();
+
+    var results = held.stream().map(rig::send).toList();
+
+    assertThat(results.stream().map(rig::await)).containsOnly(WriteErrors.LATE);
+    assertThat(rig.entries() - before).as("the first write's, and the convoy's").isEqualTo(2);
   }
 
   private WriteOp arrived(WriteOp op) {

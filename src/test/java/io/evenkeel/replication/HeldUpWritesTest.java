@@ -146,6 +146,18 @@ class HeldUpWritesTest {
     assertThat(rig.get("a")).isEqualTo("first");
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0.7, 3})
+  void aRouterThatWasLongIdleGetsNoRefusalForAnEarlierRequest(double secondsInRouter) {
+    written(write(rig.router, rig.op("b", "for a reading of the leader's clock")));
+    rig.run(25);
+    written(write(rig.otherRouter, rig.op("a", "earlier")));
+    List<WriteOp> edits = arrivedEdits().reversed();
+    rig.run(secondsInRouter);
+
+    rig.await(rig.router.write(edits)).forEach(Rig::written);
+  }
+
   @Test
   void writesThatRaceMayComeInEitherOrder() {
     WriteOp edit = arrived(rig.router, rig.op("a", "edited"));

@@ -259,6 +259,17 @@ final class Rig {
     return server(server).store().get(map().groupOf(hash).id(), indexId(), hash, id);
   }
 
+  /** How many entries all the groups' leaders have applied. */
+  long entries() {
+    long entries = 0;
+    for (Group group : map().groups()) {
+      try (var scan = server(group.leader()).store().scan(group.id(), indexId())) {
+        entries += scan.position();
+      }
+    }
+    return entries;
+  }
+
   <T> T await(CompletableFuture<T> future) {
     until(future::isDone);
     return future.join();

@@ -29,20 +29,13 @@ final class Bulk {
   /** A group, and what completes once all its writes have their results. */
   private record Queue(int group, CompletableFuture<Boolean> over) {}
 
-  /** One request's writes to one id. */
-  private record Chain(long indexId, String id, long arrivedNanos) {
-    Chain(WriteOp op) {
-      this(op.indexId(), op.id(), op.arrival() == null ? 0 : op.arrival().nanos());
-    }
-  }
-
   private final WriteSender sender;
   private final List<WriteOp> ops;
   private final Permit permit;
   private final WriteResult[] results;
 
   /** A client that sends a late write again must not put it after its next to that id. */
-  private final Set<Chain> late = new HashSet<>();
+  private final Set<WriteOp.Chain> late = new HashSet<>();
 
   private final CompletableFuture<List<WriteResult>> done;
   private int unanswered;
@@ -153,8 +146,8 @@ final class Bulk {
       int slot = slots.get(i);
       WriteResult result = i < some.size() ? some.get(i) : WriteErrors.DEFERRED;
       if (result.equals(WriteErrors.LATE)) {
-        late.add(new Chain(ops.get(slot)));
-      } else if (!late.isEmpty() && late.contains(new Chain(ops.get(slot)))) {
+        late.add(ops.get(slot).chain());
+      } else if (!late.isEmpty() && late.contains(ops.get(slot).chain())) {
         result = WriteErrors.LATE;
       }
       if (result.equals(WriteErrors.DEFERRED)) {

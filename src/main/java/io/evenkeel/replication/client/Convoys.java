@@ -61,8 +61,7 @@ final class Convoys {
             : Math.abs(first.nanos() - second.nanos()) <= Timing.SIMULTANEOUS);
   }
 
-  /** Its permit is the worst of its riders'. */
-  private final class Convoy implements Permit {
+  private final class Convoy implements SharedPermit {
     final CompletableFuture<Boolean> over = new CompletableFuture<>();
     final List<Rider> riders = new ArrayList<>();
     private final int group;
@@ -78,6 +77,11 @@ final class Convoys {
           .map(rider -> rider.permit.state())
           .max(Comparator.naturalOrder())
           .orElse(State.HOLDS);
+    }
+
+    @Override
+    public boolean anyWaits() {
+      return riders.stream().anyMatch(rider -> rider.permit.state() != State.ENDED);
     }
 
     void depart(boolean inTime) {

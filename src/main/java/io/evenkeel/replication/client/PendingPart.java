@@ -2,6 +2,7 @@ package io.evenkeel.replication.client;
 
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.Timing;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A part that a router has yet to answer, and what it knows of its attempts. */
 final class PendingPart {
+  /** Over a slow link every date is vague, so there is no use in trying for ever. */
+  private static final int MOST_REDATINGS = 3;
 
   final Part part;
   final long bytes;
@@ -41,6 +44,7 @@ final class PendingPart {
   private long pauseNanos = 5 * Timing.MILLI;
   private long lastAttempt = -1;
   private long sentEpoch;
+  private int redatings;
   private Obstacle obstacle = Obstacle.NOT_LEADER;
 
   PendingPart(Part part, long bytes, Permit permit, long nowNanos) {
@@ -57,11 +61,20 @@ final class PendingPart {
     dueNanos = nowNanos;
   }
 
-  /** Whether to send it: it was declined, or got no answer, or its group has changed since. */
-  boolean due(long nowNanos, long epoch) {
-    return (nowNanos - dueNanos >= 0 || epoch != sentEpoch)
-        && !overdue(nowNanos)
-        && permit.state() == Permit.State.HOLDS;
+  /** What to send now, if it was declined, or got no answer, or its group has changed since. */
+  @Nullable Part due(long nowNanos, long epoch) {
+    if ((nowNanos - dueNanos < 0 && epoch == sentEpoch) || overdue(nowNanos)) {
+      return null;
+    }
+    return switch (permit.state()) {
+      case HOLDS -> redatings < MOST_REDATINGS ? part : part.at(Stage.REDATED);
+      case IN_DOUBT -> null;
+      case ENDED -> othersWait() && !open.isEmpty() ? part.at(Stage.WITHDRAWN) : null;
+    };
+  }
+
+  private boolean othersWait() {
+    return permit instanceof SharedPermit shared && shared.anyWaits();
   }
 
   void sent(long attempt, long epoch, long nowNanos) {
@@ -87,12 +100,13 @@ final class PendingPart {
     open.remove(attempt);
     if (attempt == lastAttempt) {
       obstacle = why;
+      redatings += why == Obstacle.VAGUE ? 1 : 0;
       busyNanos = isBusy() ? nowNanos : busyNanos;
       pauseNanos =
           switch (why) {
             case UNEVEN -> Timing.MILLI; // It has had its pause at the leader.
             // Others may wait behind it, so the pause only keeps a large part from flooding.
-            case OVERTAKEN -> Timing.MILLI * (1 + Math.min(bytes >> 14, 50));
+            case OVERTAKEN, VAGUE -> Timing.MILLI * (1 + Math.min(bytes >> 14, 50));
             default -> Math.min(2 * pauseNanos, 250 * Timing.MILLI);
           };
       dueNanos = nowNanos + pauseNanos;
@@ -104,6 +118,7 @@ final class PendingPart {
     return obstacle == Obstacle.OVERLOADED
         || obstacle == Obstacle.UNEVEN
         || obstacle == Obstacle.OVERTAKEN
+        || obstacle == Obstacle.VAGUE
         || obstacle == Obstacle.EXPIRED;
   }
 
@@ -124,7 +139,8 @@ final class PendingPart {
   /** The failure to report, once no attempt is worth making and none can still be admitted. */
   WriteResult.@Nullable Failed failure(long nowNanos) {
     boolean unwanted = permit.state() == Permit.State.ENDED;
-    if (!unwanted && !overdue(nowNanos)) {
+    boolean awaited = !unwanted || (othersWait() && !open.isEmpty());
+    if (awaited && !overdue(nowNanos)) {
       return null;
     }
     if (open.isEmpty()) {

@@ -8,6 +8,7 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
@@ -82,7 +83,10 @@ final class WriteSender {
   CompletableFuture<List<WriteResult>> send(
       int group, long indexId, List<WriteOp> ops, long bytes, boolean bulk, Permit permit) {
     var request = new RequestId(router, nextNumber++);
-    return send(new Part(request, group, indexId, ops, List.of(), null, bulk), bytes, permit)
+    return send(
+            new Part(request, group, indexId, ops, List.of(), null, bulk, Stage.FRESH),
+            bytes,
+            permit)
         .results;
   }
 
@@ -95,7 +99,10 @@ final class WriteSender {
     var request = new RequestId(router, nextNumber++);
     long bytes = ids.stream().mapToLong(String::length).sum();
     PendingPart pending =
-        send(new Part(request, group, indexId, List.of(), ids, arrival, false), bytes, permit);
+        send(
+            new Part(request, group, indexId, List.of(), ids, arrival, false, Stage.FRESH),
+            bytes,
+            permit);
     return pending.results.thenApply(
         results -> {
           if (results.isEmpty() || !(results.getFirst() instanceof WriteResult.Failed failed)) {
@@ -186,9 +193,10 @@ final class WriteSender {
         PendingPart pending = rest.next();
         long epoch = map.group(pending.part.group()).epoch();
         unsent.remove(pending);
-        if (pending.due(now, epoch)) {
+        Part part = pending.due(now, epoch);
+        if (part != null) {
           pending.sent(attempt.number(), epoch, now);
-          parts.add(pending.part);
+          parts.add(part);
           bytes += pending.bytes;
         }
       }
@@ -280,7 +288,7 @@ final class WriteSender {
       pending.fail(failure);
       return;
     }
-    if (pending.due(now, group.epoch())) {
+    if (pending.due(now, group.epoch()) != null) {
       sendSoon(pending);
     }
     if (pending.unheardFor(now) > Timing.SECOND) {

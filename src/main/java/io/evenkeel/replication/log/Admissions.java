@@ -3,6 +3,7 @@ package io.evenkeel.replication.log;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
@@ -100,9 +101,15 @@ public final class Admissions {
     }
     Horizon horizon = horizon(member, attempt, part);
     if (horizon != null && !horizon.doubtful().isEmpty() && mayBeDatedBetter(attempt, part)) {
-      return Obstacle.OVERTAKEN;
+      return Obstacle.VAGUE;
     }
-    if (receipt == null) {
+    if (receipt == null && part.stage() == Stage.WITHDRAWN) {
+      if (!leader.admits()) {
+        return Obstacle.TOO_FEW_REPLICAS;
+      }
+      receipt = new Receipt(part.request(), List.of(Receipt.Item.DEFERRED));
+      leader.append(leader.marks(), List.of(), receipt, List.of(), null);
+    } else if (receipt == null) {
       int[] candidates = leader.moves().candidates();
       Obstacle obstacle =
           candidates.length == 0
@@ -111,10 +118,13 @@ public final class Admissions {
       if (obstacle != null) {
         return obstacle;
       }
-      receipt =
-          Sequencer.log(member, leader, candidates, part, arrival -> timeOf(arrival, attempt));
+      long vagueNanos = part.stage() == Stage.FRESH ? host.now() - attempt.sentAfterNanos() : 0;
+      var sequencer =
+          new Sequencer(
+              member, leader, candidates, arrival -> timeOf(arrival, attempt), vagueNanos);
+      receipt = sequencer.log(part);
       if (receipt == null) {
-        return Obstacle.UNEVEN;
+        return sequencer.obstacle();
       }
       leader.overtaking.logged(part, receipt.items().size(), host.now());
     } else if (!leader.writable()) {
@@ -133,14 +143,10 @@ public final class Admissions {
     return member.arrivals.horizon(part.indexId(), timeOf(part.settler().earliest(), attempt));
   }
 
-  /**
-   * A vague date casts doubt on earlier writes. The next attempt has a fresh one, unless the link
-   * is slow, so this holds only while the request is young.
-   */
+  /** A vague date casts doubt on earlier writes. */
   private boolean mayBeDatedBetter(WriteAttempt attempt, Part part) {
     return host.now() - attempt.sentAfterNanos() > Timing.SIMULTANEOUS
-        && part.settler() != null
-        && attempt.sentNanos() - part.settler().nanos() < 2 * Timing.SECOND;
+        && part.stage() == Stage.FRESH;
   }
 
   /** A request that does not yield may be hours old, so drift would put it before earlier ones. */

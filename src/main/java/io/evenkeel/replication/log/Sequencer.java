@@ -1,5 +1,6 @@
 package io.evenkeel.replication.log;
 
+import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Placer;
@@ -43,19 +44,24 @@ final class Sequencer {
   private final Set<String> passedOver = new HashSet<>();
 
   /** The part ends before a second write of one of these, which its router may have to refuse. */
-  private final Set<String> late = new HashSet<>();
+  private final Set<WriteOp.Chain> late = new HashSet<>();
 
   /** The later requests whose versions were replaced by writes that need not give way, by id. */
   private final Map<String, Arrivals.Time> overruled = new HashMap<>();
 
+  private final long vagueNanos;
+  private Obstacle obstacle = Obstacle.UNEVEN;
   private long replacedBytes;
   private Marks marks;
 
-  private Sequencer(
+  /** It dates requests by the earliest time, which may be too early by {@code vagueNanos}. */
+  Sequencer(
       Member member,
       Leader leader,
       int[] candidates,
-      Function<WriteOp.Arrival, Arrivals.Time> times) {
+      Function<WriteOp.Arrival, Arrivals.Time> times,
+      long vagueNanos) {
+    this.vagueNanos = vagueNanos;
     this.times = times;
     this.member = member;
     this.leader = leader;
@@ -71,33 +77,30 @@ final class Sequencer {
    * rest as a new part, with any that the placer passed over. If that is all of them, nothing is
    * logged and there is no receipt.
    */
-  static @Nullable Receipt log(
-      Member member,
-      Leader leader,
-      int[] candidates,
-      Part part,
-      Function<WriteOp.Arrival, Arrivals.Time> times) {
+  @Nullable Receipt log(Part part) {
     member.noteArrivals();
-    var sequencer = new Sequencer(member, leader, candidates, times);
     var items = new ArrayList<Receipt.Item>();
     for (WriteOp op : part.ops()) {
-      Receipt.Item item =
-          sequencer.decide(op, part.ops().subList(items.size() + 1, part.ops().size()));
+      Receipt.Item item = decide(op, part.ops().subList(items.size() + 1, part.ops().size()));
       if (item == null) {
         break;
       }
       items.add(item);
-      if (sequencer.replacedBytes >= MOST_REPLACED_BYTES) {
+      if (replacedBytes >= MOST_REPLACED_BYTES) {
         break;
       }
     }
-    if (items.size() == sequencer.passedOver.size() && !part.ops().isEmpty()) {
+    if (items.size() == passedOver.size() && !part.ops().isEmpty()) {
       return null;
     }
     var receipt = new Receipt(part.request(), List.copyOf(items));
-    leader.append(
-        sequencer.marks, sequencer.edits, receipt, sequencer.analyses, sequencer.origin(part));
+    leader.append(marks, edits, receipt, analyses, origin(part));
     return receipt;
+  }
+
+  /** Why nothing was logged. */
+  Obstacle obstacle() {
+    return obstacle;
   }
 
   /** No id may count as written earlier than by the version that was replaced. */
@@ -126,7 +129,7 @@ final class Sequencer {
 
   /** Returns null if the write has to wait. */
   private Receipt.@Nullable Item decide(WriteOp op, List<WriteOp> following) {
-    if (passedOver.contains(op.id()) || late.contains(op.id())) {
+    if (passedOver.contains(op.id()) || late.contains(op.chain())) {
       return null;
     }
     long hash = Hashes.of(op.id());
@@ -134,9 +137,13 @@ final class Sequencer {
     if (!Versions.allow(op, before)) {
       return Versions.conflict(before);
     }
-    Optional<Arrivals.Time> later = laterRequest(op, before);
+    Optional<Arrivals.Time> later = laterRequest(op, before, 0);
     if (later.isPresent() && givesWay(op, before)) {
-      late.add(op.id());
+      if (laterRequest(op, before, vagueNanos).isEmpty()) {
+        obstacle = Obstacle.VAGUE;
+        return null;
+      }
+      late.add(op.chain());
       return Receipt.Item.LATE;
     }
     byte[] replaced = before == null ? null : before.source();
@@ -173,13 +180,15 @@ final class Sequencer {
         : member.log().listingAt(Long.MAX_VALUE, op.indexId(), hash, op.id());
   }
 
-  private Optional<Arrivals.Time> laterRequest(WriteOp op, @Nullable Listing before) {
+  private Optional<Arrivals.Time> laterRequest(
+      WriteOp op, @Nullable Listing before, long shiftNanos) {
     if (before == null || op.arrival() == null) {
       return Optional.empty();
     }
     return written.containsKey(op.id())
         ? Optional.ofNullable(overruled.get(op.id()))
-        : member.arrivals.follower(before, times.apply(op.arrival().earliest()), member.host.now());
+        : member.arrivals.follower(
+            before, times.apply(op.arrival().earliest()).shifted(shiftNanos), member.host.now());
   }
 
   private boolean givesWay(WriteOp op, @Nullable Listing before) {
@@ -202,7 +211,7 @@ final class Sequencer {
     for (WriteOp op : following) {
       if (steps.size() >= most
           || passedOver.contains(op.id())
-          || late.contains(op.id())
+          || late.contains(op.chain())
           || bytes >= MOST_REPLACED_BYTES
           || !ids.add(op.id())) {
         break;
@@ -211,7 +220,7 @@ final class Sequencer {
       Listing before = stored(op, hash);
       bytes += before == null || before.source() == null ? 0 : before.source().length;
       if (Versions.allow(op, before)
-          && !(givesWay(op, before) && laterRequest(op, before).isPresent())
+          && !(givesWay(op, before) && laterRequest(op, before, 0).isPresent())
           && !isWordless(op, before)) {
         steps.add(stepOf(op, hash, before));
       }

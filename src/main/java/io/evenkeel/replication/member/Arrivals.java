@@ -41,6 +41,10 @@ public final class Arrivals {
       return new Time(0, 0, nanos, nanos);
     }
 
+    public Time shifted(long nanos) {
+      return new Time(router, routerNanos, earliestNanos + nanos, latestNanos);
+    }
+
     private boolean isWellAfter(Time other) {
       boolean sameClock = router != 0 && router == other.router;
       long gap = sameClock ? routerNanos - other.routerNanos : latestNanos - other.earliestNanos;

@@ -29,12 +29,15 @@ import org.jspecify.annotations.Nullable;
  * checked against the mapping; and written. Any step may end it. One thread at a time.
  */
 final class Job {
+  private static final String NOOP = "noop";
+
   private final Action action;
   private final @Nullable SourceFilter shownByDefault;
   private @Nullable SourceFilter shown;
   private boolean upserts;
   private boolean refusedByMapping;
   private boolean settled;
+  private boolean settledAsNoop;
   private int retriesLeft;
   private @Nullable OpenIndex index;
   private WriteOp.Kind kind;
@@ -122,6 +125,7 @@ final class Job {
   /** Notes the index that the action's name or alias stands for. */
   void aimAt(OpenIndex meant) {
     settled &= index != null && index.id() == meant.id();
+    settledAsNoop &= settled;
     index = meant;
   }
 
@@ -168,7 +172,7 @@ final class Job {
           new Outcome.Done(
               index().name(),
               200,
-              "noop",
+              NOOP,
               listing.version(),
               listing.seqNo(),
               listing.term(),
@@ -269,12 +273,17 @@ final class Job {
    * Whether an update has been judged by a read alone, which an earlier write might yet outdate.
    */
   boolean restsOnUnsettledRead() {
-    return !settled && outcome != null && passingFailure() == 0;
+    return isNoop() ? !settledAsNoop : !settled && outcome != null && passingFailure() == 0;
+  }
+
+  boolean isNoop() {
+    return outcome instanceof Outcome.Done done && done.result().equals(NOOP);
   }
 
   /** Notes that the earlier writes to its id are settled, or else why they are not. */
-  void settled(WriteResult.@Nullable Failed failure) {
+  void settled(WriteResult.@Nullable Failed failure, boolean asNoop) {
     settled = failure == null;
+    settledAsNoop = settled && asNoop;
     if (failure != null) {
       fail(failure.toException());
     }

@@ -282,8 +282,13 @@ final class Writer {
     boolean meant = first.stream().allMatch(this::mapNewFields);
     Set<Job> unsure =
         updates.stream().filter(Job::restsOnUnsettledRead).collect(Collectors.toSet());
+    Map<Boolean, List<Job>> byNoop =
+        unsure.stream().collect(Collectors.partitioningBy(Job::isNoop));
     unsure.forEach(Job::reopen);
-    if (!confirmRefusals(index, jobs, grows) || !meant || !settle(index, unsure)) {
+    if (!confirmRefusals(index, jobs, grows)
+        || !meant
+        || !byNoop.entrySet().stream()
+            .allMatch(each -> settle(index, each.getValue(), each.getKey()))) {
       return false;
     }
     setbacks.holdBack(slice);
@@ -292,10 +297,11 @@ final class Writer {
 
   /**
    * An update that ends without a write has no place in the log, and its read passes over earlier
-   * writes of unknown outcome. So those are settled, and it starts again. Returns false if it has
-   * met a change to the index.
+   * writes of unknown outcome. So those are settled, and it starts again. Only a noop gives its
+   * date, since no other request has to give way to a refused one. Returns false if it has met a
+   * change to the index.
    */
-  private boolean settle(OpenIndex index, Set<Job> updates) {
+  private boolean settle(OpenIndex index, List<Job> updates, boolean noops) {
     if (updates.isEmpty()) {
       return true;
     }
@@ -304,11 +310,11 @@ final class Writer {
             .map(job -> job.action().id())
             .collect(Collectors.groupingBy(indexes::groupOf));
     Map<Integer, WriteResult.Failed> failures =
-        documents.settle(index.id(), idsByGroup, arrival, permit).join();
+        documents.settle(index.id(), idsByGroup, noops ? arrival : null, permit).join();
     if (failures.values().stream().anyMatch(failed -> showsChange(index, failed))) {
       return false;
     }
-    updates.forEach(job -> job.settled(failures.get(indexes.groupOf(job.action().id()))));
+    updates.forEach(job -> job.settled(failures.get(indexes.groupOf(job.action().id())), noops));
     return true;
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.RequestId;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class PendingPartTest {
   private final PendingPart pending =
       new PendingPart(
-          new Part(new RequestId(1, 1), 0, 1, List.of(), List.of(), null, true),
+          new Part(new RequestId(1, 1), 0, 1, List.of(), List.of(), null, true, Stage.FRESH),
           0,
           Permit.ALWAYS,
           0);

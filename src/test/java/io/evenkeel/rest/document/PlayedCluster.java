@@ -28,6 +28,7 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Place;
 import java.lang.reflect.Proxy;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,7 @@ final class PlayedCluster {
   private final Function<WriteOp, WriteResult> writes;
   private final Function<String, ReadResult> reads;
   private Supplier<Map<Integer, WriteResult.Failed>> settling = Map::of;
+  private final List<Object> touched = new ArrayList<>();
   private List<String> unrefreshed = List.of();
   private boolean coordinated = true;
   private int unansweredChanges;
@@ -135,6 +137,11 @@ final class PlayedCluster {
     settling = failures;
   }
 
+  /** The ids that were settled with a request's date. */
+  List<Object> touched() {
+    return touched;
+  }
+
   List<Outcome> apply(List<Action> actions) {
     return new Writer(
             indexes(),
@@ -190,7 +197,12 @@ final class PlayedCluster {
   private Object answer(String method, Object[] arguments) {
     return switch (method) {
       case "write" -> ((List<?>) arguments[0]).stream().map(op -> admit((WriteOp) op)).toList();
-      case "settle" -> settling.get();
+      case "settle" -> {
+        if (arguments[2] != null) {
+          ((Map<?, ?>) arguments[1]).values().forEach(ids -> touched.addAll((List<?>) ids));
+        }
+        yield settling.get();
+      }
       case "settleAll" -> horizons();
       case "refreshAll" -> unrefreshed;
       default -> ((List<?>) arguments[1]).stream().map(id -> reads.apply((String) id)).toList();

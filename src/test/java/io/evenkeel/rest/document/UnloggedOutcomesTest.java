@@ -55,6 +55,26 @@ class UnloggedOutcomesTest {
   }
 
   @Test
+  void onlyANoopMakesEarlierRequestsGiveWay() {
+    assertThat(update("{\"open\": true}", new Condition.IfSeqNo(0, 1)).status()).isEqualTo(409);
+    cluster.define("jobs", "{\"mappings\": {\"properties\": {\"pay\": {\"type\": \"long\"}}}}");
+    assertThat(update("{\"pay\": \"lots\"}", Condition.NONE).status()).isEqualTo(400);
+    assertThat(cluster.touched()).isEmpty();
+
+    assertThat(reopen().status()).isEqualTo(200);
+    assertThat(cluster.touched()).containsExactly("a");
+  }
+
+  @Test
+  void soDoesOneThatFirstSeemedToLackItsListing() {
+    commitOnSettling(stored);
+    stored = ReadResult.ABSENT;
+
+    assertThat(reopen().status()).isEqualTo(200);
+    assertThat(cluster.touched()).containsExactly("a");
+  }
+
+  @Test
   void aWriteByQueryDoesNotStartWhileEarlierWritesMayBeUnsearchable() {
     cluster.showEarlierWrites("jobs");
 
@@ -115,9 +135,13 @@ class UnloggedOutcomesTest {
   }
 
   private Outcome reopen() {
-    Bytes body = Bytes.of("{\"doc\": {\"open\": true}}".getBytes(UTF_8));
+    return update("{\"open\": true}", Condition.NONE);
+  }
+
+  private Outcome update(String fields, Condition condition) {
+    Bytes body = Bytes.of(("{\"doc\": " + fields + "}").getBytes(UTF_8));
     return cluster
-        .apply(List.of(new Action(Action.Type.UPDATE, "jobs", "a", Condition.NONE, body, 0)))
+        .apply(List.of(new Action(Action.Type.UPDATE, "jobs", "a", condition, body, 0)))
         .getFirst();
   }
 
