@@ -90,7 +90,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
-| [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Partly fixed |
+| [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Fixed |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
 | [Five small faults of aliases and tasks](aliases-and-tasks-small-cases.md) | Fixed |
 | [A boost of 0 on a function_score changed its matches](boost-and-min-score.md) | Fixed |

@@ -1,6 +1,6 @@
 # Listings that an earlier release had deleted came back from a damaged store
 
-Status: partly fixed
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester of the fixes to storage.
@@ -24,19 +24,21 @@ If its rows and marks are as many as the state counts, it stores `Holes` with no
 
 From a lead of the same tester: a second rescue that could not read a copy's flaw took it for absent, so a doubted copy could be mended into a sound one. It now stays doubted.
 
-**Still open.** Two cases, both only when the group has no sound copy and its holders are declared lost.
+**Where nothing can be proved.** Two cases were left: every member that has the old row has also lost its key, or a member missed the delete and the copy that goes on cannot prove the id absent.
+A store in which A is live and B was deleted can differ from one in which B is live and A was deleted only in the lost table. So keeping the row can revive a listing, and dropping it can lose one.
 
-- Every member that has the old row has also lost a table of keys, or the block that would hold the key. No fix is possible. A store in which A is live and B was deleted can differ from one in which B is live and A was deleted
-  only in that table, so dropping the row can lose a live listing.
-- A member was so far behind that it has the listing as live, and the copy that goes on cannot prove it absent: a table or log of keys is damaged or missing, or the store was damaged twice.
-  Another member's proof helps only if that member pooled first.
+The row is now neither served nor dropped. It is an *unconfirmed* spare, as are all listings of a copy that fell behind before the upgrade. Members pool those as such, and a key or a confirmed row on any member confirms the id.
+When the group goes on, the rest are written to a file for the operator.
+
+Writing that file during the rescue was rejected. A sound member usually replaces the copy a moment later, and another member's keys usually confirm nearly all the rest.
+Trusting every row of a store that was rewritten at the upgrade was rejected too: a copy that was behind then leaves its rows in the files when it is replaced.
 
 Using `Holes` for the rescue's own proof too was rejected. A read of the key also proves the absence of an id inside a hole, such as one beside a listing with a bad byte.
 
 **Test.** In `ForgottenDeletionsTest`: `aListingThatAnEarlierReleaseDeletedIsNotRescued` and the three after it. Their set-up also lowers the group's count, as a real deletion does, and a tombstone among the spares counts as deleted.
 With that, the first passed without the rewrite, so it also asserts that no row of the listing is left.
 `aMemberThatIsBehindFillsTheHolesAndRevivesNothing` and the one after it have the member that is behind. `RescueTest.aCopyWhoseFlawCannotBeReadIsDoubted` has the second rescue.
-`aForgottenListingIsNotRescuedEvenIfTheTableOfKeysIsLost` is expected to fail.
+`aForgottenListingIsNotRescuedEvenIfTheTableOfKeysIsLost` and the four after it have what is set aside.
 
 **Cost.** The first start after the upgrade rewrites the record store, about a quarter at a time, and needs that much spare disk. The store has one more row, and so has each flawed copy.
 A rescue with no manifest, in a cluster that an earlier release made, reads the files a third time and takes about 40 bytes of heap for each listing.

@@ -210,8 +210,10 @@ public sealed interface PeerMessage extends Message {
    * Asks one run of a server for a page of a group that is down, as of a point in its log.
    *
    * @param unproven whether versions that may be out of date are wanted too
+   * @param behind whether the asker has applied more than that
    */
-  record ReadPage(int group, long toBoot, LogPoint point, boolean unproven, byte[] from)
+  record ReadPage(
+      int group, long toBoot, LogPoint point, boolean unproven, boolean behind, byte[] from)
       implements PeerMessage, Request<GroupRepair.Page> {
     @Override
     public boolean bulky() {

@@ -1,5 +1,7 @@
 package io.evenkeel.store;
 
+import io.evenkeel.runtime.DurableFiles;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -62,6 +64,12 @@ public interface Disk extends AutoCloseable {
   default void writeAndSync(List<Step> batch, Runnable whenDurable) {
     submit(() -> batch, true, whenDurable);
   }
+
+  /**
+   * Writes a durable file, at a path from the folder that holds this disk's own. It blocks, and
+   * fails the disk if it cannot.
+   */
+  void writeBeside(Path file, DurableFiles.Content content);
 
   /** Fails the disk as damaged, because what it holds makes no sense. Returns what to throw. */
   StoreException condemn(String why);

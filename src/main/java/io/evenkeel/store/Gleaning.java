@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,6 +31,10 @@ final class Gleaning {
     }
   }
 
+  private record Outdated(int group, Marks marks) {}
+
+  private record Pile(Spares spares, boolean confirmed) {}
+
   private final RocksFolder folder;
   private final List<Stamp> stamps = new ArrayList<>();
 
@@ -49,7 +54,10 @@ final class Gleaning {
 
   private KeptMap.@Nullable Kept kept;
 
-  private final Map<Spares, List<Listing>> found = new HashMap<>();
+  /** The marks of the copies that were known to be {@linkplain Spares#isOutdated outdated}. */
+  private final Set<Outdated> outdated = new HashSet<>();
+
+  private final Map<Pile, List<Listing>> found = new HashMap<>();
   private long foundBytes;
 
   /** Reads every file once, or twice if it turns out to be of format 1. */
@@ -167,6 +175,8 @@ final class Gleaning {
         states.put(groupOf(key), state);
         slots.put(groupOf(key), Keys.slotOf(key));
       }
+    } else if (isOutdatedMark(key)) {
+      outdated.add(new Outdated(groupOf(key), Spares.MARKS.decode(row.value())));
     } else if (isListing(key)) {
       states.putIfAbsent(groupOf(key), UNKNOWN);
       if (Keys.isOfKind(key, Keys.LISTING)) {
@@ -184,17 +194,30 @@ final class Gleaning {
     }
   }
 
+  /** Whether a release that forgot tombstones may have written to the groups. */
+  boolean mayHaveForgotten() {
+    return kept == null || kept.map().lineage().mayBeOfAnEarlierRelease();
+  }
+
+  boolean wasOutdated(int group) {
+    return outdated.contains(new Outdated(group, stored(group).marks()));
+  }
+
   /** Reads every file again, and keeps what it has of those groups. */
   void keep(Map<Integer, Spares> byGroup, Map<Integer, Absences> absences) throws IOException {
+    KeyReplay keys = mayHaveForgotten() ? KeyReplay.ofReadable(folder) : null;
     read(
         row -> {
           List<Listing> listings = listingsIn(row);
           Spares spares = listings.isEmpty() ? null : byGroup.get(groupOf(row.key()));
           if (spares != null) {
             Absences known = absences.get(groupOf(row.key()));
-            found
-                .computeIfAbsent(spares, _ -> new ArrayList<>())
-                .addAll(known == null ? listings : listings.stream().map(known::correct).toList());
+            for (Listing listing : listings) {
+              var pile = new Pile(spares, keys == null || isConfirmed(listing, row.key(), keys));
+              found
+                  .computeIfAbsent(pile, _ -> new ArrayList<>())
+                  .add(known == null ? listing : known.correct(listing));
+            }
             foundBytes += row.value().length;
           }
           if (foundBytes >= BATCH_BYTES) {
@@ -202,6 +225,25 @@ final class Gleaning {
           }
         });
     flush();
+  }
+
+  /** Whether the store's newest copy is known to have had an id that was found under that key. */
+  private boolean isConfirmed(Listing listing, byte[] foundAt, KeyReplay keys) {
+    int group = groupOf(foundAt);
+    int slot = slots.getOrDefault(group, Keys.slotOf(foundAt));
+    if (Keys.isOfKind(foundAt, Keys.SPARE)) {
+      return slot == Keys.slotOf(foundAt);
+    }
+    boolean unapplied =
+        Keys.isEntry(foundAt)
+            && slots.containsKey(group)
+            && Arrays.compareUnsigned(
+                    Keys.movedTo(slot, foundAt),
+                    Keys.entry(slot, stored(group).applied().position()))
+                > 0;
+    return !wasOutdated(group)
+        && (unapplied
+            || keys.has(Keys.listing(slot, listing.indexId(), listing.hash(), listing.id())));
   }
 
   private List<Listing> listingsIn(Disk.Row row) {
@@ -228,13 +270,22 @@ final class Gleaning {
   }
 
   private void flush() {
-    found.forEach((spares, listings) -> RecordStore.writeNow(spares.disk(), spares.keep(listings)));
+    found.forEach(
+        (pile, listings) ->
+            RecordStore.writeNow(pile.spares.disk(), pile.spares.keep(listings, pile.confirmed)));
     found.clear();
     foundBytes = 0;
   }
 
   private static boolean isListing(byte[] key) {
-    return Keys.isOfKind(key, Keys.LISTING) || Keys.isOfKind(key, Keys.SPARE);
+    return Keys.isOfKind(key, Keys.LISTING)
+        || Keys.isOfKind(key, Keys.SPARE)
+        || (Keys.isOfKind(key, Keys.UNCONFIRMED) && !isOutdatedMark(key));
+  }
+
+  private static boolean isOutdatedMark(byte[] key) {
+    return Keys.isOfKind(key, Keys.UNCONFIRMED)
+        && Arrays.equals(key, Spares.outdatedKey(Keys.slotOf(key)));
   }
 
   private static int groupOf(byte[] key) {

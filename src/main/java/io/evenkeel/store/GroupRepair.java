@@ -1,13 +1,16 @@
 package io.evenkeel.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +21,10 @@ public final class GroupRepair {
   /**
    * Some of a group's listings and tombstones.
    *
+   * @param confirmed false if they {@linkplain Spares may have been deleted}
    * @param next where the following page starts, or null after the last
    */
-  public record Page(List<Listing> listings, byte @Nullable [] next) {}
+  public record Page(List<Listing> listings, boolean confirmed, byte @Nullable [] next) {}
 
   /** Where the first page starts. */
   public static final byte[] FIRST_PAGE = Keys.of(0, Keys.LISTING);
@@ -57,13 +61,15 @@ public final class GroupRepair {
    */
   public Page page(long position, boolean withSpares, byte[] from, long bytes) {
     var listings = new ArrayList<Listing>();
-    boolean inSpares = Keys.kindOf(from) == Keys.SPARE;
-    byte[] end = Keys.of(slot, Keys.kindOf(from) + 1);
+    int kind = Keys.kindOf(from);
+    boolean inSpares = kind != Keys.LISTING;
+    boolean confirmed = inSpares ? kind == Keys.SPARE : !spares.isOutdated();
+    byte[] end = Keys.of(slot, kind + 1);
     try (Disk.Cursor cursor = store.cursor(Keys.movedTo(slot, from), end)) {
       long left = bytes;
       for (Disk.Row row; (row = cursor.next()) != null; left -= row.value().length) {
         if (left <= 0) {
-          return new Page(listings, row.key());
+          return new Page(listings, confirmed, row.key());
         }
         Listing stored = store.decode(RecordStore.LISTING, row.value());
         add(
@@ -74,10 +80,10 @@ public final class GroupRepair {
       }
     }
     if (inSpares) {
-      return new Page(listings, null);
+      return new Page(listings, confirmed, confirmed ? Keys.of(0, Keys.UNCONFIRMED, 0) : null);
     }
     listings.addAll(editedUpTo(position));
-    return new Page(listings, withSpares ? Keys.of(0, Keys.SPARE) : null);
+    return new Page(listings, confirmed, withSpares ? Keys.of(0, Keys.SPARE) : null);
   }
 
   private List<Listing> editedUpTo(long position) {
@@ -115,17 +121,25 @@ public final class GroupRepair {
   }
 
   /** Keeps as spares those that are newer than what the copy has, or their tombstones. */
-  public List<Disk.Step> pool(List<Listing> listings) {
+  public List<Disk.Step> pool(List<Listing> listings, boolean confirmed) {
     Holes holes = store.read(Keys.of(slot, Keys.HOLES), Holes.CODEC);
     return spares.keep(
         holes == null
             ? listings
-            : listings.stream().map(holes.absences(store.disk(), slot)::correct).toList());
+            : listings.stream().map(holes.absences(store.disk(), slot)::correct).toList(),
+        confirmed);
   }
 
-  /** Makes the copy a doubted one at that later point, so that it outlasts whoever knew of it. */
-  public List<Disk.Step> fallShortOf(LogPoint committed) {
-    var steps = new ArrayList<>(pool(editedUpTo(last.position())));
+  /**
+   * Makes the copy a doubted one at that later point, so that it outlasts whoever knew of it.
+   *
+   * @param outdated whether it may have missed deletes whose tombstones were forgotten
+   */
+  public List<Disk.Step> fallShortOf(LogPoint committed, boolean outdated) {
+    var steps = new ArrayList<>(pool(editedUpTo(last.position()), !outdated));
+    if (outdated) {
+      steps.add(spares.markOutdated(lastMarks));
+    }
     steps.addAll(
         RecordStore.begin(
             slot, new GroupState(committed, lastMarks, state.moved(), state.shares())));
@@ -135,9 +149,16 @@ public final class GroupRepair {
 
   /** Ends the flaw if the copy has as many listings as its state counts. Empty if it has not. */
   public List<Disk.Step> endIfWhole() {
-    return count(_ -> {}).equals(state.shares())
+    return count(_ -> true).equals(state.shares())
         ? List.of(spares.dropAll(), RecordStore.mark(slot, Flaw.NONE))
         : List.of();
+  }
+
+  /** Those of one of this copy's pages that an earlier release cannot have deleted. */
+  public List<Listing> confirmedOf(Page page) {
+    return page.confirmed
+        ? page.listings
+        : page.listings.stream().filter(spares::confirms).toList();
   }
 
   /**
@@ -160,9 +181,12 @@ public final class GroupRepair {
 
   /**
    * Ends the flaw by giving up what is still missing. The log is then empty, and starts far past
-   * its old end, so every other copy is behind it and must be replaced.
+   * its old end, so every other copy is behind it and must be replaced. What nothing confirms is
+   * {@link SetAside} first.
    */
   public List<Disk.Step> giveUpTheRest(long mapVersion) {
+    Map<ListingId, byte[]> unconfirmed = setAsideUnconfirmed();
+    var steps = new ArrayList<Disk.Step>();
     var nextSeqNos = new TreeMap<Long, Long>();
     lastMarks.counters().forEach(each -> nextSeqNos.put(each.indexId(), each.nextSeqNo()));
     var generation = new LongAccumulator(Math::max, lastMarks.generation());
@@ -171,6 +195,13 @@ public final class GroupRepair {
             listing -> {
               nextSeqNos.merge(listing.indexId(), listing.seqNo() + 1, Math::max);
               generation.accumulate(listing.owner().generation());
+              boolean stays = listing.deleted() || !unconfirmed.containsKey(listing.fullId());
+              if (!stays) {
+                steps.add(
+                    RecordStore.delete(
+                        Keys.listing(slot, listing.indexId(), listing.hash(), listing.id())));
+              }
+              return stays;
             });
     var marks =
         new Marks(
@@ -181,25 +212,56 @@ public final class GroupRepair {
             generation.get(),
             lastMarks.oldestMapVersion());
     var start = new LogPoint(last.epoch(), last.position() + GAP);
-    var steps =
-        new ArrayList<>(
-            RecordStore.begin(slot, new GroupState(start, marks, state.moved(), shares)));
+    steps.addAll(RecordStore.begin(slot, new GroupState(start, marks, state.moved(), shares)));
     steps.addAll(
         List.of(RecordStore.dropLog(slot), spares.dropAll(), RecordStore.mark(slot, Flaw.NONE)));
     return steps;
   }
 
-  /** Counts the shares, and shows the reader each listing. */
-  private Map<Long, Map<Integer, Long>> count(Consumer<Listing> reader) {
+  /** Returns the key of each row that it has set aside. */
+  private Map<ListingId, byte[]> setAsideUnconfirmed() {
+    var keys = new LinkedHashMap<ListingId, byte[]>();
+    for (int kind :
+        spares.isOutdated() ? List.of(Keys.LISTING, Keys.UNCONFIRMED) : List.of(Keys.UNCONFIRMED)) {
+      try (Disk.Cursor cursor = store.cursor(Keys.of(slot, kind, 0), Keys.of(slot, kind + 1))) {
+        for (Disk.Row row; (row = cursor.next()) != null; ) {
+          Listing listing = store.decode(RecordStore.LISTING, row.value());
+          if (!spares.confirms(listing) && spares.isNewest(listing)) {
+            keys.put(listing.fullId(), row.key());
+          }
+        }
+      }
+    }
+    keys.keySet().stream()
+        .collect(Collectors.groupingBy(ListingId::indexId))
+        .forEach(
+            (indexId, ids) -> {
+              Iterable<Listing> listings =
+                  () ->
+                      ids.stream()
+                          .map(
+                              id ->
+                                  requireNonNull(
+                                      store.read(
+                                          requireNonNull(keys.get(id)), RecordStore.LISTING)))
+                          .iterator();
+              SetAside.write(store.disk(), indexId, group, last, listings);
+            });
+    return keys;
+  }
+
+  /** Counts the shares of the listings that pass the test. */
+  private Map<Long, Map<Integer, Long>> count(Predicate<Listing> counts) {
     var shares = new TreeMap<Long, Map<Integer, Long>>();
     try (Disk.Cursor cursor =
         store.cursor(Keys.of(slot, Keys.LISTING), Keys.of(slot, Keys.LISTING + 1))) {
       for (Disk.Row row; (row = cursor.next()) != null; ) {
         Listing listing = store.decode(RecordStore.LISTING, row.value());
-        reader.accept(listing);
-        shares
-            .computeIfAbsent(listing.indexId(), _ -> new TreeMap<>())
-            .merge(listing.owner().server(), 1L, Long::sum);
+        if (counts.test(listing)) {
+          shares
+              .computeIfAbsent(listing.indexId(), _ -> new TreeMap<>())
+              .merge(listing.owner().server(), 1L, Long::sum);
+        }
       }
     }
     return shares;

@@ -34,6 +34,11 @@ final class KeyReplay implements RocksScraps.Steps {
     if (folder.isCondemned() || folder.hasSoundManifest() || !hasAllKeys(folder)) {
       return null;
     }
+    return ofReadable(folder);
+  }
+
+  /** Of the keys that pass their checksums, which may not be all. */
+  static KeyReplay ofReadable(RocksFolder folder) throws IOException {
     var replay = new KeyReplay();
     RocksScraps.read(folder, _ -> {}, replay);
     return replay;
@@ -78,13 +83,13 @@ final class KeyReplay implements RocksScraps.Steps {
     if (onceFlawed.contains(slot) || keys != state.size()) {
       return null;
     }
-    return new Absences(
-        state,
-        slot,
-        key -> {
-          LongLongHashMap steps = lastSteps.get(new Range(slot, Keys.number(key, 0)));
-          return steps == null || steps.get(Hashes.of(key, 0, key.length)) % 2 == 0;
-        });
+    return new Absences(state, slot, key -> !has(key));
+  }
+
+  /** Whether the last step that was read of a listing's key is a put. */
+  boolean has(byte[] key) {
+    LongLongHashMap steps = lastSteps.get(new Range(Keys.slotOf(key), Keys.number(key, 0)));
+    return steps != null && steps.get(Hashes.of(key, 0, key.length)) % 2 == 1;
   }
 
   private long count(Range range) {

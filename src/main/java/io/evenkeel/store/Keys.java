@@ -19,6 +19,7 @@ final class Keys {
   static final byte FLAW = 6;
   static final byte SPARE = 7;
   static final byte HOLES = 8;
+  static final byte UNCONFIRMED = 9;
 
   private static final int SECOND_SLOT = 1 << 30;
 

@@ -117,7 +117,7 @@ final class Rescue {
     }
     flush();
     if (!flawed.isEmpty()) {
-      Map<Integer, Absences> known = mayHaveForgotten() ? absences() : Map.of();
+      Map<Integer, Absences> known = gleaning.mayHaveForgotten() ? absences() : Map.of();
       gleaning.keep(flawed, known);
       if (!known.isEmpty()) {
         narrowHoles(known);
@@ -125,12 +125,6 @@ final class Rescue {
     }
     batch.add(RecordStore.stamp(RecordStore.FORMAT, clusterId, new byte[0]));
     flush();
-  }
-
-  /** Whether a release that forgot tombstones may have written to the groups. */
-  private boolean mayHaveForgotten() {
-    KeptMap.Kept kept = gleaning.kept();
-    return kept == null || kept.map().lineage().mayBeOfAnEarlierRelease();
   }
 
   private Map<Integer, Absences> absences() throws IOException {
@@ -223,7 +217,11 @@ final class Rescue {
     batch.addAll(RecordStore.begin(slot, state));
     batch.add(RecordStore.mark(slot, flaw));
     if (flaw != Flaw.NONE) {
-      flawed.put(Keys.groupIn(slot), new Spares(disk, slot));
+      var spares = new Spares(disk, slot);
+      flawed.put(Keys.groupIn(slot), spares);
+      if (gleaning.wasOutdated(Keys.groupIn(slot))) {
+        batch.add(spares.markOutdated(state.marks()));
+      }
     }
   }
 
@@ -248,7 +246,7 @@ final class Rescue {
     Flaw flaw = copyLog(remains, slot, state, allRead);
     if (remains.lacks(Keys.of(slot, Keys.FLAW)) && (!allRead || listings == state.size())) {
       absences.put(Keys.groupIn(slot), new Absences(state, slot, remains::lacks));
-      if (flaw != Flaw.NONE && mayHaveForgotten()) {
+      if (flaw != Flaw.NONE && gleaning.mayHaveForgotten()) {
         batch.add(new Holes(state, missed).storeIn(slot));
       }
     }

@@ -1,5 +1,7 @@
 package io.evenkeel.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -166,6 +168,17 @@ public final class RocksDisk implements Disk {
           "The record store is used as it is, and rewritten at a later start: {}",
           failed(e).getMessage());
       return false;
+    }
+  }
+
+  @Override
+  public void writeBeside(Path file, DurableFiles.Content content) {
+    try {
+      Path path = folder.path().toAbsolutePath().resolveSibling(file);
+      DurableFiles.createFolder(requireNonNull(path.getParent()));
+      DurableFiles.write(path, content, true);
+    } catch (IOException e) {
+      throw failed(e);
     }
   }
 

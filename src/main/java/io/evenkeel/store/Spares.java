@@ -1,9 +1,12 @@
 package io.evenkeel.store;
 
+import io.evenkeel.wire.Codec;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +14,14 @@ import org.jspecify.annotations.Nullable;
  * They are kept apart from its listings, and count only once it {@linkplain GroupRepair#promote
  * gives up} on proof. Tombstones are never forgotten, or are {@linkplain Absences made again}, so
  * the newest version that any copy can read is right unless a newer one is lost everywhere.
+ *
+ * <p>An earlier release did forget tombstones. So a version is <em>unconfirmed</em> if it was found
+ * without its key, or comes from an <em>outdated</em> copy: one that fell behind under that
+ * release. It counts only if something else shows that its id was live.
  */
 record Spares(Disk disk, int slot) {
+  static final Codec<Marks> MARKS = Codec.of(Marks.class);
+
   private static final Comparator<Listing> BY_AGE =
       Comparator.comparingLong(Listing::term)
           .thenComparingLong(Listing::seqNo)
@@ -30,19 +39,63 @@ record Spares(Disk disk, int slot) {
     return newest.values();
   }
 
-  /** Stores those that are newer than what the copy has. */
-  List<Disk.Step> keep(List<Listing> listings) {
-    return newest(listings).stream()
-        .filter(each -> isNewer(each, stored(Keys.LISTING, each)))
-        .filter(each -> isNewer(each, stored(Keys.SPARE, each)))
-        .map(each -> RecordStore.put(key(Keys.SPARE, each), RecordStore.LISTING.encode(each)))
-        .toList();
+  /** Stores those that are newer than what the copy has, or that confirm it. */
+  List<Disk.Step> keep(List<Listing> listings, boolean confirmed) {
+    boolean outdated = isOutdated();
+    var steps = new ArrayList<Disk.Step>();
+    for (Listing each : newest(listings)) {
+      int kind = confirmed || each.deleted() || hadKeyOf(each) ? Keys.SPARE : Keys.UNCONFIRMED;
+      boolean confirms = outdated && kind == Keys.SPARE;
+      if ((confirms || isNewer(each, stored(Keys.LISTING, each)))
+          && isNewer(each, stored(kind, each))) {
+        steps.add(RecordStore.put(key(kind, each), RecordStore.LISTING.encode(each)));
+      }
+    }
+    return steps;
+  }
+
+  /** Whether the copy's own listings are unconfirmed. */
+  boolean isOutdated() {
+    return disk.get(Disk.Table.RECORDS, outdatedKey(slot)) != null;
+  }
+
+  static byte[] outdatedKey(int slot) {
+    return Keys.of(slot, Keys.UNCONFIRMED);
+  }
+
+  /** The row has the marks, which tell a later rescue whether it was about that store's copy. */
+  Disk.Step markOutdated(Marks marks) {
+    return RecordStore.put(outdatedKey(slot), MARKS.encode(marks));
+  }
+
+  /** Whether an unconfirmed version may count. */
+  boolean confirms(Listing listing) {
+    return listing.deleted()
+        || isLive(Keys.SPARE, listing)
+        || hadKeyOf(listing)
+        || (isLive(Keys.LISTING, listing) && !isOutdated());
+  }
+
+  /** Whether the copy has no newer version of that id. */
+  boolean isNewest(Listing listing) {
+    return Stream.of(Keys.LISTING, Keys.SPARE, Keys.UNCONFIRMED)
+        .map(kind -> stored(kind, listing))
+        .noneMatch(other -> other != null && isNewer(other, listing));
+  }
+
+  private boolean hadKeyOf(Listing listing) {
+    return disk.get(Disk.Table.RECORDS, key(Keys.HOLES, listing)) != null;
+  }
+
+  private boolean isLive(int kind, Listing like) {
+    Listing stored = stored(kind, like);
+    return stored != null && !stored.deleted();
   }
 
   /** Drops the {@link Holes} too. */
   Disk.Step dropAll() {
     return new Disk.Step.DeleteRange(
-        Disk.Table.RECORDS, Keys.of(slot, Keys.SPARE), Keys.of(slot, Keys.HOLES + 1));
+        Disk.Table.RECORDS, Keys.of(slot, Keys.SPARE), Keys.of(slot, Keys.UNCONFIRMED + 1));
   }
 
   private @Nullable Listing stored(int kind, Listing like) {

@@ -109,7 +109,7 @@ abstract class FilledStore {
     var repair = new GroupRepair(store, group, log);
     for (byte[] from = GroupRepair.FIRST_PAGE; from != null; ) {
       GroupRepair.Page page = repair.page(log.last().position(), true, from, 50_000);
-      RecordStore.writeNow(store.disk(), repair.promote(page.listings()));
+      RecordStore.writeNow(store.disk(), repair.promote(repair.confirmedOf(page)));
       from = page.next();
     }
     RecordStore.writeNow(store.disk(), repair.giveUpTheRest(1));
@@ -131,9 +131,13 @@ abstract class FilledStore {
   }
 
   static List<Listing> spares(RecordStore store, int group) {
+    return rows(store, group, Keys.SPARE);
+  }
+
+  static List<Listing> rows(RecordStore store, int group, int kind) {
     var spares = new ArrayList<Listing>();
     int slot = store.slot(group);
-    try (var cursor = store.cursor(Keys.of(slot, Keys.SPARE), Keys.of(slot, Keys.SPARE + 1))) {
+    try (var cursor = store.cursor(Keys.of(slot, kind), Keys.of(slot, kind + 1))) {
       for (Disk.Row row; (row = cursor.next()) != null; ) {
         spares.add(RecordStore.LISTING.decode(row.value()));
       }

@@ -1,9 +1,9 @@
 package io.evenkeel.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.io.File;
 import java.io.IOException;
@@ -122,7 +122,7 @@ class ForgottenDeletionsTest extends FilledStore {
       assertThat(spares(store, 0)).extracting(Listing::id).doesNotContain(IDS.getFirst());
       var pooled = new ArrayList<>(IDS.stream().map(id -> listing(id, 1, 0)).toList());
       pooled.addAll(List.of(listing("later", 1, LISTINGS), listing("next-epoch", 2, 0)));
-      RecordStore.writeNow(store.disk(), new GroupRepair(store, 0, logOf(store, 0)).pool(pooled));
+      pool(store, pooled, true);
       goOnFrom(store, 0);
 
       assertThat(pooled)
@@ -162,7 +162,7 @@ class ForgottenDeletionsTest extends FilledStore {
     try (RecordStore store = open()) {
       assertThat(liveSpares(store)).isEmpty();
       List<Listing> pooled = IDS.stream().map(id -> listing(id, 1, 0)).toList();
-      RecordStore.writeNow(store.disk(), new GroupRepair(store, 0, logOf(store, 0)).pool(pooled));
+      pool(store, pooled, true);
 
       assertThat(liveSpares(store)).hasSameElementsAs(IDS.subList(1, LISTINGS));
       goOnFrom(store, 0);
@@ -173,23 +173,101 @@ class ForgottenDeletionsTest extends FilledStore {
   }
 
   @Test
-  void aListingWhoseTableIsMissingIsNotTakenForDeleted() throws IOException {
-    forgetADeletion();
-    Files.delete(file(".sst"));
-    Files.delete(folder.resolve("CURRENT"));
+  void aForgottenListingIsNotRescuedEvenIfTheTableOfKeysIsLost() throws Exception {
+    compactAForgottenDeletion();
+    loseTheKeys();
 
     try (RecordStore store = open()) {
-      assertThat(liveSpares(store)).containsAll(IDS.subList(1, LISTINGS));
+      goOnFrom(store, 0);
+
+      assertThat(ids(store, 0)).isEmpty();
+      assertThat(setAside()).hasSameSizeAs(IDS).hasSameElementsAs(IDS);
     }
   }
 
   @Test
-  @KnownBug("upgraded-store-revives-deleted")
-  void aForgottenListingIsNotRescuedEvenIfTheTableOfKeysIsLost() throws Exception {
+  void anotherMembersKeysConfirmTheOthersThoughThisOneIsDamagedTwice() throws Exception {
     compactAForgottenDeletion();
-    Files.delete(file(".sst"));
+    loseTheKeys();
+    open().close();
+    Files.delete(folder.resolve("CURRENT"));
 
-    assertOnlyTheOthersAreRescued();
+    try (RecordStore store = open()) {
+      pool(store, IDS.stream().skip(1).map(id -> listing(id, 0, 0)).toList(), true);
+      goOnFrom(store, 0);
+
+      assertThat(ids(store, 0)).hasSameElementsAs(IDS.subList(1, LISTINGS));
+      assertThat(store.get(0, INDEX, Hashes.of(IDS.get(1)), IDS.get(1)).term()).isOne();
+      assertThat(setAside()).containsExactly(IDS.getFirst());
+    }
+  }
+
+  @Test
+  void aDiskThatMissedTheDeleteRevivesNothingInACopyThatCanProveNothing() throws Exception {
+    forgetADeletion();
+    open().close();
+    new RocksFolder(folder).markDamaged("by a test", true);
+
+    try (RecordStore store = open()) {
+      pool(store, IDS.stream().map(id -> listing(id, 1, 0)).toList(), false);
+      goOnFrom(store, 0);
+
+      assertThat(ids(store, 0)).hasSameElementsAs(IDS.subList(1, LISTINGS));
+      assertThat(setAside()).containsExactly(IDS.getFirst());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norWhenTheGroupGoesOnFromThatDisk(boolean damagedMeanwhile) throws IOException {
+    try (RecordStore store = open()) {
+      var repair = new GroupRepair(store, 0, logOf(store, 0));
+      RecordStore.writeNow(store.disk(), repair.fallShortOf(new LogPoint(2, 20), true));
+    }
+    if (damagedMeanwhile) {
+      new RocksFolder(folder).markDamaged("by a test", false);
+    }
+    try (RecordStore store = open()) {
+      pool(store, IDS.stream().skip(1).map(id -> listing(id, 1, 0)).toList(), true);
+      goOnFrom(store, 0);
+
+      assertThat(ids(store, 0)).hasSameElementsAs(IDS.subList(1, LISTINGS));
+      assertThat(logOf(store, 0).state().size()).isEqualTo(LISTINGS - 1);
+      assertThat(setAside()).containsExactly(IDS.getFirst());
+    }
+  }
+
+  @Test
+  void whatIsSetAsideIsALineOfAnExport() throws IOException {
+    byte[] source = "{\r\n\"title\": \"Infirmière\"}".getBytes(UTF_8);
+    var listing = new Listing(INDEX, 1, "é\"\n", source, 5, true, 0, 1, 1, Owner.of(0));
+    try (RecordStore store = open()) {
+      SetAside.write(store.disk(), INDEX, 3, new LogPoint(1, 9), List.of(listing));
+    }
+
+    assertThat(Files.readString(parent.resolve("unconfirmed/index-7-group-3-1-9.jsonl")))
+        .isEqualTo(
+            """
+            {"_id":"é\\"\\n","_version":5,"version_type":"external","_source":{  "title": "Infirmière"}}
+            """);
+  }
+
+  private void loseTheKeys() throws IOException {
+    Files.delete(file(".sst"));
+    Files.delete(folder.resolve("CURRENT"));
+  }
+
+  private static void pool(RecordStore store, List<Listing> listings, boolean confirmed) {
+    var repair = new GroupRepair(store, 0, logOf(store, 0));
+    RecordStore.writeNow(store.disk(), repair.pool(listings, confirmed));
+  }
+
+  private List<String> setAside() throws IOException {
+    var ids = new ArrayList<String>();
+    for (Path file : new RocksFolder(parent.resolve(SetAside.FOLDER)).files()) {
+      Files.readAllLines(file, ISO_8859_1).forEach(line -> ids.add(line.split("\"", 5)[3]));
+    }
+    return ids;
   }
 
   @Test

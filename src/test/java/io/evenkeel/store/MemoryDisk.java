@@ -2,7 +2,9 @@ package io.evenkeel.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.runtime.DurableFiles;
 import io.evenkeel.runtime.Loop;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -211,6 +213,12 @@ public final class MemoryDisk {
               task.run();
             }
           });
+    }
+
+    @Override
+    public void writeBeside(Path file, DurableFiles.Content content) {
+      throw new AssertionError(
+          "no earlier release has used a simulated disk, yet it wrote " + file);
     }
 
     @Override

@@ -69,7 +69,7 @@ class RescueTest extends FilledStore {
 
     try (RecordStore store = open()) {
       assertThat(ids(store, 0)).hasSizeBetween(LISTINGS - 150, LISTINGS - 1);
-      assertThat(spares(store, 0)).hasSize(LISTINGS - ids(store, 0).size());
+      assertThat(rows(store, 0, Keys.UNCONFIRMED)).hasSize(LISTINGS - ids(store, 0).size());
       assertThat(store.flaw(0)).isEqualTo(Flaw.HOLES);
       assertThat(ids(store, 1)).hasSize(LISTINGS);
     }

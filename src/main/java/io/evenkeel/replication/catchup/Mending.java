@@ -85,9 +85,19 @@ public final class Mending {
               if (!log.equals(member.log()) || (!ask.unproven() && log.committed() != applied)) {
                 throw WriteErrors.unreadable(ask.group());
               }
-              return page;
+              // A sound copy is pooled only because another may be ahead of it.
+              boolean outdated =
+                  endsBeforeUpgrade(member) && (ask.behind() || log.flaw() == Flaw.NONE);
+              return new GroupRepair.Page(
+                  page.listings(), page.confirmed() && !outdated, page.next());
             },
             host.loop);
+  }
+
+  /** Whether the copy, if it is behind, may lack deletes whose tombstones were forgotten. */
+  private static boolean endsBeforeUpgrade(Member member) {
+    long version = member.log().lastMarks().mapVersion();
+    return version > 0 && version <= member.host.map.lineage().upgradedAt();
   }
 
   private static boolean shows(GroupLog log, ReadPage ask) {
@@ -114,7 +124,8 @@ public final class Mending {
       busy = true;
       log.doubt();
       var pass = new Pass(log);
-      pass.finish(() -> pass.repair.fallShortOf(committed));
+      boolean outdated = endsBeforeUpgrade(member);
+      pass.finish(() -> pass.repair.fallShortOf(committed, outdated));
     }
   }
 
@@ -158,7 +169,9 @@ public final class Mending {
 
     void ask(Source source, byte[] from) {
       Replica replica = source.replica;
-      var request = new ReadPage(member.id, replica.bootId(), source.point, source.unproven, from);
+      boolean behind = source.point.compareTo(mended.state().applied()) < 0;
+      var request =
+          new ReadPage(member.id, replica.bootId(), source.point, source.unproven, behind, from);
       var _ =
           host.parts
               .calls()
@@ -169,7 +182,10 @@ public final class Mending {
     private void answered(Source source, GroupRepair.@Nullable Page page) {
       if (page != null) {
         host.offLoop(
-            () -> source.unproven ? repair.pool(page.listings()) : repair.fill(page.listings()),
+            () ->
+                source.unproven
+                    ? repair.pool(page.listings(), page.confirmed())
+                    : repair.fill(page.listings()),
             steps -> mended.repair(steps, () -> filled(source, page.next())));
       } else if (mended.equals(log)) {
         busy = false;
@@ -193,11 +209,13 @@ public final class Mending {
         return;
       }
       long last = mended.last().position();
+      boolean mayHaveForgotten = host.map.lineage().mayBeOfAnEarlierRelease();
       host.offLoop(
           () -> repair.page(last, true, from, host.parts.limits().copyPieceBytes()),
           page ->
               host.offLoop(
-                  () -> repair.promote(page.listings()),
+                  () ->
+                      repair.promote(mayHaveForgotten ? repair.confirmedOf(page) : page.listings()),
                   steps -> mended.repair(steps, () -> promote(page.next()))));
     }
 

@@ -1,0 +1,56 @@
+package io.evenkeel.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Files of listings that may have been deleted, for an operator to read and perhaps to load. */
+public final class SetAside {
+  /** Their folder, which is beside the record store's. */
+  public static final String FOLDER = "unconfirmed";
+
+  private static final Logger LOG = LoggerFactory.getLogger(SetAside.class);
+
+  private SetAside() {}
+
+  /** Returns once they are durable. A second try for the same copy replaces the file. */
+  static void write(Disk disk, long indexId, int group, LogPoint at, Iterable<Listing> listings) {
+    String name =
+        "index-" + indexId + "-group-" + group + "-" + at.epoch() + "-" + at.position() + ".jsonl";
+    Path file = Path.of(FOLDER, name);
+    disk.writeBeside(
+        file,
+        raw -> {
+          try (var out = new BufferedOutputStream(raw)) {
+            for (Listing listing : listings) {
+              writeLine(listing, out);
+            }
+          }
+        });
+    LOG.error(
+        "Group {} goes on without the listings that no readable key confirms, since an earlier"
+            + " release may have deleted them. They are in the data folder's {}",
+        group,
+        file);
+  }
+
+  /** Writes it as an export does. */
+  private static void writeLine(Listing listing, OutputStream out) throws IOException {
+    String id = new String(JsonStringEncoder.getInstance().quoteAsString(listing.id()));
+    String version =
+        listing.version() + (listing.external() ? ",\"version_type\":\"external\"" : "");
+    out.write(
+        ("{\"_id\":\"" + id + "\",\"_version\":" + version + ",\"_source\":").getBytes(UTF_8));
+    for (byte each : requireNonNull(listing.source())) {
+      out.write(each == '\n' || each == '\r' ? ' ' : each);
+    }
+    out.write("}\n".getBytes(UTF_8));
+  }
+}
