@@ -69,6 +69,7 @@ final class Connection extends ByteToMessageDecoder {
       LOG.warn("Dropped a {} of {} bytes", message.getClass().getSimpleName(), frame.length);
       return;
     }
+    MessageCounts.SENT.add(message, frame.length);
     usedNanos = System.nanoTime();
     ChannelHandlerContext idle = queue(frame);
     if (idle != null) {
@@ -151,6 +152,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void receive(Address from, ByteReader frame) {
+    int bytes = frame.remaining();
     Message message;
     try {
       message = MESSAGES.read(frame);
@@ -159,6 +161,7 @@ final class Connection extends ByteToMessageDecoder {
       LOG.debug("Dropped a message from {}: {}", from, e.getMessage());
       return;
     }
+    MessageCounts.RECEIVED.add(message, bytes);
     network.received(from, message);
   }
 

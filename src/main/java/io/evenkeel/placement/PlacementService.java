@@ -22,9 +22,9 @@ import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.replication.Mover;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
-import io.evenkeel.runtime.ThreadLoop;
-import io.evenkeel.runtime.Workers;
+import io.evenkeel.runtime.Threads;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.Listing;
@@ -32,7 +32,6 @@ import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.tree.Tree;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -48,9 +47,10 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   /** An index keeps at most three of these threads busy, however slow its listings are. */
   private static final int ANALYSTS = 12;
 
-  /** The parts of a server that placement works with. */
+  /** The parts of a server that placement works with. It closes the threads itself. */
   public record Host(
       int server,
+      Threads threads,
       MapSource maps,
       RemoteCoordinators coordinators,
       Network network,
@@ -62,9 +62,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   private final Host host;
   private final boolean steers;
-  private final ThreadLoop counting = new ThreadLoop("word-counts");
-  private final ThreadLoop planning = new ThreadLoop("move-plans");
-  private final Workers analysts = new Workers("word-analysis", ANALYSTS, Duration.ofSeconds(5));
+  private final Loop counting;
+  private final Loop planning;
   private final Loads loads;
   private final Scratch scratch;
   private final ShareCounter counter;
@@ -89,6 +88,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   private PlacementService(ClusterConfig cluster, Host host) {
     this.host = host;
+    counting = host.threads().loop("word-counts");
+    planning = host.threads().loop("move-plans");
+    Executor analysts = host.threads().pool("word-analysis", ANALYSTS);
     steers = cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
     ownGroups = new OwnGroups(host.server());
     loads = new Loads(host.server());
@@ -104,7 +106,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
             scratch,
             () -> loads.means().words());
     var tickets =
-        new Tickets(host.calls(), host.network(), host.maps(), new SecureRandom().nextLong());
+        new Tickets(host.calls(), host.network(), host.maps(), planning.random().nextLong());
     reporter = new Reporter(host.server(), counting, host.network(), counter, loads::means);
     watcher = new Watcher(planning, host.network(), loads, this::promised);
     waits = new Waits(counting, this::writesWait);
@@ -261,9 +263,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   @Override
   public void close() {
     counting.execute(counter::close);
-    analysts.close();
-    planning.close();
-    counting.close();
+    host.threads().close();
     scratch.close();
   }
 }

@@ -41,10 +41,11 @@ import io.evenkeel.rest.search.Scrolls;
 import io.evenkeel.rest.search.SearchLog;
 import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.rest.search.Searches;
-import io.evenkeel.runtime.Background;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
-import io.evenkeel.runtime.ThreadLoop;
+import io.evenkeel.runtime.SystemThreads;
+import io.evenkeel.runtime.Threads;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.tasks.Tasks;
 import io.evenkeel.tree.RollCall;
@@ -59,15 +60,12 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A running router. */
 public final class RouterNode implements AutoCloseable {
-  private static final int AMENDING_THREADS = 2;
   private static final Logger LOG = LoggerFactory.getLogger(RouterNode.class);
 
   /** The most that a start is delayed to spare the first clients. See journal/router-cpu.md. */
@@ -82,24 +80,13 @@ public final class RouterNode implements AutoCloseable {
 
   private static final Duration COORDINATOR_CHECK_PERIOD = Duration.ofSeconds(1);
 
-  /** Writes and the map, cheap searches, costly searches and reads by id each have a thread. */
-  private record Loops(
-      ThreadLoop main, ThreadLoop search, ThreadLoop costlySearch, ThreadLoop reads) {
-    void close() {
-      main.close();
-      search.close();
-      costlySearch.close();
-      reads.close();
-    }
-  }
-
   private final NettyNetwork network;
-  private final Loops loops;
+  private final Threads threads;
   private final HttpServer http;
 
-  private RouterNode(NettyNetwork network, Loops loops, HttpServer http) {
+  private RouterNode(NettyNetwork network, Threads threads, HttpServer http) {
     this.network = network;
-    this.loops = loops;
+    this.threads = threads;
     this.http = http;
   }
 
@@ -109,20 +96,15 @@ public final class RouterNode implements AutoCloseable {
     Files.createDirectories(node.data());
     Monitoring.watchProcess(node.data());
     NettyNetwork network = NettyNetwork.open(cluster.clusterId(), node);
-    var loops =
-        new Loops(
-            new ThreadLoop("router"),
-            new ThreadLoop("search"),
-            new ThreadLoop("costly-search"),
-            new ThreadLoop("reads"));
+    var threads = new SystemThreads();
     Executor workers = Thread::startVirtualThread;
     MemoryBudget memory = MemoryBudget.ofHeap();
     try {
-      List<Route> routes = routes(cluster, node, loops, network, settings, memory);
-      return new RouterNode(network, loops, HttpServer.start(settings, routes, workers, memory));
+      List<Route> routes = routes(cluster, node, threads, network, settings, memory);
+      return new RouterNode(network, threads, HttpServer.start(settings, routes, workers, memory));
     } catch (IOException | RuntimeException e) {
       network.close();
-      loops.close();
+      threads.close();
       throw e;
     }
   }
@@ -141,36 +123,22 @@ public final class RouterNode implements AutoCloseable {
   private static List<Route> routes(
       ClusterConfig cluster,
       NodeConfig node,
-      Loops loops,
+      Threads threads,
       NettyNetwork direct,
       HttpSettings settings,
       MemoryBudget memory)
       throws IOException {
-    ThreadLoop loop = loops.main;
+    Loop loop = threads.loop("router");
     var network = new ForwardingNetwork(direct);
     var calls = new Calls(network, loop);
     var maps = MapFollower.forRouter(cluster, node.data(), loop, network);
     network.useForwarders(loop, calls.lateness(), maps::current, ForwardingNetwork.DIRECT_SERVERS);
-    var coordinators = new RemoteCoordinators(cluster, maps, loop, calls);
-    var tree = new Tree(network.self(), maps, calls);
+    var wiring = RouterWiring.start(cluster, threads, loop, network, calls, maps, memory);
+    RemoteCoordinators coordinators = wiring.coordinators();
+    Tree tree = wiring.tree();
+    RemoteDocuments documents = wiring.documents();
+    SearchService searchService = wiring.searches();
     var balance = new TreeBalanceClient(tree, maps);
-    var documents =
-        new RemoteDocuments(
-            new RemoteDocuments.Loops(loop, loops.reads, loops.search),
-            network,
-            calls,
-            maps,
-            memory);
-    var searchService =
-        new SearchService(
-            loops.search,
-            loops.costlySearch,
-            calls,
-            maps,
-            documents,
-            ForkJoinPool.commonPool(),
-            Executors.newFixedThreadPool(AMENDING_THREADS, Background.threads("amending")));
-
     var coordination = new Coordination(cluster, maps, coordinators, coordinators::standings, tree);
     var indexes = new Indexes(coordination, InstantSource.system());
     var searcher = new Searcher(indexes, searchService, coordination, InstantSource.system(), null);
@@ -231,7 +199,7 @@ public final class RouterNode implements AutoCloseable {
   }
 
   private static List<CompletableFuture<Boolean>> someGroupsAnswers(
-      Tree tree, ClusterMap map, ThreadLoop loop) {
+      Tree tree, ClusterMap map, Loop loop) {
     if (!map.laidOut()) {
       return List.of();
     }
@@ -244,6 +212,6 @@ public final class RouterNode implements AutoCloseable {
   public void close() {
     http.close();
     network.close();
-    loops.close();
+    threads.close();
   }
 }

@@ -27,7 +27,12 @@ public final class Calls {
 
   sealed interface Envelope extends Message {}
 
-  record Ask(long id, Message request) implements Envelope {
+  record Ask(long id, Message request) implements Envelope, Wrapper {
+    @Override
+    public Object content() {
+      return request;
+    }
+
     @Override
     public boolean bulky() {
       return request.bulky();
@@ -39,7 +44,12 @@ public final class Calls {
     }
   }
 
-  record Answer(long id, Object reply, boolean bulky) implements Envelope {}
+  record Answer(long id, Object reply, boolean bulky) implements Envelope, Wrapper {
+    @Override
+    public Object content() {
+      return reply;
+    }
+  }
 
   /** A status of 0 stands for anything but an {@link ApiException}. */
   record Failure(long id, int status, String type, String reason) implements Envelope {}

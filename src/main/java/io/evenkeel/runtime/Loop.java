@@ -22,6 +22,11 @@ public interface Loop extends Clock, Executor {
     execute(task);
   }
 
+  /** As {@link #execute}, but the task may wait until the loop wakes for something else. */
+  default void executeUnhurried(Runnable task) {
+    execute(task);
+  }
+
   /** Runs the task once, no sooner than the delay. */
   Timer schedule(Duration delay, Runnable task);
 

@@ -62,7 +62,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     }
   }
 
-  /** As {@link #execute}, but the task may wait until the loop wakes for something else. */
+  @Override
   public void executeUnhurried(Runnable task) {
     if (add(task, MOST_UNHURRIED)) {
       executor.execute(this::takeTurn);

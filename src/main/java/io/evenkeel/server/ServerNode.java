@@ -2,8 +2,6 @@ package io.evenkeel.server;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
-import io.evenkeel.fanout.Lane;
-import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.index.ServerIndexes;
@@ -15,41 +13,26 @@ import io.evenkeel.map.Registration;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.Replica;
 import io.evenkeel.net.NettyNetwork;
-import io.evenkeel.placement.PlacementService;
-import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.redefine.Redefiner;
 import io.evenkeel.replication.ReplicationParts;
 import io.evenkeel.replication.server.Replication;
-import io.evenkeel.runtime.Background;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Headroom;
+import io.evenkeel.runtime.SystemThreads;
 import io.evenkeel.runtime.ThreadLoop;
-import io.evenkeel.runtime.Workers;
 import io.evenkeel.statistics.Publisher;
-import io.evenkeel.store.Change;
-import io.evenkeel.store.ChangeListener;
-import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.KeptMap;
-import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.tasks.TaskBoard;
-import io.evenkeel.tree.MapBarrier;
-import io.evenkeel.tree.RollCall;
 import io.evenkeel.tree.Tree;
-import io.evenkeel.vitals.Logbook;
-import io.evenkeel.vitals.Resources;
-import io.evenkeel.vitals.VitalsMeter;
-import io.evenkeel.wire.Codec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -58,9 +41,6 @@ import org.slf4j.LoggerFactory;
 /** One run of a server. If its record store fails, it leaves its groups and is of no more use. */
 public final class ServerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
-  private static final int SEARCH_THREADS =
-      Integer.getInteger(
-          "evenkeel.searchThreads", Math.min(8, Runtime.getRuntime().availableProcessors()));
 
   private final ClusterConfig cluster;
   private final NodeConfig node;
@@ -139,9 +119,6 @@ public final class ServerNode implements AutoCloseable {
     if (closed) {
       return;
     }
-    var tree = new Tree(node.address(), maps, calls);
-    RollCall.serve(tree, maps, node.address());
-    TaskBoard board = TaskBoard.serve(calls, loop, maps, tree);
     var headroom = new Headroom();
     var index =
         ServerIndexes.start(
@@ -152,40 +129,34 @@ public final class ServerNode implements AutoCloseable {
             maps,
             headroom);
     closers.push(index::close);
-    var placement =
-        PlacementService.start(
+    var wiring =
+        new ServerWiring(
             cluster,
-            new PlacementService.Host(
-                self.server(),
-                maps,
-                coordinators,
-                network,
-                calls,
-                tree,
-                store,
-                index::readHeld,
-                node.data()));
-    closers.push(placement::close);
-    var replication =
-        new Replication(
             self,
-            new ReplicationParts(
+            new ServerWiring.Host(
+                new SystemThreads(),
                 loop,
                 network,
                 calls,
                 maps,
                 coordinators,
-                coordinators.bypass(),
                 store,
-                new Both(index, placement),
-                index,
-                placement,
-                pool("reads", 4),
                 headroom,
-                ReplicationParts.Limits.DEFAULT));
-    MapBarrier.serve(tree, maps, replication::outwaitRemoved);
+                ReplicationParts.Limits.DEFAULT,
+                node.data()),
+            new ServerWiring.Index(
+                index,
+                index,
+                new ServedShares(index),
+                index::readHeld,
+                index::readServed,
+                index::position));
+    closers.push(wiring::close);
+    wiring.lowerCompilerOnceWarm();
+    Tree tree = wiring.tree();
+    Replication replication = wiring.replication();
+    TaskBoard board = TaskBoard.serve(calls, loop, maps, tree);
     Unsearchable.serve(tree, index);
-    serveSearches(self.server(), tree, index, replication);
     Redefiner.start(
         new Redefiner.Parts(
             loop("redefiner"),
@@ -199,60 +170,17 @@ public final class ServerNode implements AutoCloseable {
             index::build,
             index::position,
             edition -> replication.cutoffs(edition.indexId(), edition.number())));
-    placement.moveWith(replication);
     replication.failure().thenAccept(failure::complete);
-    replication.start();
+    wiring.start();
     closers.push(() -> replication.stop().completeOnTimeout(null, 2, TimeUnit.SECONDS).join());
     LOG.info("{} has joined the cluster as server {}", node.name(), self.server());
     joined.complete(maps.current().version());
-  }
-
-  private void serveSearches(int self, Tree tree, ServerIndexes index, Replication replication) {
-    Codec.accept(SourceFilter.class);
-    ThreadLoop relay = loop("relay");
-    var threads =
-        new ShareServer.Threads(
-            pool("search", SEARCH_THREADS),
-            pool("costly-search", SEARCH_THREADS, Background::enter));
-    Relay ranges = Relay.serve(relay, calls, maps);
-    var shares =
-        ShareServer.serve(self, relay, calls, maps, new ServedShares(index), replication, threads);
-    ThreadLoop vitals = loop("vitals");
-    VitalsMeter.start(
-        self,
-        vitals,
-        tree,
-        new VitalsMeter.Sources(shares::work, ranges::figures, () -> Resources.of(node.data())));
-    CompilerPriority.lowerOnceWarm(vitals, () -> shares.work(Lane.CHEAP).searches());
-    Logbook.start(vitals, network, calls);
-
-    Publisher.start(
-        loop("statistics"),
-        calls,
-        tree,
-        maps,
-        index::readServed,
-        edition ->
-            maps.current().groupsOf(self).stream()
-                .filter(group -> group.owners().contains(self))
-                .allMatch(group -> index.position(edition, group.id()) != IndexProgress.NOT_READY),
-        pool("term-counts", 1, Background::enter));
   }
 
   private ThreadLoop loop(String name) {
     var started = new ThreadLoop(name);
     closers.push(started::close);
     return started;
-  }
-
-  private Workers pool(String name, int threads) {
-    return pool(name, threads, () -> {});
-  }
-
-  private Workers pool(String name, int threads, Runnable onStart) {
-    var pool = new Workers(name, threads, Duration.ofSeconds(5), onStart);
-    closers.push(pool::close);
-    return pool;
   }
 
   private static Void fatal(Throwable cause) {
@@ -266,20 +194,6 @@ public final class ServerNode implements AutoCloseable {
     closed = true;
     while (!closers.isEmpty()) {
       closers.pop().run();
-    }
-  }
-
-  private record Both(ChangeListener first, ChangeListener second) implements ChangeListener {
-    @Override
-    public void applied(int group, LogPoint point, List<Change> changes) {
-      first.applied(group, point, changes);
-      second.applied(group, point, changes);
-    }
-
-    @Override
-    public void reset(int group) {
-      first.reset(group);
-      second.reset(group);
     }
   }
 }

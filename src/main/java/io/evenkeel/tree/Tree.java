@@ -12,6 +12,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.Wrapper;
 import io.evenkeel.wire.Codec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +36,12 @@ public final class Tree {
 
   /** Asks the server {@code head} to answer for the ids from {@code first} up to {@code last}. */
   record Descend(Message question, int head, int first, int last, long budgetMillis)
-      implements Request<Reply> {
+      implements Request<Reply>, Wrapper {
+    @Override
+    public Object content() {
+      return question;
+    }
+
     @Override
     public boolean bulky() {
       return question.bulky();
@@ -53,7 +59,12 @@ public final class Tree {
   /** Tries a link that has failed. */
   record Knock() implements Request<Reply> {}
 
-  record Reply(@Nullable Object answer, List<Integer> missing) {}
+  record Reply(@Nullable Object answer, List<Integer> missing) implements Wrapper {
+    @Override
+    public @Nullable Object content() {
+      return answer;
+    }
+  }
 
   private record Answerer(
       Executor executor,

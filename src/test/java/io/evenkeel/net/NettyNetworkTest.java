@@ -14,6 +14,9 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Request;
 import io.evenkeel.runtime.ThreadLoop;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -55,6 +58,29 @@ class NettyNetworkTest {
     assertThat(asker.call(other, new Echo(large, true), PATIENT).join().bytes).isEqualTo(large);
     assertThat(asker.call(other, new Echo(new byte[] {1}, false), PATIENT).join().bytes)
         .containsExactly(1);
+  }
+
+  @Test
+  void messagesAndTheirBytesAreCountedByWhatTheyCarry() throws IOException {
+    record Question(byte[] bytes) implements Request<Echo> {}
+    Calls asked = start("c", freeAddress());
+    asked.serve(Question.class, Runnable::run, _ -> completedFuture(new Echo(new byte[0], false)));
+
+    start("c", freeAddress()).call(asked.self(), new Question(new byte[5_000]), PATIENT).join();
+
+    for (String direction : List.of("sent", "received")) {
+      Labels labels = Labels.of("direction", direction, "type", "net.Question");
+      assertThat(counted("evenkeel_messages", labels)).isEqualTo(1);
+      assertThat(counted("evenkeel_message_bytes", labels)).isBetween(5_000.0, 5_100.0);
+    }
+  }
+
+  private static double counted(String metric, Labels labels) {
+    return PrometheusRegistry.defaultRegistry.scrape(metric::equals).stream()
+        .flatMap(counter -> ((CounterSnapshot) counter).getDataPoints().stream())
+        .filter(point -> point.getLabels().equals(labels))
+        .mapToDouble(CounterSnapshot.CounterDataPointSnapshot::getValue)
+        .sum();
   }
 
   @Test

@@ -1,0 +1,53 @@
+package io.evenkeel.runtime;
+
+import java.time.Duration;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
+
+/** The threads of a real node. Thread-safe. */
+public final class SystemThreads implements Threads {
+  private static final Duration LONGEST_IDLE = Duration.ofSeconds(5);
+
+  private final Deque<Runnable> closers = new ConcurrentLinkedDeque<>();
+
+  @Override
+  public Loop loop(String name) {
+    var loop = new ThreadLoop(name);
+    closers.push(loop::close);
+    return loop;
+  }
+
+  @Override
+  public Executor pool(String name, int most) {
+    return pool(name, most, () -> {});
+  }
+
+  private Executor pool(String name, int most, Runnable onStart) {
+    var pool = new Workers(name, most, LONGEST_IDLE, onStart);
+    closers.push(pool::close);
+    return pool;
+  }
+
+  @Override
+  public Executor backgroundPool(String name, int most) {
+    return pool(name, most, Background::enter);
+  }
+
+  @Override
+  public int cores() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public Threads separate() {
+    return new SystemThreads();
+  }
+
+  @Override
+  public void close() {
+    for (Runnable closer; (closer = closers.poll()) != null; ) {
+      closer.run();
+    }
+  }
+}

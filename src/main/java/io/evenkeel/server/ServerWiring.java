@@ -1,0 +1,208 @@
+package io.evenkeel.server;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.fanout.Lane;
+import io.evenkeel.fanout.Relay;
+import io.evenkeel.fanout.ShareIndex;
+import io.evenkeel.fanout.ShareServer;
+import io.evenkeel.index.Edition;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.Replica;
+import io.evenkeel.placement.PlacementService;
+import io.evenkeel.placement.counts.ShareCounter;
+import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.replication.ReplicationParts;
+import io.evenkeel.replication.server.Replication;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Headroom;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Network;
+import io.evenkeel.runtime.Threads;
+import io.evenkeel.statistics.Publisher;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.LogPoint;
+import io.evenkeel.store.RecordStore;
+import io.evenkeel.tree.MapBarrier;
+import io.evenkeel.tree.RollCall;
+import io.evenkeel.tree.Tree;
+import io.evenkeel.vitals.Logbook;
+import io.evenkeel.vitals.Resources;
+import io.evenkeel.vitals.VitalsMeter;
+import io.evenkeel.wire.Codec;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.ToLongBiFunction;
+
+/**
+ * Joins up the parts of a registered server. Its threads, network, disk and search index are handed
+ * in, so a real server and a simulated one are wired by the same code.
+ */
+public final class ServerWiring implements AutoCloseable {
+  private static final int MOST_SEARCH_THREADS = 8;
+
+  /**
+   * What a server has before it is registered.
+   *
+   * @param threads for the parts to start theirs from. Closing the wiring ends them
+   * @param loop that of the map and of replication
+   */
+  public record Host(
+      Threads threads,
+      Loop loop,
+      Network network,
+      Calls calls,
+      MapSource maps,
+      RemoteCoordinators coordinators,
+      RecordStore store,
+      Headroom headroom,
+      ReplicationParts.Limits limits,
+      Path folder) {}
+
+  /**
+   * The search index, as each of the other parts sees it.
+   *
+   * @param positions how far an edition has read a group's log
+   */
+  public record Index(
+      ChangeListener listener,
+      IndexProgress progress,
+      ShareIndex shares,
+      ShareCounter.Holdings held,
+      Publisher.ServingIndex served,
+      ToLongBiFunction<Edition, Integer> positions) {}
+
+  private final int self;
+  private final Host host;
+  private final Index index;
+  private final Tree tree;
+  private final PlacementService placement;
+  private final Replication replication;
+  private final Loop vitals;
+  private final ShareServer shares;
+
+  /** The server takes no part in its groups until {@link #start}. */
+  public ServerWiring(ClusterConfig cluster, Replica run, Host host, Index index) {
+    self = run.server();
+    this.host = host;
+    this.index = index;
+    tree = new Tree(host.network.self(), host.maps, host.calls);
+    RollCall.serve(tree, host.maps, host.network.self());
+    placement =
+        PlacementService.start(
+            cluster,
+            new PlacementService.Host(
+                self,
+                host.threads.separate(),
+                host.maps,
+                host.coordinators,
+                host.network,
+                host.calls,
+                tree,
+                host.store,
+                index.held,
+                host.folder));
+    replication =
+        new Replication(
+            run,
+            new ReplicationParts(
+                host.loop,
+                host.network,
+                host.calls,
+                host.maps,
+                host.coordinators,
+                host.coordinators.bypass(),
+                host.store,
+                new Both(index.listener, placement),
+                index.progress,
+                placement,
+                host.threads.pool("reads", 4),
+                host.headroom,
+                host.limits));
+    MapBarrier.serve(tree, host.maps, replication::outwaitRemoved);
+    vitals = host.threads.loop("vitals");
+    shares = serveSearches();
+    publishStatistics();
+  }
+
+  private ShareServer serveSearches() {
+    Codec.accept(SourceFilter.class);
+    Loop relay = host.threads.loop("relay");
+    int count =
+        Integer.getInteger(
+            "evenkeel.searchThreads", Math.min(MOST_SEARCH_THREADS, host.threads.cores()));
+    var threads =
+        new ShareServer.Threads(
+            host.threads.pool("search", count),
+            host.threads.backgroundPool("costly-search", count));
+    Relay ranges = Relay.serve(relay, host.calls, host.maps);
+    var server =
+        ShareServer.serve(self, relay, host.calls, host.maps, index.shares, replication, threads);
+    VitalsMeter.start(
+        self,
+        vitals,
+        tree,
+        new VitalsMeter.Sources(server::work, ranges::figures, () -> Resources.of(host.folder)));
+    Logbook.start(vitals, host.network, host.calls);
+    return server;
+  }
+
+  private void publishStatistics() {
+    Publisher.start(
+        host.threads.loop("statistics"),
+        host.calls,
+        tree,
+        host.maps,
+        index.served,
+        this::hasIndexedItsShares,
+        host.threads.backgroundPool("term-counts", 1));
+  }
+
+  private boolean hasIndexedItsShares(Edition edition) {
+    return host.maps.current().groupsOf(self).stream()
+        .filter(group -> group.owners().contains(self))
+        .allMatch(
+            group -> index.positions.applyAsLong(edition, group.id()) != IndexProgress.NOT_READY);
+  }
+
+  public void start() {
+    placement.moveWith(replication);
+    replication.start();
+  }
+
+  public Tree tree() {
+    return tree;
+  }
+
+  public Replication replication() {
+    return replication;
+  }
+
+  /** For a process of its own, whose compiler no other node shares. */
+  void lowerCompilerOnceWarm() {
+    CompilerPriority.lowerOnceWarm(vitals, () -> shares.work(Lane.CHEAP).searches());
+  }
+
+  /** Stop replication first, and close the index and the store afterwards. */
+  @Override
+  public void close() {
+    host.threads.close();
+    placement.close();
+  }
+
+  private record Both(ChangeListener first, ChangeListener second) implements ChangeListener {
+    @Override
+    public void applied(int group, LogPoint point, List<Change> changes) {
+      first.applied(group, point, changes);
+      second.applied(group, point, changes);
+    }
+
+    @Override
+    public void reset(int group) {
+      first.reset(group);
+      second.reset(group);
+    }
+  }
+}
