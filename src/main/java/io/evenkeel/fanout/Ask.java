@@ -171,7 +171,9 @@ final class Ask {
     second = null;
     glossary = glossary.with(got.glossary());
     peers.get(server).glossary = glossary;
-    gather.slowest = got.coverage().slowest();
+    if (got.coverage().slowest() >= 0) { // A relay may have heard from nobody.
+      gather.slowest = got.coverage().slowest();
+    }
     List<Unit> leftOut = got.leftOut().stream().<Unit>map(Unit.Single::new).toList();
     peers.outages.answered(gather.frame.indexId(), units, leftOut);
     if (units.getFirst() instanceof Unit.Range range) {

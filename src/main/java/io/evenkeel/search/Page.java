@@ -84,14 +84,20 @@ final class Page {
     return candidates.subList(Math.min(from, count), Math.min(from + size, count));
   }
 
-  /** The hits to read next. When there are none, the page is as full as it can be. */
+  /**
+   * The hits to read next. When there are none, the page is as full as it can be. A feed may be
+   * working its way down the hits, so once one is stale all the candidates are read together.
+   */
   List<Hit> unconfirmed() {
-    List<Hit> open = new ArrayList<>();
-    for (Hit hit : hits()) {
-      if (confirmed.get(hit.id()) == null) {
-        open.add(hit);
-      }
-    }
+    List<Hit> open = unconfirmed(hits());
+    return open.isEmpty() || staleIds.isEmpty()
+        ? open
+        : unconfirmed(candidates.subList(from, candidates.size()));
+  }
+
+  private List<Hit> unconfirmed(List<Hit> hits) {
+    List<Hit> open = new ArrayList<>(hits);
+    open.removeIf(hit -> confirmed.get(hit.id()) != null);
     return open;
   }
 

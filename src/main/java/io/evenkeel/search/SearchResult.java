@@ -32,6 +32,10 @@ public record SearchResult(
     boolean timedOut,
     int slowest,
     Inner inner) {
+  /** Whether servers were asked, and none answered for any share. A timeout says so itself. */
+  public boolean isUnanswered() {
+    return slowest < 0 && !missing.isEmpty() && !timedOut;
+  }
 
   /**
    * What it takes to show the hits that lie within aggregations and collapsed hits.

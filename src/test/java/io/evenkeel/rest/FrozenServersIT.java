@@ -106,6 +106,21 @@ class FrozenServersIT {
   }
 
   /** Every other listing gets its id from the cluster. */
+  @Test
+  void aSearchOrCountThatNoServerAnswersIsA503() {
+    try (var cluster = TestCluster.start(2, 1)) {
+      cluster.send("PUT", "/jobs/_doc/1?refresh", "{}").orThrow();
+      cluster.send("PUT", "/other/_doc/1?refresh", "{}").orThrow();
+      List.of("server-1", "server-0").forEach(name -> cluster.local().node(name).kill());
+
+      for (String path : List.of("/jobs/_search", "/jobs/_count", "/jobs,other/_search")) {
+        Response reply = cluster.send("GET", path, "");
+        assertThat(reply.status()).as(path).isEqualTo(503);
+        assertThat(reply.reason()).startsWith("all shards failed").contains("server-1", "server-0");
+      }
+    }
+  }
+
   private static int write(OfficialClient client, int n) {
     try {
       String id = n % 2 == 0 ? null : "id" + n;

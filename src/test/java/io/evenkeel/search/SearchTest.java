@@ -174,6 +174,18 @@ class SearchTest {
   }
 
   @Test
+  void aPlainPageIsFullThoughAFeedDeletesWhateverComesFirst() {
+    var oldest = new AtomicInteger();
+    Records left = Records.without(id -> Integer.parseInt(id) < oldest.get());
+    var feed = new Records(left.find(), () -> oldest.addAndGet(15));
+    SearchResult result =
+        search("{}", Duration.ofMillis(100), SearchTest::manyMatches, feed).join();
+
+    assertThat(result.missing()).isEmpty();
+    assertThat(result.page()).hasSize(10);
+  }
+
+  @Test
   void aPageGetsAheadOfAFeedThatRenewsWhateverComesFirst() {
     IntStream.range(0, 5000).forEach(this::store);
 
@@ -459,7 +471,12 @@ class SearchTest {
     public void close() {}
   }
 
-  private record Records(Function<String, ReadResult> find) implements DocumentClient {
+  private record Records(Function<String, ReadResult> find, Runnable beforeRead)
+      implements DocumentClient {
+    Records(Function<String, ReadResult> find) {
+      this(find, () -> {});
+    }
+
     static Records without(Predicate<String> deleted) {
       return new Records(
           id ->
@@ -476,6 +493,7 @@ class SearchTest {
         Excerpt excerpt,
         Duration timeout,
         MemoryBudget.Claim payer) {
+      beforeRead.run();
       return completedFuture(ids.stream().map(find).toList());
     }
 

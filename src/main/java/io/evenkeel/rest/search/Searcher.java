@@ -68,7 +68,11 @@ public record Searcher(
               case 0 -> completedFuture(withoutIndex(parse));
               case 1 ->
                   search(selected.getFirst(), clock.millis(), null, only, parse, caller)
-                      .thenApply(result -> answer(selected.getFirst(), result, partialAllowed));
+                      .thenApply(
+                          result -> {
+                            requireAnAnswer(List.of(result));
+                            return answer(selected.getFirst(), result, partialAllowed);
+                          });
               default ->
                   Futures.attempt(() -> searchEach(selected, only, parse, caller, partialAllowed));
             };
@@ -135,6 +139,7 @@ public record Searcher(
                         .toList())
                 .thenApply(
                     results -> {
+                      requireAnAnswer(results);
                       Union union =
                           Union.of(
                               results,
@@ -229,11 +234,21 @@ public record Searcher(
     return new Answer(index.name(), result);
   }
 
+  private static void requireAnAnswer(List<SearchResult> results) {
+    for (SearchResult result : results) {
+      if (!result.isUnanswered()) {
+        return;
+      }
+    }
+    throw incomplete(results.getFirst());
+  }
+
   static ApiException incomplete(SearchResult result) {
     return new ApiException(
         503,
         "search_phase_execution_exception",
-        "Partial shards failure: no answer for the listings of "
+        (result.isUnanswered() ? "all shards failed" : "Partial shards failure")
+            + ": no answer for the listings of "
             + result.missing().stream().map(ServerInfo::name).toList());
   }
 
