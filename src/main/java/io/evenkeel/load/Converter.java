@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,12 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
   private static final Set<String> FRACTIONS =
       Set.of("double", "float", "half_float", "scaled_float");
   private static final Set<String> OTHERS = Set.of("date", "boolean", "geo_point", "object");
+  private static final Set<String> TAKE_OBJECTS =
+      Set.of("", "object", "nested", FieldSurvey.UNINDEXED);
+  private static final Pattern UNGROUPED = Pattern.compile("[-+.\\deE]+");
 
-  record Field(String type, DecimalMark mark, @Nullable MixedFormat format) {}
+  /** With {@code codes}, the field's digits are postcodes or the like, whatever its type. */
+  record Field(String type, DecimalMark mark, @Nullable MixedFormat format, boolean codes) {}
 
   /** A value that the cluster would take, as something that it is unlikely to mean. */
   static final class Misread extends Exception {
@@ -58,6 +63,9 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
     Field field = fields.get(path);
     String type = field == null ? "" : field.type();
     if (value instanceof ObjectNode object) {
+      if (object.isEmpty() && !TAKE_OBJECTS.contains(type)) {
+        return NullNode.instance;
+      }
       convertFields(path + ".", object);
     } else if (value instanceof ArrayNode array) {
       for (int i = 0; i < array.size(); i++) {
@@ -89,7 +97,7 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
         switch (field.type()) {
           case "date" -> date(path, text);
           case "boolean" -> Values.asBoolean(text);
-          default -> isNumber(field.type()) ? field.mark().parse(text) : null;
+          default -> isNumber(field.type()) ? number(field, text) : null;
         };
     return switch (value) {
       case BigDecimal number -> DecimalNode.valueOf(number);
@@ -97,6 +105,18 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
       case String date -> TextNode.valueOf(date);
       case null, default -> TextNode.valueOf(text);
     };
+  }
+
+  /** Returns null for a code such as 01067, which the cluster reads alike and stores as it is. */
+  private static @Nullable BigDecimal number(Field field, String text) {
+    BigDecimal number = field.mark().parse(text);
+    boolean kept =
+        field.codes()
+            && number != null
+            && !number.toString().equals(text)
+            && UNGROUPED.matcher(text).matches()
+            && (field.mark() == DecimalMark.POINT || !text.contains("."));
+    return kept ? null : number;
   }
 
   private String date(String path, String text) throws Misread {

@@ -40,12 +40,19 @@ final class CsvRows {
   CsvRows(Shape shape, Consumer<Row> sink) {
     this.shape = shape;
     this.sink = sink;
-    names = Headings.fieldNames(shape.columns());
+    names = Headings.fieldNames(shape.columns(), shape.mapped());
   }
 
   void read(Reader text, char separator, long skipped) throws IOException {
     CSVFormat format =
-        CSVFormat.RFC4180.builder().setDelimiter(separator).setIgnoreSurroundingSpaces(true).get();
+        CSVFormat.RFC4180
+            .builder()
+            .setDelimiter(separator)
+            .setIgnoreSurroundingSpaces(true)
+            .setQuote(
+                Boolean.FALSE.equals(shape.quotes()) ? null : CSVFormat.RFC4180.getQuoteCharacter())
+            .get();
+    var quoting = new Quoting(separator, names.size());
     sink.accept(new Row.Columns(shape.columns(), names));
     long line = skipped + 1;
     try (CSVParser parser = format.parse(text)) {
@@ -53,6 +60,7 @@ final class CsvRows {
         List<String> cells =
             record.stream().map(cell -> cell.equals(NULL) ? "" : cell.strip()).toList();
         if (!cells.stream().allMatch(String::isEmpty)) {
+          quoting.add(line, record.toList());
           take(new Line(line, cells));
         }
         line = skipped + parser.getCurrentLineNumber() + 1;
@@ -60,9 +68,14 @@ final class CsvRows {
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CSVException) {
         throw new CommandException(
-            "The row that starts on line " + line + " has a stray or unclosed quote.", e);
+            "The row that starts on line %d has a stray or unclosed quote; mend it, or pass --no-quotes if quotes are plain text."
+                .formatted(line),
+            e);
       }
       throw e.getCause();
+    }
+    if (shape.quotes() == null) {
+      quoting.requireOneReading();
     }
     if (!sample.isEmpty()) {
       takeHeadings();
@@ -82,7 +95,7 @@ final class CsvRows {
     if (!shape.headings()) {
       Headings.require(first.number(), first.cells(), sample.stream().map(Line::cells).toList());
     }
-    names = Headings.fieldNames(first.cells());
+    names = Headings.fieldNames(first.cells(), shape.mapped());
     sink.accept(new Row.Columns(first.cells(), names));
     sample.forEach(this::take);
     sample.clear();
@@ -128,6 +141,9 @@ final class CsvRows {
   /** As in files that were joined end to end. */
   private static boolean repeatsHeadings(List<String> names, List<String> cells) {
     return IntStream.range(0, names.size())
-        .allMatch(column -> Headings.fieldName(cells.get(column)).equals(names.get(column)));
+        .allMatch(
+            column ->
+                Headings.fieldName(cells.get(column))
+                    .equals(Headings.fieldName(names.get(column))));
   }
 }

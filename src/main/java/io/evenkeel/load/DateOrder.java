@@ -30,8 +30,12 @@ enum DateOrder {
   private static final Pattern ISO =
       Pattern.compile(
           "\\d{4}-(?:0[1-9]|1[0-2])-\\d\\d(?:T(?:[01]\\d|2[0-3]):[0-5]\\d(?::[0-5]\\d(?:\\.\\d{1,9})?)?"
-              + "(?:Z|[-+](?:0\\d|1[0-7]):[0-5]\\d)?)?");
+              + "(?:Z|(?:[-+](?:0\\d|1[0-2])|\\+1[34]):[0-5]\\d)?)?");
   private static final Pattern HAS_YEAR = Pattern.compile("(?<!\\d)\\d{4}(?!\\d)");
+
+  /** Hours such as 08:00-12:00, or what would be an offset further west than any zone. */
+  private static final Pattern SPAN =
+      Pattern.compile(" \\d\\d?:\\d\\d(-| -\\d\\d(?!\\d))|:\\d\\d(\\.\\d+)? ?-1[3-8]");
 
   @SuppressWarnings("ImmutableEnumChecker") // An unmodifiable list of immutable formatters.
   private final List<DateTimeFormatter> spellings;
@@ -67,6 +71,9 @@ enum DateOrder {
   }
 
   private Optional<String> respell(String text) {
+    if (SPAN.matcher(text).find()) {
+      return Optional.empty();
+    }
     for (DateTimeFormatter spelling : spellings) {
       // Asked first without an exception, which costs more than the parsing.
       var position = new ParsePosition(0);

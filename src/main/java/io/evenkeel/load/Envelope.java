@@ -12,7 +12,7 @@ import java.util.Set;
 
 /**
  * Tells whether a JSON file's objects are listings, or wrap them as an API's reply does: {@code
- * {"total": 3, "jobs": [...]}}. It looks at the first object only.
+ * {"total": 3, "jobs": [...]}}. The first object with a list, an id or a title decides.
  */
 final class Envelope {
   /** The value of {@code --rows} for objects that are the listings themselves. */
@@ -28,11 +28,20 @@ final class Envelope {
               + " meta metadata links status success ok errors took timed shards scroll schema"
               + " version type crs context");
   private static final int DEEPEST = 4;
+  private static final int PREAMBLE_CHARS = 4096;
 
-  /** An array of objects, by its path and the length of its text. */
-  private record Candidate(List<String> path, long chars) {
+  /**
+   * An array of objects, by its path and the length of its text.
+   *
+   * @param inner the lists in its first object, if that may be a group of listings
+   */
+  private record Candidate(List<String> path, long chars, List<String> inner) {
+    String dotted() {
+      return String.join(".", path);
+    }
+
     boolean namedLikeList() {
-      return LIST_NAMES.contains(Words.last(path.getLast()));
+      return isNamedLikeList(path.getLast());
     }
   }
 
@@ -43,8 +52,17 @@ final class Envelope {
   /** The most text in an object whose members are all collections, or in an array of arrays. */
   private long tableChars;
 
+  /** Whether the object has an id or a title of its own, as a listing does. */
+  private boolean identified;
+
+  private long chars;
+
   private Envelope(JsonParser parser) {
     this.parser = parser;
+  }
+
+  static boolean isNamedLikeList(String path) {
+    return LIST_NAMES.contains(Words.last(path));
   }
 
   /**
@@ -64,6 +82,15 @@ final class Envelope {
         }
         envelope.readObject(List.of());
         alone = !inArray && start.substring((int) envelope.offset()).isBlank();
+        // A run of replies may start with an error.
+        while (envelope.candidates.isEmpty()
+            && !envelope.identified
+            && !envelope.isFromCluster()
+            && envelope.offset() < PREAMBLE_CHARS
+            && parser.nextToken() == JsonToken.START_OBJECT) {
+          envelope = new Envelope(parser);
+          envelope.readObject(List.of());
+        }
       } catch (JacksonException cutOrBroken) {
         if (whole || envelope.offset() < start.length() / 2) {
           return NONE; // The reader of rows says what is wrong.
@@ -75,25 +102,28 @@ final class Envelope {
   }
 
   private String decide(boolean alone) {
+    if (isFromCluster()) {
+      return NONE;
+    }
     Candidate best =
         candidates.stream()
             .max(Comparator.comparing(Candidate::namedLikeList).thenComparingLong(Candidate::chars))
             .orElse(null);
     if (best != null) {
-      String path = String.join(".", best.path());
+      String path = best.dotted();
       List<String> others =
           names.stream().filter(name -> !name.equals(best.path().get(0))).toList();
       boolean paged =
           others.stream().allMatch(name -> Words.of(name).anyMatch(PAGING_WORDS::contains));
       if (paged && best.namedLikeList()) {
-        return path;
+        if (best.inner().isEmpty()) {
+          return path;
+        }
+        throw ambiguous(
+            best.inner().stream().map(inner -> path + "." + inner).toList(), Quote.of(path));
       }
-      if (alone
-          ? best.namedLikeList() || 2 * best.chars() > offset()
-          : paged && !others.isEmpty()) {
-        throw new CommandException(
-            "The file has objects in %s; pass --rows %s if they are the listings, or --rows . if not."
-                .formatted(Quote.of(path), Quote.of(path)));
+      if (mayWrap(alone) || (paged && !others.isEmpty())) {
+        throw ambiguous(paths(), NONE);
       }
     }
     if (alone && 2 * tableChars > offset()) {
@@ -102,6 +132,32 @@ final class Envelope {
               + "listing (in pandas, orient=\"records\"), or pass --rows . if it is one listing.");
     }
     return NONE;
+  }
+
+  /** A hit, or the first line of an export. */
+  private boolean isFromCluster() {
+    return names.contains("_source") || names.contains("evenkeel_export");
+  }
+
+  /** One sign raises the doubt, unless the object is one of several that look like listings. */
+  private boolean mayWrap(boolean alone) {
+    boolean named = candidates.stream().anyMatch(Candidate::namedLikeList);
+    boolean mostlyLists = 2 * candidates.stream().mapToLong(Candidate::chars).sum() > chars;
+    return (identified && !alone) ? (named && mostlyLists) : (named || mostlyLists);
+  }
+
+  private List<String> paths() {
+    return candidates.stream().map(Candidate::dotted).toList();
+  }
+
+  private static CommandException ambiguous(List<String> lists, String otherwise) {
+    String choice =
+        lists.size() == 1
+            ? Quote.all(lists) + " if they are the listings"
+            : "once for each list of listings";
+    return new CommandException(
+        "The file has objects in %s; pass --rows %s, or else --rows %s to load what holds them."
+            .formatted(Quote.all(lists), choice, otherwise));
   }
 
   private void readObject(List<String> path) throws IOException {
@@ -116,6 +172,10 @@ final class Envelope {
           names.add(parser.currentName());
         }
         JsonToken value = parser.nextToken();
+        if (path.isEmpty() && value.isScalarValue()) {
+          identified |=
+              Ids.isUsualName(inner.getLast()) || Words.last(inner.getLast()).endsWith("title");
+        }
         members++;
         collections += value.isStructStart() ? 1 : 0;
         if (value == JsonToken.START_ARRAY) {
@@ -127,6 +187,7 @@ final class Envelope {
         }
       }
     } finally {
+      chars = offset() - from; // The outermost object ends last.
       if (members > 1 && collections == members) {
         tableChars = Math.max(tableChars, offset() - from);
       }
@@ -136,12 +197,17 @@ final class Envelope {
   private void readArray(List<String> path) throws IOException {
     long from = offset();
     JsonToken first = parser.nextToken();
+    var element = new Envelope(parser);
     try {
+      if (first == JsonToken.START_OBJECT) {
+        element.readObject(List.of());
+      }
       for (JsonToken token = first; token != JsonToken.END_ARRAY; token = parser.nextToken()) {
         parser.skipChildren();
       }
     } finally {
-      var candidate = new Candidate(path, offset() - from);
+      boolean group = !element.isFromCluster() && element.mayWrap(false);
+      var candidate = new Candidate(path, offset() - from, group ? element.paths() : List.of());
       if (first == JsonToken.START_ARRAY) {
         tableChars = Math.max(tableChars, candidate.chars());
       } else if (first == JsonToken.START_OBJECT

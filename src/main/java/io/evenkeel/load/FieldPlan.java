@@ -37,6 +37,7 @@ final class FieldPlan {
   private final Map<String, String> types = new LinkedHashMap<>();
   private final Map<String, @Nullable MixedFormat> formats = new HashMap<>();
   private final Map<String, String> additions = new LinkedHashMap<>();
+  private final List<String> unmapped = new ArrayList<>();
 
   /** Takes the mappings that the index has, or is going to be created with. */
   FieldPlan(Survey survey, JsonNode mappings, Choices choices) {
@@ -56,6 +57,8 @@ final class FieldPlan {
         keep(path, mapping);
       } else if (open && canAdd(path, mapped)) {
         add(path);
+      } else if (!open && !path.contains(".")) {
+        unmapped.add(path);
       }
     }
   }
@@ -73,7 +76,11 @@ final class FieldPlan {
             path ->
                 fields.put(
                     path,
-                    new Converter.Field(typeToRespellAs(path), mark(path), formats.get(path))));
+                    new Converter.Field(
+                        typeToRespellAs(path),
+                        mark(path),
+                        formats.get(path),
+                        field(path).digitsAreCodes())));
     return new Converter(fields, dateOrder());
   }
 
@@ -83,6 +90,12 @@ final class FieldPlan {
       int width = additions.keySet().stream().mapToInt(String::length).max().orElse(1);
       String line = "  %-" + Math.min(width, 60) + "s  %s%n";
       additions.forEach((path, type) -> out.printf(line, Terminal.plain(path, 60), type));
+    }
+    if (!unmapped.isEmpty()) {
+      out.println(
+          "Note: the index takes no new fields, so no search will find "
+              + Quote.all(unmapped)
+              + ".");
     }
     types.forEach(
         (path, type) ->
@@ -95,7 +108,10 @@ final class FieldPlan {
   }
 
   private void keep(String path, JsonNode mapping) {
-    String type = mapping.path("type").asText("object");
+    String type =
+        mapping.path("enabled").asBoolean(true)
+            ? mapping.path("type").asText("object")
+            : FieldSurvey.UNINDEXED;
     Optional<String> asked = asked(path).filter(other -> !other.equals(type));
     if (asked.isPresent()) {
       throw new CommandException(
@@ -188,6 +204,29 @@ final class FieldPlan {
     var notes = new ArrayList<String>();
     if (Converter.WHOLE_NUMBERS.contains(type) && field.hasFractions(choices.mark())) {
       notes.add(" is of type " + type + ", so searches will ignore its fractions.");
+    }
+    if (Converter.isNumber(type)) {
+      field
+          .leadingZero()
+          .ifPresent(
+              value ->
+                  notes.add(
+                      " is of type %s, so %s is stored as it is but searched as a number. Codes need a keyword."
+                          .formatted(type, value)));
+      field
+          .pastDouble()
+          .filter(_ -> !Converter.WHOLE_NUMBERS.contains(type))
+          .ifPresent(
+              value ->
+                  notes.add(" is of type %s, so searches will round %s.".formatted(type, value)));
+    }
+    if (type.equals(FieldSurvey.UNINDEXED)) {
+      field
+          .mixture()
+          .ifPresent(
+              both -> notes.add(" has " + both + ", so it is stored but cannot be searched."));
+    } else if (!type.equals("geo_point")) {
+      field.notPoint().ifPresent(value -> notes.add(" is not a place, because of " + value + "."));
     }
     field.numericDate().flatMap(value -> numericDateNote(type, value)).ifPresent(notes::add);
     if (Converter.converts(type)) {

@@ -16,14 +16,17 @@ final class FieldSurvey {
   /** Text that is short enough to facet and sort on, through a {@code keyword} sub-field. */
   static final String SHORT_TEXT = "text+keyword";
 
+  /** Objects among plain values. No type indexes both, so the field is kept in the source alone. */
+  static final String UNINDEXED = "unindexed";
+
   static final int KEYWORD_LIMIT = 256;
 
   private static final Pattern CODE_NAME =
       Pattern.compile(
           "(.*[._ -])?(?i:id|uuid|code|no|zip|zipcode|postcode|phone|sku|url)|.*[a-z](Id|ID|Code)");
   private static final Pattern MONEY_NAME =
-      Pattern.compile("salar|pay|wage|rate|price|amount|earning|income|compensation|bonus");
-  private static final Pattern LEADING_ZERO = Pattern.compile("0\\d+");
+      Pattern.compile("salar|pay(?!load)|wage|rate|price|amount|earning|income|compensation|bonus");
+  private static final Pattern LEADING_ZERO = Pattern.compile("0\\d+(\\.\\d+)?");
 
   /** Such dates are always read, since the field may be a date whatever its other values are. */
   private static final Pattern IN_EITHER_ORDER = Pattern.compile("\\d\\d?[-./]\\d\\d?[-./]\\d{4}");
@@ -77,7 +80,10 @@ final class FieldSurvey {
   private @Nullable Example numericDate;
   private long values;
   private long longValues;
-  private long objects;
+  private @Nullable Example object;
+  private @Nullable Example scalar;
+  private @Nullable Example leadingZero;
+  private @Nullable Example pastDouble;
   private long amounts;
   private boolean digitsAreCodes;
   private boolean spaces;
@@ -90,12 +96,15 @@ final class FieldSurvey {
 
   FieldSurvey(String path) {
     namedLikeCode = CODE_NAME.matcher(path).matches();
-    namedLikeMoney = Words.of(path).anyMatch(word -> MONEY_NAME.matcher(word).lookingAt());
+    namedLikeMoney =
+        !namedLikeCode && Words.of(path).anyMatch(word -> MONEY_NAME.matcher(word).lookingAt());
     namedLikeDate = !namedLikeCode && !namedLikeMoney && NumericDate.isNamedLikeOne(path);
   }
 
-  void addObject() {
-    objects++;
+  void addObject(long line) {
+    var example = new Example(line, "{...}");
+    object = object == null ? example : object;
+    points.add(false, example);
   }
 
   /** Takes a scalar or a point. */
@@ -108,6 +117,11 @@ final class FieldSurvey {
       return;
     }
     values++;
+    if (value.isObject()) {
+      object = object == null ? example : object;
+    } else {
+      scalar = scalar == null ? example : scalar;
+    }
     longValues += text.length() > KEYWORD_LIMIT ? 1 : 0;
     spaces = spaces || !ONE_TOKEN.matcher(text).matches();
     boolean isShort = text.length() <= Values.SHORT;
@@ -132,7 +146,10 @@ final class FieldSurvey {
     if (value.isNumber()) {
       addNumber(value.decimalValue(), value.decimalValue(), example);
     } else if (isShort && respelled) {
-      digitsAreCodes = digitsAreCodes || namedLikeCode || LEADING_ZERO.matcher(text).matches();
+      if (leadingZero == null && LEADING_ZERO.matcher(text).matches()) {
+        leadingZero = example;
+      }
+      digitsAreCodes = digitsAreCodes || namedLikeCode || leadingZero != null;
       addNumber(DecimalMark.POINT.parse(text), DecimalMark.COMMA.parse(text), example);
     } else {
       addNumber(null, null, example);
@@ -141,8 +158,8 @@ final class FieldSurvey {
 
   /** The field's type, {@code object} if it holds fields, or null if it never has a value. */
   @Nullable String type(@Nullable DecimalMark given) {
-    if (objects > 0 && (objects >= values || points.count > 0)) {
-      return "object";
+    if (object != null && !points.all()) {
+      return scalar == null ? "object" : UNINDEXED;
     }
     if (values == 0) {
       return placeholder == null ? null : SHORT_TEXT;
@@ -152,6 +169,9 @@ final class FieldSurvey {
     }
     boolean point = mark(given) == DecimalMark.POINT;
     if (!digitsAreCodes && (point ? pointNumbers : commaNumbers).all()) {
+      if (pastDouble != null) {
+        return hasFractions(given) ? "keyword" : "long";
+      }
       // Whole amounts of money today say little about tomorrow's.
       return namedLikeMoney || hasFractions(given) ? "double" : "long";
     }
@@ -224,6 +244,30 @@ final class FieldSurvey {
     return Optional.ofNullable(mostly ? pointNumbers.misfit : null);
   }
 
+  boolean digitsAreCodes() {
+    return digitsAreCodes;
+  }
+
+  Optional<Example> leadingZero() {
+    return Optional.ofNullable(leadingZero);
+  }
+
+  /** The first number that a double cannot tell from the next whole one. */
+  Optional<Example> pastDouble() {
+    return Optional.ofNullable(pastDouble);
+  }
+
+  /** A plain value and an object, if the field has both. */
+  Optional<String> mixture() {
+    return scalar == null || object == null
+        ? Optional.empty()
+        : Optional.of(scalar + " and an object on line " + object.line());
+  }
+
+  Optional<Example> notPoint() {
+    return Optional.ofNullable(2 * points.count > values ? points.misfit : null);
+  }
+
   Optional<Example> notDate() {
     return Optional.ofNullable(2 * dates.count > values ? dates.misfit : null);
   }
@@ -278,6 +322,10 @@ final class FieldSurvey {
     commaNumbers.add(byComma != null, value);
     pointFractions = pointFractions || (byPoint != null && !fitsLong(byPoint));
     commaFractions = commaFractions || (byComma != null && !fitsLong(byComma));
+    BigDecimal number = byPoint == null ? byComma : byPoint;
+    if (pastDouble == null && number != null && isPastDouble(number)) {
+      pastDouble = value;
+    }
     // A double would round such a number to another one.
     digitsAreCodes =
         digitsAreCodes || (byPoint != null && byPoint.scale() == 0 && !fitsLong(byPoint));
@@ -286,6 +334,12 @@ final class FieldSurvey {
     } else if (byComma != null && byComma.compareTo(byPoint) != 0 && ambiguousNumbers++ == 0) {
       ambiguousNumber = value;
     }
+  }
+
+  /** A number such as 1e20 is large, but claims no digits that a double lacks. */
+  private static boolean isPastDouble(BigDecimal number) {
+    double size = Math.abs(number.doubleValue());
+    return Double.isInfinite(size) || (size >= 0x1p53 && number.scale() >= 0);
   }
 
   private static boolean fitsLong(BigDecimal number) {

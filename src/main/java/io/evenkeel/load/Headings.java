@@ -34,11 +34,27 @@ final class Headings {
     return OUTER_BARS.matcher(NOT_IN_NAMES.matcher(plain).replaceAll("_")).replaceAll("");
   }
 
-  /** A distinct field name for each heading. */
-  static List<String> fieldNames(List<String> headings) {
+  /** The index's own name for the heading if it has exactly one, and otherwise the usual name. */
+  private static String fieldName(String heading, Set<String> mapped) {
+    if (mapped.contains(heading)) {
+      return heading;
+    }
+    String usual = fieldName(heading);
+    List<String> alike = mapped.stream().filter(field -> fieldName(field).equals(usual)).toList();
+    return alike.size() == 1 && !usual.isEmpty() ? alike.getFirst() : usual;
+  }
+
+  /** A distinct field name for each heading, given the fields that the index has. */
+  static List<String> fieldNames(List<String> headings, Set<String> mapped) {
     var names = new LinkedHashSet<String>();
     for (String heading : headings) {
-      String wanted = fieldName(heading);
+      String wanted = fieldName(heading, mapped);
+      // A field goes to the heading that spells it exactly, wherever that stands.
+      boolean reserved =
+          !wanted.equals(heading)
+              && !wanted.equals(fieldName(heading))
+              && headings.contains(wanted);
+      wanted = reserved ? fieldName(heading) : wanted;
       String base = wanted.isEmpty() ? "column_" + (names.size() + 1) : wanted;
       String name = base;
       for (int copy = 2; !names.add(name); copy++) {

@@ -66,12 +66,20 @@ final class Ids {
   static Ids guessed(Collection<String> fields) {
     for (String usual : USUAL_NAMES) {
       for (String field : fields) {
-        if (Words.of(field).collect(Collectors.joining()).equals(usual) && !field.contains(".")) {
+        if (isSpellingOf(usual, field)) {
           return new Ids(field, false);
         }
       }
     }
     return new Ids(null, false);
+  }
+
+  static boolean isUsualName(String field) {
+    return USUAL_NAMES.stream().anyMatch(usual -> isSpellingOf(usual, field));
+  }
+
+  private static boolean isSpellingOf(String usual, String field) {
+    return Words.of(field).collect(Collectors.joining()).equals(usual) && !field.contains(".");
   }
 
   @Nullable String guessedField() {

@@ -17,8 +17,11 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -38,6 +41,11 @@ final class JsonRows {
 
   private final Verbatim text;
   private final JsonParser parser;
+  private final OtherLists others = new OtherLists();
+
+  /** Of several paths, those that no object has had yet. One of them may be misspelled. */
+  private final Set<String> unseen = new LinkedHashSet<>();
+
   private final long skipped;
   private final Consumer<Row> sink;
 
@@ -78,17 +86,34 @@ final class JsonRows {
   /**
    * An array of objects, or objects one after another, laid out in any way.
    *
-   * @param path the field of each object that holds its listings; empty if it is one itself
+   * @param rows the fields of each object that hold its listings, or {@link Envelope#NONE}
+   * @return the lists that were passed over
    */
-  static void readDocument(Reader text, List<String> path, long skipped, Consumer<Row> sink)
+  static OtherLists readDocument(Reader text, List<String> rows, long skipped, Consumer<Row> sink)
       throws IOException {
-    new JsonRows(text, skipped, sink).readAll(path);
+    var reader = new JsonRows(text, skipped, sink);
+    rows.stream()
+        .filter(path -> rows.size() > 1 && !path.contains("*"))
+        .forEach(reader.unseen::add);
+    reader.readAll(
+        rows.stream()
+            .map(path -> path.equals(Envelope.NONE) ? List.<String>of() : parts(path))
+            .toList());
+    if (!reader.unseen.isEmpty()) {
+      throw new CommandException(
+          "--rows names " + Quote.all(reader.unseen) + ", which the file lacks.");
+    }
+    return reader.others;
   }
 
-  private void readAll(List<String> path) throws IOException {
+  private static List<String> parts(String path) {
+    return List.of(path.split("\\.", -1));
+  }
+
+  private void readAll(List<List<String>> paths) throws IOException {
     try (parser) {
       while (parser.nextToken() != null) {
-        readValues(path);
+        readValues("", paths);
       }
     } catch (JacksonException e) {
       JsonLocation where = e.getLocation() == null ? parser.currentLocation() : e.getLocation();
@@ -100,39 +125,57 @@ final class JsonRows {
   }
 
   /** Reads the value at which the parser stands, or each element if it is an array. */
-  private void readValues(List<String> path) throws IOException {
+  private void readValues(String prefix, List<List<String>> paths) throws IOException {
     if (parser.isExpectedStartArrayToken()) {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
-        readValue(path);
+        readValue(prefix, paths);
       }
     } else {
-      readValue(path);
+      readValue(prefix, paths);
     }
   }
 
-  private void readValue(List<String> path) throws IOException {
+  private void readValue(String prefix, List<List<String>> paths) throws IOException {
     long line = skipped + parser.currentTokenLocation().getLineNr();
-    if (path.isEmpty() || !parser.isExpectedStartObjectToken()) {
+    if (paths.contains(List.<String>of()) || !parser.isExpectedStartObjectToken()) {
       text.begin(parser);
-      sink.accept(row(line, EXACT.readTree(parser), () -> text.upTo(parser)));
+      JsonNode listing = EXACT.readTree(parser);
+      if (!prefix.isEmpty()) {
+        others.addListing(listing);
+      }
+      sink.accept(row(line, listing, () -> text.upTo(parser)));
       return;
     }
     boolean found = false;
     while (parser.nextToken() == JsonToken.FIELD_NAME) {
       // A name may itself have dots.
-      List<String> name = List.of(parser.currentName().split("\\.", -1));
-      parser.nextToken();
-      if (Collections.indexOfSubList(path, name) == 0) {
+      String key = parser.currentName();
+      List<String> name = parts(key);
+      boolean container = parser.nextToken().isStructStart();
+      var rest = new ArrayList<List<String>>();
+      for (List<String> path : paths) {
+        if (Collections.indexOfSubList(path, name) == 0) {
+          rest.add(path.subList(name.size(), path.size()));
+        } else if (container && path.getFirst().equals("*")) {
+          rest.add(path.subList(1, path.size()));
+        }
+      }
+      if (!rest.isEmpty()) {
         found = true;
-        readValues(path.subList(name.size(), path.size()));
+        unseen.remove(prefix + key);
+        readValues(prefix + key + ".", rest);
       } else if (admitsGaps(name.getFirst())) {
         sink.accept(new Row.Unreadable(line, "this reply is partial, so it may lack listings"));
       } else {
-        parser.skipChildren();
+        others.skip(parser, prefix + key);
       }
     }
     if (!found) {
-      sink.accept(new Row.Unreadable(line, "it has no " + Quote.of(String.join(".", path))));
+      sink.accept(
+          new Row.Unreadable(
+              line,
+              "it has no "
+                  + Quote.all(paths.stream().map(path -> String.join(".", path)).toList())));
     }
   }
 

@@ -77,13 +77,17 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
       readTable(text, first, skipped, sink);
       return;
     }
-    String rows =
-        shape.rows() == null ? Envelope.find(start, start.length() < PEEK_CHARS) : shape.rows();
-    if (!rows.equals(Envelope.NONE)) {
-      sink.accept(new Row.Note("The listings are the objects in " + Quote.of(rows) + "."));
-      JsonRows.readDocument(text, List.of(rows.split("\\.", -1)), skipped, sink);
+    boolean detected = shape.rows().isEmpty();
+    List<String> rows =
+        detected ? List.of(Envelope.find(start, start.length() < PEEK_CHARS)) : shape.rows();
+    if (!rows.contains(Envelope.NONE)) {
+      sink.accept(new Row.Note("The listings are the objects in " + Quote.all(rows) + "."));
+      OtherLists others = JsonRows.readDocument(text, rows, skipped, sink);
+      if (detected) {
+        others.requireNoListings(rows.getFirst()).ifPresent(sink);
+      }
     } else if (format == Format.JSON) {
-      JsonRows.readDocument(text, List.of(), skipped, sink);
+      JsonRows.readDocument(text, rows, skipped, sink);
     } else {
       JsonRows.readLines(text, skipped, sink);
     }

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -104,8 +105,16 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(
       names = "--rows",
       paramLabel = "FIELD",
-      description = "The JSON field that holds the listings, or . for none. Default: detected.")
-  private @Nullable String rows;
+      description =
+          "A JSON field that holds listings, such as data.jobs or data.*, or . for none. "
+              + "It may be repeated. Default: detected.")
+  private List<String> rows = new ArrayList<>();
+
+  @Option(
+      names = "--quotes",
+      negatable = true,
+      description = "Whether quotes enclose a table's cells, or are plain text.")
+  private @Nullable Boolean quotes;
 
   @Option(names = "--encoding", description = "Default: UTF-8.")
   private Charset encoding = UTF_8;
@@ -128,14 +137,15 @@ public final class LoadCommand implements Callable<Integer> {
       throw new CommandException(
           "Give only one of --id-field and --content-ids, and of --columns and --headings.");
     }
-    var shape = new Shape(format, separator, skipLines, columns, headings, rows);
-    var file = new ListingFile(path, encoding, shape);
+    if (rows.size() > 1 && rows.contains(Envelope.NONE)) {
+      throw new CommandException("--rows . cannot be given with another --rows.");
+    }
     var tally = new Tally(System.err);
     if (dryRun) {
-      preview(file, tally);
+      preview(tally);
     } else {
       try (ClusterClient client = cluster.connect()) {
-        load(file, client, tally);
+        load(client, tally);
       }
     }
     if (tally.refused() > 0) {
@@ -145,7 +155,16 @@ public final class LoadCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void preview(ListingFile file, Tally tally) throws IOException {
+  private ListingFile file(JsonNode definition) {
+    Set<String> mapped = Mappings.fieldsOf(definition.path("mappings")).keySet();
+    return new ListingFile(
+        path,
+        encoding,
+        new Shape(format, separator, skipLines, columns, headings, quotes, rows, mapped));
+  }
+
+  private void preview(Tally tally) throws IOException {
+    ListingFile file = file(givenDefinition());
     Survey survey = survey(file);
     FieldPlan plan = plan(survey, definition(survey).path("mappings"));
     Converter converter = plan.converter();
@@ -153,12 +172,13 @@ public final class LoadCommand implements Callable<Integer> {
     pass("Checking", file, survey, loader(survey, converter, _ -> {}, tally));
   }
 
-  private void load(ListingFile file, ClusterClient client, Tally tally) throws IOException {
+  private void load(ClusterClient client, Tally tally) throws IOException {
     long startNanos = System.nanoTime();
     var target = new Target(client, index);
     Response existing = client.send(Request.get(target.path()));
     Definitions.Found there = existing.status() == 404 ? null : Definitions.of(existing);
     JsonNode found = there == null ? null : there.definition();
+    ListingFile file = file(found == null ? givenDefinition() : found);
     Survey survey = survey(file);
     ObjectNode wanted = definition(survey);
     if (found != null) {
@@ -296,11 +316,15 @@ public final class LoadCommand implements Callable<Integer> {
 
   /** A copy of the one that was given, or else of the export's without its aliases. */
   private ObjectNode definition(Survey survey) throws IOException {
+    ExportFormat.Index exported = definitionFile == null ? survey.exported() : null;
+    return exported != null && exported.definition() instanceof ObjectNode definition
+        ? definition.deepCopy().without("aliases")
+        : givenDefinition();
+  }
+
+  private ObjectNode givenDefinition() throws IOException {
     if (definitionFile == null) {
-      ExportFormat.Index exported = survey.exported();
-      return exported != null && exported.definition() instanceof ObjectNode definition
-          ? definition.deepCopy().without("aliases")
-          : Json.object();
+      return Json.object();
     }
     try {
       return JsonRows.object(Files.readAllBytes(definitionFile));

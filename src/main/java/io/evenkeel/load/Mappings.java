@@ -40,6 +40,8 @@ public final class Mappings {
       field.put("type", "text");
       ObjectNode keyword = field.putObject("fields").putObject("keyword");
       keyword.put("type", "keyword").put("ignore_above", FieldSurvey.KEYWORD_LIMIT);
+    } else if (type.equals(FieldSurvey.UNINDEXED)) {
+      field.put("type", "object").put("enabled", false);
     } else {
       field.put("type", type);
     }

@@ -1,6 +1,7 @@
 package io.evenkeel.load;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param skipLines lines above the data or the headings, such as a title
  * @param columns the names for a table that has no headings; empty if it has them
  * @param headings the table's first row is its headings, whatever it looks like
- * @param rows the dotted path of the listings in each JSON object, or {@link Envelope#NONE}
+ * @param quotes whether a table's cells may be quoted, as in CSV
+ * @param rows the dotted paths of the listings in each JSON object, or {@link Envelope#NONE}
+ * @param mapped the index's fields, which a table's headings may name
  */
 record Shape(
     ListingFile.@Nullable Format format,
@@ -17,6 +20,9 @@ record Shape(
     int skipLines,
     List<String> columns,
     boolean headings,
-    @Nullable String rows) {
-  static final Shape DETECTED = new Shape(null, null, 0, List.of(), false, null);
+    @Nullable Boolean quotes,
+    List<String> rows,
+    Set<String> mapped) {
+  static final Shape DETECTED =
+      new Shape(null, null, 0, List.of(), false, null, List.of(), Set.of());
 }

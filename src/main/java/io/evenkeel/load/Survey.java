@@ -103,9 +103,11 @@ final class Survey implements Consumer<Row> {
     String path = column >= 0 ? columns.fields().get(column) : name;
     if (column < 0 && !fields.containsKey(name) && !name.equals(Ids.OWN)) {
       String respelled = Headings.fieldName(name);
-      long alike =
-          columns.headings().stream().map(Headings::fieldName).filter(respelled::equals).count();
-      path = alike > 1 ? name : respelled;
+      List<String> usual = columns.headings().stream().map(Headings::fieldName).toList();
+      int alike = usual.indexOf(respelled);
+      if (alike == usual.lastIndexOf(respelled)) {
+        path = alike < 0 ? respelled : columns.fields().get(alike);
+      }
     }
     if (!fields.containsKey(path)) {
       throw new CommandException(
@@ -122,13 +124,30 @@ final class Survey implements Consumer<Row> {
 
   private void addFields(Row.Listing row, String prefix, JsonNode object) {
     for (Map.Entry<String, JsonNode> field : object.properties()) {
-      add(row, prefix + field.getKey(), field.getValue());
+      String name = field.getKey();
+      for (int dot = name.indexOf('.');
+          dot > 0 && dot < name.length() - 1;
+          dot = name.indexOf('.', dot + 1)) {
+        addObject(row, prefix + name.substring(0, dot)); // To a cluster, "a.b" is b inside a.
+      }
+      add(row, prefix + name, field.getValue());
     }
   }
 
+  private void addObject(Row.Listing row, String path) {
+    if (!isSurplus(row, path)) {
+      field(path).addObject(row.line());
+    }
+  }
+
+  /** A cluster has stored a hit, so its mapping may leave out the keys that are too many. */
+  private boolean isSurplus(Row.Listing row, String path) {
+    return row.stored() != null && fields.size() == MAX_FIELDS && !fields.containsKey(path);
+  }
+
   private void add(Row.Listing row, String path, JsonNode value) {
-    if (row.stored() != null && fields.size() == MAX_FIELDS && !fields.containsKey(path)) {
-      return; // A cluster has stored it, so its mapping may leave these keys out.
+    if (isSurplus(row, path)) {
+      return;
     }
     if (value.isArray()) {
       value.forEach(element -> add(row, path, element));
@@ -136,8 +155,8 @@ final class Survey implements Consumer<Row> {
       // A point's parts are surveyed too, in case other values here turn out to be plain objects.
       if (Values.isPoint(value)) {
         field(path).add(row, value);
-      } else if (!value.isEmpty()) {
-        field(path).addObject();
+      } else if (!value.isEmpty() || row.stored() != null) {
+        addObject(row, path);
       }
       addFields(row, path + ".", value);
     } else if (!value.isNull()) {

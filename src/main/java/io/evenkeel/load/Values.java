@@ -1,8 +1,10 @@
 package io.evenkeel.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,7 @@ final class Values {
   private static final Pattern AMOUNT =
       Pattern.compile("\\p{Sc} ?\\d[\\d.,]*|\\d[\\d.,]* ?(\\p{Sc}|%|\\p{L}{1,5})");
   private static final Pattern WELL_KNOWN_TEXT =
-      Pattern.compile("POINT ?\\(-?\\d+(\\.\\d+)? -?\\d+(\\.\\d+)?\\)");
+      Pattern.compile("POINT ?\\((-?\\d+(?:\\.\\d+)?) (-?\\d+(?:\\.\\d+)?)\\)");
   private static final Pattern LAT_LON =
       Pattern.compile("-?[0-8]?\\d\\.\\d{2,}, ?-?(1[0-7]|\\d)?\\d\\.\\d{2,}");
 
@@ -45,19 +47,46 @@ final class Values {
   }
 
   /**
-   * Whether this is {@code "lat,lon"}, {@code {"lat", "lon"}}, {@code POINT (lon lat)} or GeoJSON.
+   * Whether this is {@code "lat,lon"}, {@code {"lat", "lon"}}, {@code POINT (lon lat)} or GeoJSON,
+   * with both coordinates on the globe or both missing.
    */
   static boolean isPoint(JsonNode value) {
     if (value.isTextual()) {
       String text = value.textValue().strip();
-      return startsWithLetter(text)
-          ? text.startsWith("POINT") && WELL_KNOWN_TEXT.matcher(text).matches()
-          : LAT_LON.matcher(text).matches();
+      if (!startsWithLetter(text)) {
+        return LAT_LON.matcher(text).matches();
+      }
+      Matcher point = WELL_KNOWN_TEXT.matcher(text);
+      return point.matches() && isOnGlobe(point.group(2), point.group(1));
     }
-    JsonNode coordinates = value.path("coordinates");
-    boolean pair = coordinates.size() == 2 && coordinates.path(0).isValueNode();
-    boolean geoJson = value.has("type") && (pair || isBlank(coordinates));
-    return value.size() == 2 && (geoJson || (value.has("lat") && value.has("lon")));
+    if (value.size() != 2) {
+      return false;
+    }
+    if (value.has("lat") && value.has("lon")) {
+      return areCoordinates(value.get("lat"), value.get("lon"));
+    }
+    JsonNode pair = value.path("coordinates");
+    return (value.has("type") && isBlank(pair))
+        || (value.path("type").asText().equalsIgnoreCase("Point")
+            && pair.isArray()
+            && pair.size() == 2
+            && areCoordinates(pair.get(1), pair.get(0)));
+  }
+
+  private static boolean areCoordinates(JsonNode lat, JsonNode lon) {
+    return lat.isValueNode()
+        && lon.isValueNode()
+        && (isOnGlobe(lat.asText().strip(), lon.asText().strip())
+            || (isPlaceholder(lat.asText().strip()) && isPlaceholder(lon.asText().strip())));
+  }
+
+  private static boolean isOnGlobe(String lat, String lon) {
+    return isWithin(lat, 90) && isWithin(lon, 180);
+  }
+
+  private static boolean isWithin(String text, int degrees) {
+    BigDecimal number = DecimalMark.parseEither(text);
+    return number != null && Math.abs(number.doubleValue()) <= degrees;
   }
 
   /** Whether a place has no coordinates at all, as in {@code {"lat": null, "lon": null}}. */

@@ -90,6 +90,55 @@ class FeedsIT {
     assertThat(ids()).containsExactly("101");
   }
 
+  @Test
+  void codesKeepTheirSpellingInAFieldThatIsANumberAlready() throws Exception {
+    load("id,plz,nace,code\n1,80331,10.5,1\n", "--type=code=long");
+
+    load("id,plz,nace,code\n2,01067,01.10,12E3\n3,50667,10.5,7\n");
+
+    assertThat(source("2")).contains("\"01067\"", "\"01.10\"", "\"12E3\"");
+    assertThat(source("3")).contains(":50667");
+  }
+
+  @Test
+  void headingsFillTheFieldsThatTheIndexHas() throws Exception {
+    String definition =
+        """
+        {"mappings": {"dynamic": "strict", "properties": {"ID": {"type": "keyword"},
+          "jobTitle": {"type": "text"}, "@seen": {"type": "date"},
+          "pay": {"properties": {"min": {"type": "long"}}}}}}
+        """;
+    Path file = Files.writeString(folder.resolve("definition"), definition);
+
+    load("ID,jobTitle,@seen,pay.min\n1,Nurse,31.01.2026,5\n", "--definition=" + file);
+    load("2,\"Nurse,31.01.2026,5\n", "--columns=id,JOBTITLE,@seen,pay.min", "--no-quotes");
+
+    assertThat(source("1").replace('"', '\''))
+        .isEqualTo("{'ID':'1','jobTitle':'Nurse','@seen':'2026-01-31','pay.min':5}");
+    assertThat(source("2")).contains("\"jobTitle\":\"\\\"Nurse\"");
+  }
+
+  @Test
+  void noGuessedTypeCostsARow() throws Exception {
+    String second =
+        """
+        {"id":2,"grid":"POINT (430120 433560)","far":{"lat":433560,"lon":1},"half":{"lat":1,"lon":null},\
+        "shape":{"type":"Site","coordinates":[1,2]},"firm":"Acme","at":"Remote","pay.min":1,"n":1e999}""";
+
+    load(
+        """
+        {"id":1,"grid":"POINT (1 2)","far":{"lat":1,"lon":2},"half":{"lat":1,"lon":2},"city":"York",\
+        "firm":{"name":"Acme"},"at":{"lat":1,"lon":2},"pay":5}
+        {"id":3,"city":{},"firm":["-",{"name":"Acme"}]}
+        """
+            + second);
+    load("{\"id\":4,\"firm\":\"-\",\"at\":{\"town\":\"Ely\"}}");
+
+    assertThat(ids()).containsExactlyInAnyOrder("1", "2", "3", "4");
+    assertThat(source("2")).isEqualTo(second);
+    assertThat(source("4")).contains("\"-\"", "Ely");
+  }
+
   private void load(String text, String... options) throws Exception {
     Path file = Files.writeString(folder.resolve("feed"), text);
     Stream<Object> usual = Stream.of(file, "--url=" + cluster.url(), "--index=jobs");

@@ -63,6 +63,9 @@ class InferenceTest {
           2014-03-12 07:00:00.25+02       | 2014-03-12T07:00:00.25+02:00
           2014-03-12 07:00:00 UTC         | 2014-03-12T07:00:00Z
           Wed, 12 Mar 2014 07:00:00 GMT   | 2014-03-12T07:00:00Z
+          2014-03-12 07:00:00-05:00       | 2014-03-12T07:00:00-05:00
+          Wed, 12 Mar 2014 07:00 -0500    | 2014-03-12T07:00:00-05:00
+          2014-03-12T07:00-05:00          | 2014-03-12T07:00-05:00
           21-JUL-2026                     | 2026-07-21
           2024/01/31                      | 2024-01-31
           31.01.2024 18:30                | 2024-01-31T18:30:00
@@ -75,6 +78,38 @@ class InferenceTest {
 
     assertThat(sample.types()).containsExactly(entry("posted", "date"));
     assertThat(sample.rows()).containsExactly("1: {'posted':'" + iso + "'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "15.03.2026 08:00-16:00",
+        "15.03.2026 8:00-12",
+        "2026-03-15 22:00-06:00",
+        "March 15, 2026 08:00 -11:30",
+        "2026-03-15T08:00-16:00",
+        "2026-03-15 08:00:00-16:00"
+      })
+  void aSpanOfHoursStaysText(String shift) throws IOException {
+    var sample = Sample.read(folder, "{\"shift\":\"" + shift + "\"}");
+
+    assertThat(sample.types()).containsExactly(entry("shift", "text+keyword"));
+    assertThat(sample.rows()).containsExactly("1: {'shift':'" + shift + "'}");
+  }
+
+  @Test
+  void aNumberThatADoubleWouldRoundIsNotMadeOne() throws IOException {
+    String row =
+        "{'payload':{'id':1},'pay':%1$s,'n':[0.5,%1$s],'m':%1$s.0,'far':1e20}"
+            .formatted("7300000000000000001");
+
+    assertThat(Sample.read(folder, row.replace('\'', '"')).types())
+        .containsExactly(
+            entry("payload.id", "long"),
+            entry("pay", "long"),
+            entry("n", "keyword"),
+            entry("m", "keyword"),
+            entry("far", "double"));
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -67,7 +68,8 @@ class ListingFileTest {
     assertThat(Sample.read(folder, text, rowsIn("roles")).rows())
         .containsExactly("1: {'title':'Cook'}", "1: {'title':'Porter'}");
     assertThat(Sample.read(folder, text, rowsIn(".")).rows()).hasSize(1);
-    assertThat(Sample.read(folder, text + text).rows()).as("one a line").hasSize(2);
+    assertRefused(text + text, "--rows 'roles'");
+    assertThat(Sample.read(folder, text + text, rowsIn(".")).rows()).as("one a line").hasSize(2);
     assertRefused(
         "{\"title\": {\"0\": \"Cook\", \"1\": \"Porter\"}, \"pay\": {\"0\": 1, \"1\": 2}}",
         "by column");
@@ -89,7 +91,7 @@ class ListingFileTest {
         "a1\tNurse\t\\N\nb2\tCook\t12\n"
       })
   void aTableWithoutHeadingsLosesNoRow(String text) throws IOException {
-    var named = new Shape(null, null, 0, List.of("x", "y", "z"), false, null);
+    var named = new Shape(null, null, 0, List.of("x", "y", "z"), false, null, List.of(), Set.of());
 
     assertRefused(text, "--columns");
     assertThat(Sample.read(folder, text, named).rows()).hasSize(2);
@@ -97,14 +99,86 @@ class ListingFileTest {
 
   @Test
   void headingsThatLookLikeValuesCanBeVouchedFor() throws IOException {
-    var vouched = new Shape(null, null, 0, List.of(), true, null);
+    var vouched = new Shape(null, null, 0, List.of(), true, null, List.of(), Set.of());
 
     assertThat(Sample.read(folder, "2023,2024\n5,6\n", vouched).rows())
         .containsExactly("2: {'2023':5,'2024':6}");
   }
 
-  private static Shape rowsIn(String path) {
-    return new Shape(null, null, 0, List.of(), false, path);
+  private static Shape rowsIn(String... paths) {
+    return new Shape(null, null, 0, List.of(), false, null, List.of(paths), Set.of());
+  }
+
+  private static Shape quotes(boolean enclose) {
+    return new Shape(null, null, 0, List.of(), false, enclose, List.of(), Set.of());
+  }
+
+  private static String json(String text) {
+    return text.replace('\'', '"');
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", "|", ";", ","})
+  void aQuoteSwallowsNoRowsUnasked(String separator) throws IOException {
+    String text =
+        "id,title,text\n1,Carer,\"We put\n2,Cook,Lunch\n3,Tester,27\"\n".replace(",", separator);
+
+    assertRefused(text, "line 2 would make one cell");
+    assertRefused(text.replace("Tester", "Tester\"").replace("27\"", "27"), "--no-quotes");
+    assertRefused(text.replace("27\"", "27"), "--no-quotes");
+    assertThat(Sample.read(folder, text, quotes(true)).rows()).hasSize(1);
+    assertThat(Sample.read(folder, text, quotes(false)).rows())
+        .hasSize(3)
+        .startsWith("2: {'id':'1','title':'Carer','text':'\\'We put'}");
+  }
+
+  @Test
+  void quotedCellsThatHaveOneReadingNeedNoOption() throws IOException {
+    assertThat(Sample.read(folder, "id\ttitle\ttext\n1\tCook\t\"Duties:\n-\tlunch\"\n").rows())
+        .containsExactly("2: {'id':'1','title':'Cook','text':'Duties:\\n-\\tlunch'}");
+    assertThat(Sample.read(folder, "id,text\n1,\"a\nb, c\"\n2,\"d, e\"\n").rows()).hasSize(2);
+  }
+
+  @Test
+  void aSecondListOfListingsIsNeverDropped() throws IOException {
+    String plain = json("{'status':'ok','data':{'jobs':[{'title':'Cook'}]}}\n");
+    String both = json("{'data':{'top':[{'title':'Chef'}],'n':2,'jobs':[{'title':'Porter'}]}}\n");
+
+    assertRefused(both, "more in 'data.top'");
+    assertRefused(plain + both, "more in 'data.top'");
+    assertRefused(json("{'jobs':[{'a':1},{'a':2}],'moreJobs':[{'b':1}]}"), "'moreJobs'");
+    assertRefused(
+        json("{'York':[{'job':'Cook'}],'Hull':[{'job':'Chef'}],'Ely':[{'job':'Vet'}]}"),
+        "'Hull', 'Ely'");
+    assertThat(Sample.read(folder, plain + both, rowsIn("data.jobs")).rows()).hasSize(2);
+    assertThat(Sample.read(folder, plain + both, rowsIn("data.jobs", "data.top")).rows())
+        .containsExactly("1: {'title':'Cook'}", "2: {'title':'Chef'}", "2: {'title':'Porter'}")
+        .isEqualTo(Sample.read(folder, plain + both, rowsIn("data.*")).rows());
+    assertThatThrownBy(() -> Sample.read(folder, both, rowsIn("data.jobs", "data.tip")))
+        .hasMessageContaining("'data.tip'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'items':%1$s,'found':4}\n{'items':%1$s,'found':4}",
+        "[{'items':%1$s,'found':4},{'items':%1$s,'found':4}]",
+        "{'id':'r1','items':%1$s}\n{'id':'r2','items':%1$s}",
+        "{'stellen':%1$s,'seite':1}\n{'stellen':%1$s,'seite':2}",
+        "{'message':'try again'}\n{'items':%1$s,'found':4}",
+        "{'data':[{'firm':'Acme','jobs':%1$s},{'firm':'Initech','jobs':%1$s}]}"
+      })
+  void pagesAndGroupsAreNotTakenForListings(String pages) {
+    assertRefused(json(pages.formatted("[{'title':'Cook'},{'title':'Porter'}]")), "pass --rows '");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"%1$s\n%1$s", "[%1$s,%1$s]", "{'jobs':[%1$s,%1$s],'links':[{'rel':'next'}]}"})
+  void aListingMayHaveListsOfItsOwn(String file) throws IOException {
+    String job = "{'title':'Cook','sites':[{'city':'Leeds'},{'city':'York'}]}";
+
+    assertThat(Sample.read(folder, json(file.formatted(job))).rows()).hasSize(2);
   }
 
   @Test

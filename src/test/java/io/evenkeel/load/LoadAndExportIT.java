@@ -9,6 +9,7 @@ import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,34 @@ class LoadAndExportIT {
     assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
     assertThat(Launcher.succeed("load", backup, url, "--index=jobs", "--keep-definition"))
         .contains("1 new");
+  }
+
+  @Test
+  void searchLooksInEveryTextFieldOfEveryIndex() {
+    String mappings =
+        """
+        {"mappings": {"properties": {"grade": {"type": "long"},
+          "role": {"type": "keyword", "fields": {"words": {"type": "text"}}},
+          "shifts": {"type": "nested", "properties": {"note": {"type": "text"},
+            "wards": {"type": "nested", "properties": {"name": {"type": "text"}}}}}}}}
+        """;
+    cluster.send("PUT", "/jobs", mappings).orThrow();
+    Map.of(
+            "/jobs/_doc/a", "{'role': 'Ward nurse'}",
+            "/jobs/_doc/b", "{'shifts': [{'note': 'Night nurse'}]}",
+            "/jobs/_doc/c", "{'shifts': [{'wards': [{'name': 'Nurse station'}]}]}",
+            "/other/_doc/d", "{'grade': 'Head nurse'}")
+        .forEach(
+            (path, listing) ->
+                cluster.send("PUT", path + "?refresh", listing.replace('\'', '"')).orThrow());
+
+    assertThat(Launcher.succeed("search", "nurse", url))
+        .contains("4 matches", "Ward nurse", "Night nurse", "Nurse station", "Head nurse");
+    assertThat(Launcher.succeed("search", "nurse", url, "--fields=shifts.note^2"))
+        .contains("1 matches");
+
+    cluster.send("PUT", "/other/_doc/e", "{\"shifts\": {\"note\": \"Day nurse\"}}").orThrow();
+    assertThat(Launcher.run("search", "nurse", url).err()).contains("'shifts'", "--index");
   }
 
   @Test
