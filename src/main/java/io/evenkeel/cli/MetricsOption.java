@@ -1,10 +1,12 @@
 package io.evenkeel.cli;
 
 import io.evenkeel.config.NodeConfig;
+import io.evenkeel.http.Departure;
 import io.evenkeel.http.HttpServer;
 import io.evenkeel.http.HttpSettings;
 import io.evenkeel.local.SettingsFolder;
 import io.evenkeel.rest.cluster.Monitoring;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
 import java.io.IOException;
 import java.util.List;
@@ -28,7 +30,8 @@ final class MetricsOption {
           http,
           List.of(Monitoring.metricsRoute()),
           Thread::startVirtualThread,
-          MemoryBudget.ofHeap());
+          MemoryBudget.ofHeap(),
+          new Departure(Clock.SYSTEM));
     }
   }
 }

@@ -40,7 +40,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** The stopwatches are read this many times in the time of {@link HttpLimits#patience}. */
   private static final int CHECKS = 10;
 
+  /** The event that closes a connection once it has sent what it owes. */
+  enum Signal {
+    CLOSE_IF_IDLE
+  }
+
   private final DatedReads reads;
+  private final Departure departure;
   private final RouteTable routes;
   private final HttpLimits limits;
   private final Gate gate;
@@ -64,6 +70,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean advancing;
   private boolean socketFull;
   private volatile boolean paused;
+  private volatile boolean working;
   private boolean closing;
 
   /** It starts on {@code threads}, and between requests moves to those that are wanted. */
@@ -72,6 +79,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       RouteTable routes,
       HttpLimits limits,
       Gate gate,
+      Departure departure,
       Exchange.Threads threads,
       Supplier<Exchange.Threads> wantedThreads) {
     this.wantedThreads = wantedThreads;
@@ -79,6 +87,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     this.routes = routes;
     this.limits = limits;
     this.gate = gate;
+    this.departure = departure;
     this.threads = threads;
   }
 
@@ -102,6 +111,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     paused = !hasRoom();
     forHeaders.runWhile(!paused && arriving == null);
     return !paused;
+  }
+
+  /** Whether it owes the answer to a request that it has accepted. Any thread may ask. */
+  boolean isWorking() {
+    return working;
   }
 
   private boolean hasRoom() {
@@ -137,7 +151,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     forHeaders.reset();
     forRequest.reset();
     if (head.decoderResult().isSuccess()) {
-      exchange.admit(head, gate, routes);
+      exchange.admit(head, gate, routes, departure);
+      if (exchange.isWork()) {
+        working = true;
+      }
       owesContinue = HttpUtil.is100ContinueExpected(head);
       forCredentials.runWhile(!gate.hasAdmitted());
     }
@@ -227,6 +244,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       if (first.phase() != Phase.ANSWERED) {
         break;
       }
+      boolean last = unanswered.size() == 1 && arriving == null && !paused;
+      if (last && departure.hasBegun() && !first.isBeingSent()) {
+        first.closeAfterwards();
+        closing = true;
+      }
       ByteBuf piece = first.nextPiece();
       if (!first.isBeingSent()) {
         unanswered.removeFirst();
@@ -234,6 +256,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       }
       context.write(piece, context.voidPromise());
       wrote = true;
+    }
+    if (wrote && unanswered.isEmpty()) {
+      working = false;
     }
     if (owesContinue && unanswered.size() == 1) {
       context.write(
@@ -298,6 +323,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         || arriving != null
         || paused
         || closing
+        || departure.hasBegun()
         || channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark()) {
       return;
     }
@@ -334,6 +360,22 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (event instanceof SslCloseCompletionEvent && context.channel().isActive()) {
       // From below the TLS handler, which would first wait for the client to read.
       context.pipeline().context(SslHandler.class).close();
+    } else if (event == Signal.CLOSE_IF_IDLE && context.executor().inEventLoop()) {
+      closeIfIdle(context); // Not if it has moved to another thread since the event was sent.
+    }
+  }
+
+  private void closeIfIdle(ChannelHandlerContext context) {
+    if (!gate.hasAdmitted()) {
+      context.close(); // It is owed nothing, and may never finish its handshake.
+    } else if (!closing
+        && !moving
+        && !paused
+        && arriving == null
+        && unanswered.isEmpty()
+        && !forHeaders.isRunning()) {
+      closing = true;
+      advance(context);
     }
   }
 

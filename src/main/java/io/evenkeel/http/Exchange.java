@@ -82,9 +82,14 @@ final class Exchange {
   }
 
   /** Checks everything that the headers decide, before any of the body is kept. */
-  void admit(HttpRequest head, Gate gate, RouteTable routes) {
+  void admit(HttpRequest head, Gate gate, RouteTable routes, Departure departure) {
     try {
-      accepted = accept(head, gate.admit(head.headers()), routes);
+      Role role = Role.READ;
+      if (!routes.isProbe(head.uri())) {
+        role = gate.admit(head.headers());
+        departure.admit();
+      }
+      accepted = accept(head, role, routes);
     } catch (ApiException e) {
       refuse(e);
     } catch (IllegalArgumentException e) {
@@ -104,13 +109,15 @@ final class Exchange {
     Gate.require(role, route.role(), route.name());
     route.refuseUnknown(url.rawPath(), values.keySet());
     values.putAll(match.placeholders());
-    claim.add(OVERHEAD_BYTES + head.uri().length());
+    if (!route.isProbe()) {
+      claim.add(OVERHEAD_BYTES + head.uri().length());
+    }
     return new Accepted(
         route,
         role,
         params,
         new BodyCollector(head, route.maxBodyBytes(), claim),
-        new Allowance(claim, limits.rendering(), route.role() == Role.READ));
+        new Allowance(claim, limits.rendering(), route.role() == Role.READ && !route.isProbe()));
   }
 
   /** Takes a piece of the body. After a refusal the rest is dropped. */
@@ -239,6 +246,11 @@ final class Exchange {
   /** Whether it changes nothing, so that it may run beside its neighbours in a pipeline. */
   boolean isReadOnly() {
     return accepted == null || accepted.route().role() == Role.READ;
+  }
+
+  /** Whether it was accepted and has no answer yet. A probe does not count. */
+  boolean isWork() {
+    return accepted != null && !accepted.route().isProbe();
   }
 
   boolean keepsAlive() {

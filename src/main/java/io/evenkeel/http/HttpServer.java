@@ -1,6 +1,7 @@
 package io.evenkeel.http;
 
 import io.evenkeel.net.Sockets;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -13,10 +14,15 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -31,11 +37,25 @@ public final class HttpServer implements AutoCloseable {
   /** Reading, parsing and sending take about four times as long as rendering. */
   private static final int IO_THREADS_PER_RENDER_THREAD = 3;
 
+  /** Time for a connection that was accepted at the last moment to send its request. */
+  private static final Duration FIRST_BYTES = Duration.ofMillis(100);
+
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(20);
+
   private final EventLoopGroup ioThreads;
   private final List<RenderThread> renderThreads;
   private final Channel listener;
+  private final Clients clients;
 
-  private HttpServer(EventLoopGroup ioThreads, List<RenderThread> renderThreads, Channel listener) {
+  /** The open connections, and when they must go. */
+  private record Clients(Map<Channel, Connection> open, Departure departure) {}
+
+  private HttpServer(
+      EventLoopGroup ioThreads,
+      List<RenderThread> renderThreads,
+      Channel listener,
+      Clients clients) {
+    this.clients = clients;
     this.ioThreads = ioThreads;
     this.renderThreads = renderThreads;
     this.listener = listener;
@@ -43,13 +63,21 @@ public final class HttpServer implements AutoCloseable {
 
   /** Starts listening, within limits that suit the heap. {@code workers} are virtual threads. */
   public static HttpServer start(
-      HttpSettings settings, List<Route> routes, Executor workers, MemoryBudget memory)
+      HttpSettings settings,
+      List<Route> routes,
+      Executor workers,
+      MemoryBudget memory,
+      Departure departure)
       throws IOException {
-    return start(settings, routes, workers, HttpLimits.of(memory));
+    return start(settings, routes, workers, HttpLimits.of(memory), departure);
   }
 
   static HttpServer start(
-      HttpSettings settings, List<Route> routes, Executor workers, HttpLimits limits)
+      HttpSettings settings,
+      List<Route> routes,
+      Executor workers,
+      HttpLimits limits,
+      Departure departure)
       throws IOException {
     InetAddress host = InetAddress.getByName(settings.host());
     HttpSecurity security = settings.security();
@@ -61,14 +89,21 @@ public final class HttpServer implements AutoCloseable {
     }
     Credentials credentials = security == null ? null : Credentials.read(security.credentials());
     var address = new InetSocketAddress(host, settings.port());
-    return start(address, security, credentials, routes, workers, limits);
+    return start(address, security, credentials, routes, workers, limits, departure);
   }
 
   /** For a {@link Rehearsal}: on a free port of loopback, and without credentials. */
   static HttpServer startPrivate(@Nullable HttpSecurity security, Route route) throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     HttpLimits limits = HttpLimits.of(MemoryBudget.ofHeap());
-    return start(address, security, null, List.of(route), Thread::startVirtualThread, limits);
+    return start(
+        address,
+        security,
+        null,
+        List.of(route),
+        Thread::startVirtualThread,
+        limits,
+        new Departure(Clock.SYSTEM));
   }
 
   private static HttpServer start(
@@ -77,7 +112,8 @@ public final class HttpServer implements AutoCloseable {
       @Nullable Credentials credentials,
       List<Route> routes,
       Executor workers,
-      HttpLimits limits)
+      HttpLimits limits,
+      Departure departure)
       throws IOException {
     var table = new RouteTable(routes);
     SslContext tls = security == null ? null : Https.load(security);
@@ -94,27 +130,35 @@ public final class HttpServer implements AutoCloseable {
                 workers);
     List<Exchange.Threads> teams =
         IntStream.range(0, limits.ioThreads()).mapToObj(threadsAt).toList();
-    return bind(
-        address,
-        ioThreads,
-        renderThreads,
-        pipeline(
-            tls,
-            new Semaphore(limits.connections()),
-            channel -> {
-              int seat = ioThreads.nextSeat();
-              return new Connection(
-                  DatedReads.of(channel),
-                  table,
-                  limits,
-                  new Gate(credentials),
-                  teams.get(ioThreads.placeOf((IoThread) channel.eventLoop())),
-                  () -> teams.get(ioThreads.placeFor(seat)));
-            }));
+    var clients = new Clients(new ConcurrentHashMap<>(), departure);
+    Channel listener =
+        bind(
+            address,
+            ioThreads,
+            renderThreads,
+            pipeline(
+                tls,
+                new Semaphore(limits.connections()),
+                clients.open(),
+                channel -> {
+                  int seat = ioThreads.nextSeat();
+                  return new Connection(
+                      DatedReads.of(channel),
+                      table,
+                      limits,
+                      new Gate(credentials),
+                      departure,
+                      teams.get(ioThreads.placeOf((IoThread) channel.eventLoop())),
+                      () -> teams.get(ioThreads.placeFor(seat)));
+                }));
+    return new HttpServer(ioThreads, renderThreads, listener, clients);
   }
 
   private static ChannelInitializer<Channel> pipeline(
-      @Nullable SslContext tls, Semaphore places, Function<Channel, Connection> connections) {
+      @Nullable SslContext tls,
+      Semaphore places,
+      Map<Channel, Connection> open,
+      Function<Channel, Connection> connections) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -127,12 +171,14 @@ public final class HttpServer implements AutoCloseable {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
         Connection connection = connections.apply(channel);
+        open.put(channel, connection);
+        channel.closeFuture().addListener(_ -> open.remove(channel));
         channel.pipeline().addLast(new RequestDecoder(connection::wantsInput), connection);
       }
     };
   }
 
-  private static HttpServer bind(
+  private static Channel bind(
       InetSocketAddress address,
       IoThreads ioThreads,
       List<RenderThread> renderThreads,
@@ -170,12 +216,43 @@ public final class HttpServer implements AutoCloseable {
       var _ =
           acceptor.scheduleWithFixedDelay(ioThreads::review, period, period, TimeUnit.NANOSECONDS);
     }
-    return new HttpServer(ioThreads, renderThreads, bound.channel());
+    return bound.channel();
   }
 
   /** The port that it listens on. */
   public int port() {
     return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /**
+   * Answers what it has accepted and closes its connections, as its {@link Departure} allows. It
+   * listens until that work and any other is done, so that probes are answered meanwhile.
+   */
+  public void finish(BooleanSupplier otherWorkIsDone) {
+    Departure departure = clients.departure();
+    Map<Channel, Connection> open = clients.open();
+    departure.begin();
+    await(
+        () ->
+            departure.hasGivenNotice()
+                && open.values().stream().noneMatch(Connection::isWorking)
+                && otherWorkIsDone.getAsBoolean());
+    listener.close().awaitUninterruptibly();
+    LockSupport.parkNanos(FIRST_BYTES.toNanos());
+    await(
+        () -> {
+          open.keySet()
+              .forEach(
+                  channel ->
+                      channel.pipeline().fireUserEventTriggered(Connection.Signal.CLOSE_IF_IDLE));
+          return open.isEmpty();
+        });
+  }
+
+  private void await(BooleanSupplier done) {
+    while (!done.getAsBoolean() && !clients.departure().isOverdue()) {
+      LockSupport.parkNanos(LOOK_AGAIN.toNanos());
+    }
   }
 
   @Override

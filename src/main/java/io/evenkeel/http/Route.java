@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** One endpoint. Built by chained calls before the server starts, and only read afterwards. */
@@ -32,6 +33,7 @@ public final class Route {
   private final Set<String> params = new HashSet<>(COMMON_PARAMS);
   private int maxBodyBytes;
   private boolean blocking;
+  private boolean probe;
 
   private Route(String name, Role role, Handler handler) {
     this.name = name;
@@ -56,6 +58,23 @@ public final class Route {
     Route route = immediate(name, role, handler);
     route.blocking = true;
     return route;
+  }
+
+  /**
+   * A health check, which answers 200 or 503 and tells nothing else. It needs no credentials, and
+   * is answered even while memory is short or the server is stopping.
+   */
+  public static Route probe(String name, String path, BooleanSupplier passes) {
+    Route route =
+        immediate(
+            name,
+            Role.READ,
+            _ ->
+                passes.getAsBoolean()
+                    ? RestResponse.text(200, "yes\n")
+                    : RestResponse.text(503, "no\n"));
+    route.probe = true;
+    return route.on("GET", path);
   }
 
   /** Serves space-separated methods on paths such as {@code /{index}/_doc/{id}}. GET adds HEAD. */
@@ -115,6 +134,10 @@ public final class Route {
 
   int maxBodyBytes() {
     return maxBodyBytes;
+  }
+
+  boolean isProbe() {
+    return probe;
   }
 
   boolean isBlocking() {

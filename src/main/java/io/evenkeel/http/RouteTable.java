@@ -4,8 +4,10 @@ import io.evenkeel.runtime.ApiException;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class RouteTable {
   }
 
   private final Node root = new Node();
+  private final Set<String> probes = new HashSet<>();
 
   RouteTable(List<Route> routes) {
     for (Route route : routes) {
@@ -41,6 +44,9 @@ final class RouteTable {
   }
 
   private void add(Route route, Route.Path path) {
+    if (route.isProbe()) {
+      probes.add(path.pattern());
+    }
     List<String> pattern = split(path.pattern());
     Node node = root;
     for (String segment : pattern) {
@@ -49,6 +55,12 @@ final class RouteTable {
     if (node.byMethod.put(path.method(), new Target(route, pattern)) != null) {
       throw new IllegalArgumentException("two routes for " + path);
     }
+  }
+
+  /** Whether the URL is exactly a probe's, with any parameters. Nothing in it is decoded. */
+  boolean isProbe(String url) {
+    int query = url.indexOf('?');
+    return probes.contains(query < 0 ? url : url.substring(0, query));
   }
 
   /** Throws a 400 for an unknown path, and a 405 for a known path with another method. */

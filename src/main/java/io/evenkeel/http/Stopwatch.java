@@ -27,6 +27,10 @@ final class Stopwatch {
     }
   }
 
+  boolean isRunning() {
+    return running;
+  }
+
   boolean exceeds(Duration limit) {
     return running && System.nanoTime() - startNanos > limit.toNanos();
   }

@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
@@ -22,7 +24,9 @@ import org.apache.lucene.util.IOUtils;
  * folder. No other process is ever signalled.
  */
 public record NodeFolder(Path dir) {
-  private static final Duration GRACE = Duration.ofSeconds(20);
+  /** Longer than a router takes to finish its requests. */
+  private static final Duration GRACE = Duration.ofSeconds(25);
+
   private static final String KEPT_STOPPED = "stopped";
 
   /** The folder of the node with this name, which need not exist yet. */
@@ -67,9 +71,18 @@ public record NodeFolder(Path dir) {
     return lock;
   }
 
-  /** Stops nodes side by side: politely, and by force after a while. Returns how many ran. */
+  /** Stops routers first, since their last requests need the others. Returns how many ran. */
   public static int stop(List<NodeFolder> nodes) {
-    List<NodeFolder> running = nodes.stream().filter(NodeFolder::isRunning).toList();
+    Map<Boolean, List<NodeFolder>> byRouter =
+        nodes.stream()
+            .filter(NodeFolder::isRunning)
+            .collect(Collectors.partitioningBy(node -> node.name().startsWith("router-")));
+    return stopTogether(byRouter.getOrDefault(true, List.of()))
+        + stopTogether(byRouter.getOrDefault(false, List.of()));
+  }
+
+  /** Politely, and by force after a while. */
+  private static int stopTogether(List<NodeFolder> running) {
     running.forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
     running.forEach(NodeFolder::resume);
     Wait.until(GRACE, () -> running.stream().noneMatch(NodeFolder::isRunning));

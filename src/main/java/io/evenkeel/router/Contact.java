@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 final class Contact {
   static final Duration TICK = Duration.ofMillis(100);
   static final Duration SILENCE = Duration.ofSeconds(2);
+  static final Duration LOST = Duration.ofSeconds(10);
 
   /** After so long without word it asks the coordinators, and after twice as long groups too. */
   private static final Duration QUIET = Duration.ofMillis(200);
@@ -87,6 +88,11 @@ final class Contact {
             }
           });
     }
+  }
+
+  /** Whether the silence has gone on so long that clients should use another router. */
+  boolean isLost() {
+    return clock.nowNanos() - heardNanos >= LOST.toNanos();
   }
 
   /** The permit of a request of that age. It ends once a whole silence has passed within it. */

@@ -3,6 +3,7 @@ package io.evenkeel.router;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.forward.ForwardingNetwork;
+import io.evenkeel.http.Departure;
 import io.evenkeel.http.HttpServer;
 import io.evenkeel.http.HttpSettings;
 import io.evenkeel.http.Rehearsal;
@@ -42,6 +43,7 @@ import io.evenkeel.rest.search.SearchLog;
 import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.rest.search.Searches;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.SystemThreads;
@@ -60,6 +62,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,11 +83,15 @@ public final class RouterNode implements AutoCloseable {
 
   private static final Duration COORDINATOR_CHECK_PERIOD = Duration.ofSeconds(1);
 
+  private record Api(List<Route> routes, Tasks tasks) {}
+
   private final NettyNetwork network;
   private final Threads threads;
   private final HttpServer http;
+  private final Tasks tasks;
 
-  private RouterNode(NettyNetwork network, Threads threads, HttpServer http) {
+  private RouterNode(NettyNetwork network, Threads threads, HttpServer http, Tasks tasks) {
+    this.tasks = tasks;
     this.network = network;
     this.threads = threads;
     this.http = http;
@@ -100,8 +107,10 @@ public final class RouterNode implements AutoCloseable {
     Executor workers = Thread::startVirtualThread;
     MemoryBudget memory = MemoryBudget.ofHeap();
     try {
-      List<Route> routes = routes(cluster, node, threads, network, settings, memory);
-      return new RouterNode(network, threads, HttpServer.start(settings, routes, workers, memory));
+      var departure = new Departure(Clock.SYSTEM);
+      Api api = api(cluster, node, threads, network, settings, memory, departure);
+      HttpServer http = HttpServer.start(settings, api.routes(), workers, memory, departure);
+      return new RouterNode(network, threads, http, api.tasks());
     } catch (IOException | RuntimeException e) {
       network.close();
       threads.close();
@@ -120,13 +129,14 @@ public final class RouterNode implements AutoCloseable {
     }
   }
 
-  private static List<Route> routes(
+  private static Api api(
       ClusterConfig cluster,
       NodeConfig node,
       Threads threads,
       NettyNetwork direct,
       HttpSettings settings,
-      MemoryBudget memory)
+      MemoryBudget memory,
+      Departure departure)
       throws IOException {
     Loop loop = threads.loop("router");
     var network = new ForwardingNetwork(direct);
@@ -172,30 +182,38 @@ public final class RouterNode implements AutoCloseable {
         new Contact(
             loop, coordinators::answers, () -> someGroupsAnswers(tree, maps.current(), loop));
     loop.every(Contact.TICK, contact::tick);
-    return Stream.of(
-            Identity.routes(cluster, node.name()),
-            new Admin(indexes, coordination, refresher).routes(),
-            new Redefine(indexes, coordination, tasks, InstantSource.system()).routes(),
-            new Inspection(indexes).routes(),
-            new Aliases(indexes, coordination).routes(),
-            new Analyze(indexes).routes(),
-            new Writes(indexes, documents, refresher, writes).routes(),
-            new Reads(indexes, documents, refresher).routes(),
-            new Export(indexes, documents, coordination).routes(),
-            new Searches(searcher, log).routes(),
-            ByQuery.routes(searcher, refresher, tasks),
-            new TaskEndpoints(tasks).routes(),
-            new Scrolls(searcher).routes(),
-            new ClusterHealth(coordination, indexes, balance).routes(),
-            new Cat(coordination, searcher).routes(),
-            new Status(node.name(), coordination, coordinators, balance, vitals, searches, writes)
-                .routes(),
-            new Balances(balance, indexes).routes(),
-            new Operations(coordination, coordinators).routes(),
-            Monitoring.routes(new ClusterMetrics(coordination, vitals)))
-        .flatMap(List::stream)
-        .map(route -> route.within(contact::permit))
-        .toList();
+    BooleanSupplier ready =
+        () -> !departure.hasBegun() && maps.current().laidOut() && !contact.isLost();
+    List<Route> routes =
+        Stream.of(
+                List.of(
+                    Route.probe("live", "/_evenkeel/live", () -> true),
+                    Route.probe("ready", "/_evenkeel/ready", ready)),
+                Identity.routes(cluster, node.name()),
+                new Admin(indexes, coordination, refresher).routes(),
+                new Redefine(indexes, coordination, tasks, InstantSource.system()).routes(),
+                new Inspection(indexes).routes(),
+                new Aliases(indexes, coordination).routes(),
+                new Analyze(indexes).routes(),
+                new Writes(indexes, documents, refresher, writes).routes(),
+                new Reads(indexes, documents, refresher).routes(),
+                new Export(indexes, documents, coordination).routes(),
+                new Searches(searcher, log).routes(),
+                ByQuery.routes(searcher, refresher, tasks),
+                new TaskEndpoints(tasks).routes(),
+                new Scrolls(searcher).routes(),
+                new ClusterHealth(coordination, indexes, balance).routes(),
+                new Cat(coordination, searcher).routes(),
+                new Status(
+                        node.name(), coordination, coordinators, balance, vitals, searches, writes)
+                    .routes(),
+                new Balances(balance, indexes).routes(),
+                new Operations(coordination, coordinators).routes(),
+                Monitoring.routes(new ClusterMetrics(coordination, vitals)))
+            .flatMap(List::stream)
+            .map(route -> route.within(age -> contact.permit(age).and(departure.permit())))
+            .toList();
+    return new Api(routes, tasks);
   }
 
   private static List<CompletableFuture<Boolean>> someGroupsAnswers(
@@ -208,8 +226,10 @@ public final class RouterNode implements AutoCloseable {
         .toList();
   }
 
+  /** First finishes the requests and tasks in hand, for up to 20 s. */
   @Override
   public void close() {
+    http.finish(tasks::isIdle);
     http.close();
     network.close();
     threads.close();

@@ -37,7 +37,7 @@ public interface Permit {
     for (State now = state(); now != State.HOLDS; now = state()) {
       if (now == State.ENDED) {
         throw ApiException.unanswered(
-            "the request stopped, since its client has hung up or this router was cut off");
+            "the request stopped, since its client has hung up or this router was cut off or is stopping");
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
     }

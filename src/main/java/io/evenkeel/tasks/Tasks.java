@@ -108,6 +108,11 @@ public final class Tasks {
     return task.id();
   }
 
+  /** Whether no task runs here, and a board has the result of each that has ended. */
+  public synchronized boolean isIdle() {
+    return running.isEmpty() && !ended.containsValue(false);
+  }
+
   /** The running tasks of all routers. Blocks. */
   public List<Entry> running() {
     return await(List.of(), false, _ -> true, Duration.ZERO);

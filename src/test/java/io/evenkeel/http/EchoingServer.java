@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +31,8 @@ abstract class EchoingServer {
   final BlockingQueue<Permit> permits = new LinkedBlockingQueue<>();
   final MemoryBudget budget = new MemoryBudget(700_000);
   final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
+  final AtomicLong nanos = new AtomicLong();
+  final Departure departure = new Departure(nanos::get);
   List<Route> routes;
   HttpServer server;
   RawClient client;
@@ -52,6 +55,7 @@ abstract class EchoingServer {
                     request -> RestResponse.text(200, request.params().require("id")))
                 .on("GET", "/{index}/_doc/{id}"),
             Route.immediate("busy", Role.READ, EchoingServer::busy).on("GET", "/_busy/{mark}"),
+            Route.probe("ready", "/_ready", () -> !departure.hasBegun()),
             Route.of("permit", Role.WRITE, this::holdPermit).on("POST", "/_permit"),
             Route.of("slow_read", Role.READ, _ -> hold()).on("GET", "/_slow"),
             Route.of("slow_write", Role.WRITE, _ -> hold()).on("POST", "/_slow").body(LIMIT),
@@ -71,7 +75,9 @@ abstract class EchoingServer {
       server.close();
     }
     var limits = new HttpLimits(memory, CONNECTIONS, IO_THREADS, patience, other, other, other);
-    server = HttpServer.start(new HttpSettings("127.0.0.1", 0, null), routes, workers, limits);
+    server =
+        HttpServer.start(
+            new HttpSettings("127.0.0.1", 0, null), routes, workers, limits, departure);
     client = new RawClient(server.port());
   }
 

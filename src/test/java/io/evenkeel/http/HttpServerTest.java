@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.http.RawClient.Reply;
 import io.evenkeel.local.Wait;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import java.io.ByteArrayOutputStream;
@@ -258,7 +259,11 @@ class HttpServerTest extends EchoingServer {
     assertThatThrownBy(
             () ->
                 HttpServer.start(
-                    new HttpSettings("192.0.2.1", 0, null), List.of(), workers, budget))
+                    new HttpSettings("192.0.2.1", 0, null),
+                    List.of(),
+                    workers,
+                    budget,
+                    new Departure(Clock.SYSTEM)))
         .hasMessageContaining("only with a certificate and credentials");
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.evenkeel.certs.Authority;
 import io.evenkeel.client.Trust;
 import io.evenkeel.local.Wait;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import java.io.IOException;
@@ -49,7 +50,8 @@ class HttpsTest {
                         new HttpSettings("127.0.0.1", 0, mixed),
                         List.of(),
                         Runnable::run,
-                        MemoryBudget.ofHeap())
+                        MemoryBudget.ofHeap(),
+                        new Departure(Clock.SYSTEM))
                     .close())
         .hasMessageContaining("belong together");
   }
@@ -82,6 +84,42 @@ class HttpsTest {
       assertThat(
               Wait.until(Duration.ofSeconds(20), () -> permit.join().state() == Permit.State.ENDED))
           .isTrue();
+    }
+  }
+
+  @Test
+  void onlyAProbeNeedsNoCredentials() throws IOException {
+    List<Route> routes =
+        List.of(
+            Route.probe("ready", "/_ready", () -> true),
+            Route.immediate("more", Role.READ, _ -> RestResponse.text(200, ""))
+                .on("GET", "/_ready/more"));
+    try (var server =
+            HttpServer.start(
+                new HttpSettings("127.0.0.1", 0, files),
+                routes,
+                Runnable::run,
+                MemoryBudget.ofHeap(),
+                new Departure(Clock.SYSTEM));
+        Socket tls =
+            Trust.only(dir.resolve("ca.pem"))
+                .getSocketFactory()
+                .createSocket("localhost", server.port())) {
+      String requests =
+          """
+          GET /_ready HTTP/1.1
+
+          GET /_ready/more HTTP/1.1
+
+          GET /_none?/_ready HTTP/1.1
+          Connection: close
+
+          """
+              .replace("\n", "\r\n");
+      tls.getOutputStream().write(requests.getBytes(US_ASCII));
+
+      assertThat(new String(tls.getInputStream().readAllBytes(), US_ASCII))
+          .containsSubsequence("HTTP/1.1 200", "yes", "HTTP/1.1 401", "HTTP/1.1 401");
     }
   }
 

@@ -80,6 +80,19 @@ class ContactTest {
     assertThat(permit.state()).isEqualTo(Permit.State.ENDED);
   }
 
+  @Test
+  void onlyALongSilenceMakesItLost() {
+    coordinators = 0;
+    members = 0;
+    run(Contact.SILENCE);
+    assertThat(contact.isLost()).isFalse();
+    run(Contact.LOST);
+    assertThat(contact.isLost()).isTrue();
+    members = 3;
+    run(Contact.SILENCE);
+    assertThat(contact.isLost()).isFalse();
+  }
+
   private void run(Duration time) {
     for (long tick = 0; tick < time.dividedBy(Contact.TICK); tick++) {
       nowNanos += Contact.TICK.toNanos();
