@@ -28,7 +28,7 @@ final class DynamicFields implements ListingReader.UnknownFields {
   @Override
   public void found(Mapped.Branch parent, String name, JsonNode value) {
     switch (parent.dynamic()) {
-      case TRUE -> infer(parent.pathOf(name), value);
+      case TRUE -> infer(parent.path(), name, value);
       case FALSE -> {}
       case STRICT ->
           throw new ApiException(
@@ -39,15 +39,19 @@ final class DynamicFields implements ListingReader.UnknownFields {
     }
   }
 
-  private void infer(String path, JsonNode value) {
+  private void infer(String parent, String name, JsonNode value) {
     if (value.isArray()) {
-      value.forEach(element -> infer(path, element));
+      value.forEach(element -> infer(parent, name, element));
     } else if (!value.isNull()) {
+      String path = Mapped.join(parent, name);
+      MappingMerge.checkNotEmpty(name, path);
       ObjectNode update = StrictJson.newObject();
       describe(value, update.putObject("properties").putObject(path));
       inferred = inferred == null ? StrictJson.newObject() : inferred;
       merge.merge(inferred, update);
-      value.properties().forEach(entry -> infer(path + "." + entry.getKey(), entry.getValue()));
+      value
+          .properties()
+          .forEach(entry -> infer(path, Mapped.nameOf(entry.getKey()), entry.getValue()));
     }
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Checks an index's settings and gives them one form: nested, without the {@code index} level. */
@@ -14,7 +15,21 @@ final class IndexSettings {
   private static final Pattern INERT =
       Pattern.compile(
           "number_of_(shards|replicas|routing_shards)|auto_expand_replicas|refresh_interval"
-              + "|max_ngram_diff|(translog|merge|merge_on_flush)\\..+");
+              + "|max_ngram_diff|max_shingle_diff|codec|priority|replication\\.type"
+              + "|(translog|merge|merge_on_flush|store|soft_deletes|unassigned|routing\\.allocation"
+              + "|(search|indexing)\\.slowlog|search\\.idle|(requests|queries)\\.cache)\\..+");
+
+  /** Settings that are taken only with the value that always holds here, or to reset them. */
+  private static final Map<String, String> FIXED =
+      Map.of(
+          "blocks.read", "false",
+          "blocks.write", "false",
+          "blocks.metadata", "false",
+          "blocks.read_only", "false",
+          "blocks.read_only_allow_delete", "false",
+          "hidden", "false",
+          "max_result_window", "10000",
+          "mapping.total_fields.limit", String.valueOf(MappingMerge.MAX_FIELDS));
 
   private static final String NESTED_LIMIT = "mapping.nested_objects.limit";
 
@@ -70,6 +85,7 @@ final class IndexSettings {
     if (steps.length == 5
         || !(name.startsWith("analysis.")
             || name.equals(NESTED_LIMIT)
+            || (value.isNull() ? FIXED.containsKey(name) : value.asText().equals(FIXED.get(name)))
             || INERT.matcher(name).matches())) {
       throw ApiException.badRequest("unsupported setting [index." + name + "]");
     }

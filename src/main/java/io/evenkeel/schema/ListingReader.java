@@ -78,7 +78,9 @@ final class ListingReader {
       if (object.nesting() != null) {
         holder = nested(object.path(), object.nesting(), value);
       }
-      value.properties().forEach(entry -> readChild(object, entry.getKey(), entry.getValue()));
+      value
+          .properties()
+          .forEach(entry -> readChild(object, Mapped.nameOf(entry.getKey()), entry.getValue()));
       holder = outer;
     } else if (strict) {
       throw error(

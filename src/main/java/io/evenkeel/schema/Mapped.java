@@ -41,12 +41,7 @@ public sealed interface Mapped {
       Dynamic dynamic,
       @Nullable Nesting nesting,
       Map<String, Mapped> children)
-      implements Mapped {
-    /** The path of a child. */
-    public String pathOf(String name) {
-      return join(path, name);
-    }
-  }
+      implements Mapped {}
 
   /**
    * Makes an object <em>nested</em>: each of its values is indexed on its own, as a <em>child</em>
@@ -62,6 +57,15 @@ public sealed interface Mapped {
     TRUE,
     FALSE,
     STRICT
+  }
+
+  /** The name that a key stands for: as in OpenSearch, {@code Ref No.} is {@code Ref No}. */
+  static String nameOf(String key) {
+    int end = key.length();
+    while (end > 0 && key.charAt(end - 1) == '.') {
+      end--;
+    }
+    return key.substring(0, end);
   }
 
   /** Joins a parent's path, which is empty for the root, and a name. */

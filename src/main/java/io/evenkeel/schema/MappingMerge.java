@@ -90,7 +90,7 @@ final class MappingMerge {
       if (key.equals("properties") || key.equals("fields")) {
         Options children = options.object(key);
         for (String name : children.remaining()) {
-          mergeChild(target, key, name, children.require(name), path);
+          mergeChild(target, key, Mapped.nameOf(name), children.require(name), path);
         }
       } else if (!existed || CHANGEABLE.contains(key) || key.equals("type")) {
         target.set(
@@ -151,11 +151,15 @@ final class MappingMerge {
     }
   }
 
-  private static void checkName(String name, String path) {
+  static void checkNotEmpty(String name, String path) {
     if (name.isBlank()) {
       throw new ApiException(
           400, MappingParser.ERROR, "a field name cannot be empty, in [" + path + "]");
     }
+  }
+
+  private static void checkName(String name, String path) {
+    checkNotEmpty(name, path);
     if (Surrogates.hasHalf(name)) {
       throw new ApiException(
           400, MappingParser.ERROR, "the field name [" + path + "] has half of a surrogate pair");

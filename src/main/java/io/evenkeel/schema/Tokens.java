@@ -29,7 +29,8 @@ public final class Tokens {
    * The same, with each token's position increment. Returns how many positions the analyzer left
    * empty after the last token.
    */
-  static int forEachPositioned(Analyzer analyzer, String text, ObjIntConsumer<BytesRef> sink) {
+  public static int forEachPositioned(
+      Analyzer analyzer, String text, ObjIntConsumer<BytesRef> sink) {
     if (StandardTerms.replaces(analyzer)) {
       var terms = new StandardTerms(text);
       for (BytesRef term = terms.next(); term != null; term = terms.next()) {

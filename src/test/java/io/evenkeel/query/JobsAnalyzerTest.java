@@ -60,7 +60,7 @@ class JobsAnalyzerTest {
           Suite#4                                  | suite 4
           Ｃ＋＋ C♯ ．ＮＥＴ Ｊａｖａ１１          | c++ c# .net java11
           infirmie\u0300re INFIRMIÈRE l’infirmière | infirmiere infirmiere infirmiere
-          nur&shy;se nur\u200bse nur<wbr>se \ufeffnur<mark>se</mark> | nurse nurse nurse nurse
+          nur&shy;se nur\u2060se nur<wbr>se \ufeffnur<mark>se</mark> | nurse nurse nurse nurse
           Java™ Java¹ oﬃce 𝐍𝐮𝐫𝐬𝐞                   | java java office nurse
           İstanbul Straße ΟΔΟΣ οδός Ёлка йод       | istanbul strasse οδοσ οδοσ елка йод
           مُحَاسِب محـــاسب ١٢ नौकरी                  | محاسب محاسب 12 नौकरी
@@ -115,6 +115,14 @@ class JobsAnalyzerTest {
     String type = "simple_query_string";
     assertThat(hits("Senior C++ developer", type, "", text)).hasSize(1);
     assertThat(hits("Senior C developer", type, ",\"default_operator\":\"and\"", text)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\u200b", "\u200b\u200b", "&#8203;", "&#x200B;", "&ZeroWidthSpace;"})
+  void aZeroWidthSpacePartsWordsButNotARunWithoutSpaces(String space) {
+    assertThat(terms("Nurse" + space + "Practitioner" + space)).isEqualTo("nurse practitioner");
+    assertThat(terms("Senior" + space + "C++" + space + ".NET")).isEqualTo("senior c++ .net");
+    assertThat(terms("看護" + space + "師" + space + "RN")).isEqualTo(terms("看護師 RN"));
   }
 
   @Test

@@ -109,7 +109,7 @@ class SchemaTest {
           {'mappings':{'properties':{'a':{'type':'date','format':'week'}}}}     | [week]
           {'mappings':{'properties':{'a':{'type':'long','null_value':'x'}}}}    | not a number
           {'mappings':{'dynamic_templates':[]}}                                 | [dynamic_templates]
-          {'settings':{'index':{'codec':'best_compression'}}}                   | [index.codec]
+          {'settings':{'index':{'default_pipeline':'tidy' }}}                   | [index.default_pipeline]
           {'settings':{'analysis':{'filter':{'f':{'type':'shingle'}}}}}         | [shingle]
           {'settings':{'analysis':{'normalizer':{'n':{'filter':'kstem'}}}}}     | [kstem]
           {'settings':{'analysis.char_filter.c':{'type':'pattern_replace','pattern':'a','replacement':'$1'}}} | No group 1
@@ -210,6 +210,44 @@ class SchemaTest {
     assertThat(JOBS.analyse(bytes("not read"), 0, analysis))
         .usingRecursiveComparison()
         .isEqualTo(JOBS.analyse(listing, 0));
+  }
+
+  @Test
+  void aKeyThatEndsInADotMapsTheFieldWithoutIt() {
+    assertThat(JOBS.check(bytes("{'No.':1,'Dept.':[{'Tel..':2}],'a.b.':3}")).newFields())
+        .isEqualTo(JOBS.check(bytes("{'No':1,'Dept':{'Tel':2},'a':{'b':3}}")).newFields())
+        .isNotNull();
+    for (String listing :
+        List.of("{'.':1}", "{'a':{'..':{}}}", "{'a':{'':1}}", "{'a..b':1}", "{'.a':1}")) {
+      assertRefused(() -> JOBS.check(bytes(listing)), "a field name cannot be empty");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '^',
+      textBlock =
+          """
+          'filter':['a','b']  | 'filter':{'a':{'type':'stop','stopwords':'job,post'},'b':{'type':'synonym','synonyms':['job, role','rn => nurse']}}
+          'filter':['a','stop','b'] | 'filter':{'a':{'type':'synonym','synonyms':['it => tech']},'b':{'type':'synonym','synonyms':['it, rn => nurse']}}
+          'filter':'a,b'      | 'filter':{'a,b':{'type':'synonym','synonyms':'rn, lpn => nurse'}}
+          'char_filter':['a'] | 'char_filter':{'a':{'type':'mapping','mappings':'rn => nurse,x'}},'tokenizer':{'standard':{'type':'pattern','pattern':',x'}}
+          """)
+  void storedAnalysisThatWouldNowBeRefusedStillOpens(String chain, String parts) {
+    String body =
+        """
+        'settings':{'analysis':{'analyzer':{'default':{'tokenizer':'standard',%s}},%s}},
+        'mappings':{'properties':{'t':{'type':'text'}}}}
+        """
+            .formatted(chain, parts);
+    assertRefused(() -> define("{" + body), "[");
+
+    String stored = json("{'format':1," + body).toString();
+    for (String definition : List.of(stored, Schema.defineRestored(bytes("{" + body)))) {
+      Schema schema = Schema.parse(definition);
+      assertThat(schema.wordHashes(bytes("{'t':'rn'}"), 0)).containsExactly(schema.keyOf("nurse"));
+    }
   }
 
   @Test

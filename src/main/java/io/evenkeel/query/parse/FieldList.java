@@ -27,6 +27,10 @@ record FieldList(Map<Mapped.Leaf, Float> boosts, boolean everyField) {
     return new FieldList(boosts, entries.isEmpty() || entries.contains("*"));
   }
 
+  boolean isOneUnboosted() {
+    return boosts.size() == 1 && boosts.containsValue(1f);
+  }
+
   private static List<Mapped.Leaf> resolve(ParseContext context, Glob glob) {
     if (glob.isLiteral()) {
       Mapped.Leaf field = context.searchable(glob.pattern());

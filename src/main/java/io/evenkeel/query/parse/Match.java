@@ -7,10 +7,12 @@ import io.evenkeel.query.plan.Node.Phrase.Word;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.Tokens;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.Surrogates;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -122,7 +124,7 @@ final class Match {
     }
     context.countClause();
     try {
-      if (kind != Kind.WORDS && kind != Kind.PHRASE) {
+      if (isPrefixIn(field)) {
         return Nodes.constant(new ValueQueries(context).startingWith(field, value), boost);
       }
       return fuzziness.isOff()
@@ -138,6 +140,16 @@ final class Match {
     }
   }
 
+  /** Whether the text, as one value, may be unfinished. A number or an id typed so far is not. */
+  private boolean isPrefixIn(Mapped.Leaf field) {
+    return switch (kind) {
+      case WORDS, PHRASE -> false;
+      case WORDS_PREFIX, PHRASE_PREFIX -> true;
+      case WORDS_SO_FAR ->
+          field.type() instanceof FieldType.Keyword && context.schema().has(field.path());
+    };
+  }
+
   /** The analyzer for the text on a field, or null if the text is one value there. */
   @Nullable Analyzer analyzerOf(Mapped.Leaf field) {
     return switch (field.type()) {
@@ -146,6 +158,29 @@ final class Match {
           analyzer;
       default -> null;
     };
+  }
+
+  /** As {@link #in}, for {@code analyze_wildcard}: each term at the last position is a prefix. */
+  @Nullable Node prefixesIn(Mapped.Leaf field, float boost) {
+    Analyzer own = analyzerOf(field);
+    if (own == null) {
+      return field.type() instanceof FieldType.Keyword ? in(field, boost) : Node.NONE;
+    }
+    List<List<String>> positions = new ArrayList<>();
+    Tokens.forEachPositioned(
+        own,
+        text,
+        (term, increment) -> {
+          context.countClause();
+          if (increment > 0) {
+            positions.add(new ArrayList<>());
+          }
+          positions.getLast().add(term.utf8ToString());
+        });
+    return positions.isEmpty()
+        ? null
+        : new TextLeaves(context, field.path(), fuzziness, boost)
+            .endingInPrefixes(positions, operator, minimumShould);
   }
 
   /** Analyses the text as for a field, and lets {@code leaves} turn its terms into nodes. */

@@ -233,6 +233,16 @@ public final class ParseContext {
     return named;
   }
 
+  /** How many clauses have been counted. */
+  int clauses() {
+    return clauses;
+  }
+
+  /** Goes back to an earlier count, when the clauses made since are thrown away. */
+  void rewindClauses(int count) {
+    clauses = count;
+  }
+
   /** Counts a clause against the limit. */
   void countClause() {
     if (++clauses > MAX_CLAUSES) {

@@ -7,6 +7,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -27,6 +28,9 @@ public final class QueryParser {
           "match_phrase",
           "match_phrase_prefix",
           "match_bool_prefix");
+
+  private static final List<String> CLAUSES =
+      List.of("query", "must", "filter", "should", "must_not");
 
   private final ParseContext context;
   private final ValueQueries values;
@@ -72,6 +76,7 @@ public final class QueryParser {
           NestedQuery.parse(context, this, options, ParseContext.boost(options, boost));
       case "query_string" ->
           parse(QueryString.translate(context, options), ParseContext.boost(options, boost));
+      case "wrapper" -> parse(unwrapped(options), boost);
       case "multi_match" -> MultiMatch.parse(context, options, boost);
       case "simple_query_string" -> SimpleQueryString.parse(context, options, boost);
       case "match" -> match(type, options, Match.Kind.WORDS, boost);
@@ -83,6 +88,36 @@ public final class QueryParser {
         yield leaf(type, options, boost);
       }
     };
+  }
+
+  /** The query that a {@code wrapper} holds in Base64. */
+  private static JsonNode unwrapped(Options options) {
+    JsonNode query =
+        StrictJson.object(Base64.getDecoder().decode(options.text("query")), "parsing_exception");
+    String clause = nullClause(query);
+    if (clause != null) {
+      throw options.error("[" + clause + "] is null");
+    }
+    return query;
+  }
+
+  /**
+   * The name of a clause that is null, if any is. It would be parsed as one that was left out, and
+   * so match more listings, which a write by query must not risk.
+   */
+  public static @Nullable String nullClause(JsonNode json) {
+    for (String clause : CLAUSES) {
+      if (json.path(clause).isNull()) {
+        return clause;
+      }
+    }
+    for (JsonNode inner : json) {
+      String clause = nullClause(inner);
+      if (clause != null) {
+        return clause;
+      }
+    }
+    return null;
   }
 
   private Node leaf(String type, Options options, float boost) {

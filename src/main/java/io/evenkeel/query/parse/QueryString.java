@@ -3,7 +3,6 @@ package io.evenkeel.query.parse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
@@ -13,7 +12,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.TokenStream;
@@ -34,6 +35,21 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   private static final Pattern COMPARISON = Pattern.compile("([<>])(=?)(.+)");
 
+  /** The options that are taken only with their defaults, which client libraries spell out. */
+  private static final Map<String, String> FIXED_OPTIONS =
+      Map.ofEntries(
+          Map.entry("type", "best_fields"),
+          Map.entry("allow_leading_wildcard", "true"),
+          Map.entry("auto_generate_synonyms_phrase_query", "true"),
+          Map.entry("enable_position_increments", "true"),
+          Map.entry("escape", "false"),
+          Map.entry("fuzziness", "auto"),
+          Map.entry("fuzzy_max_expansions", "50"),
+          Map.entry("fuzzy_prefix_length", "0"),
+          Map.entry("fuzzy_transpositions", "true"),
+          Map.entry("max_determinized_states", "10000"),
+          Map.entry("phrase_slop", "0"));
+
   private final ParseContext context;
   private final List<String> defaults;
 
@@ -41,6 +57,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   private final @Nullable String defaultField;
 
   private final boolean lenient;
+  private final boolean analyzeWildcard;
 
   private QueryString(ParseContext context, Options options) {
     super(DEFAULT, context.schema().analyzers().analyzer("standard"));
@@ -50,17 +67,21 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     defaults = defaultField == null ? fields : List.of(defaultField);
     lenient = options.flag("lenient", defaults.contains("*"));
     setDefaultOperator(options.choice("default_operator", Operator.OR));
-    options.allowOnly("analyze_wildcard", "false");
+    analyzeWildcard = options.flag("analyze_wildcard", false);
+    FIXED_OPTIONS.forEach(options::allowOnly);
   }
 
   /** The same query as JSON. */
   static JsonNode translate(ParseContext context, Options options) {
     String text = SimpleQueryString.text(options);
     var parser = new QueryString(context, options);
+    int clausesBefore = context.clauses();
     try {
       return text.isBlank() ? query("match_none", object()) : json(parser.parse(text));
     } catch (ParseException e) {
       throw ParseContext.unfit(String.valueOf(e.getMessage()).lines().findFirst().orElse(text));
+    } finally {
+      context.rewindClauses(clausesBefore); // They are counted again when the JSON is parsed.
     }
   }
 
@@ -90,7 +111,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     if (field.equals("_exists_")) {
       return new Carrier(exists(text));
     }
-    if (!quoted && !field.equals(DEFAULT) && comparison.matches()) {
+    // As in OpenSearch, a bare comparison is only text to the defaults that [fields] names.
+    boolean hasField = !field.equals(DEFAULT) || defaultField != null;
+    if (!quoted && hasField && comparison.matches()) {
       String bound =
           (comparison.group(1).equals("<") ? "lt" : "gt")
               + (comparison.group(2).isEmpty() ? "" : "e");
@@ -113,8 +136,26 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   @Override
-  protected Query getPrefixQuery(String field, String text) {
-    return pattern("prefix", field, text, object());
+  protected @Nullable Query getPrefixQuery(String field, String text) {
+    if (!analyzeWildcard) {
+      return pattern("prefix", field, text, object());
+    } else if (hasOnlyStopWords(field, text)) {
+      return null;
+    }
+    ObjectNode options =
+        object()
+            .put("query", text + "*")
+            .put("flags", "PREFIX")
+            .put("analyze_wildcard", true)
+            .put("default_operator", getDefaultOperator().name());
+    return best(
+        field,
+        (leaf, boost) ->
+            leaf.type() instanceof FieldType.Text
+                ? query(
+                    "simple_query_string",
+                    options.deepCopy().put("fields", leaf.path()).put("boost", boost))
+                : pattern("prefix", leaf, text, object().put("boost", boost)));
   }
 
   @Override
@@ -126,15 +167,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     if (one != null) {
       return new Carrier(one.equals("*") ? query("match_all", object()) : exists(one));
     }
-    ObjectNode best = object();
-    ArrayNode choices = best.putArray("queries");
-    FieldList.of(context, defaults)
-        .boosts()
-        .forEach(
-            (leaf, boost) ->
-                choices.add(
-                    query("exists", object().put("field", leaf.path()).put("boost", boost))));
-    return new Carrier(query("dis_max", best));
+    return best(
+        field,
+        (leaf, boost) -> query("exists", object().put("field", leaf.path()).put("boost", boost)));
   }
 
   private static JsonNode exists(String field) {
@@ -162,12 +197,16 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   /** Null for a text of only stop words, which Lucene then leaves out. */
   private @Nullable Query match(String field, String text, ObjectNode options) {
-    Set<Mapped.Leaf> leaves = FieldList.of(context, fields(field)).boosts().keySet();
-    if (!leaves.isEmpty() && leaves.stream().noneMatch(leaf -> hasTerms(leaf, text))) {
+    if (hasOnlyStopWords(field, text)) {
       return null;
     }
     fields(field).forEach(options.putArray("fields")::add);
     return new Carrier(query("multi_match", options.put("query", text).put("lenient", lenient)));
+  }
+
+  private boolean hasOnlyStopWords(String field, String text) {
+    Set<Mapped.Leaf> leaves = FieldList.of(context, fields(field)).boosts().keySet();
+    return !leaves.isEmpty() && leaves.stream().noneMatch(leaf -> hasTerms(leaf, text));
   }
 
   private static boolean hasTerms(Mapped.Leaf field, String text) {
@@ -188,21 +227,34 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   private Query range(String field, ObjectNode bounds) {
-    if (field.equals(DEFAULT)) {
-      throw new IllegalArgumentException("a range needs a field, as in salary:[1 TO 2]");
+    return best(
+        field,
+        (leaf, boost) -> {
+          ObjectNode own = object().put("boost", boost);
+          bounds.forEachEntry(
+              (side, bound) ->
+                  own.put(side, bound.isNull() ? null : normalized(leaf, bound.asText())));
+          return lenient && !fits(leaf, own)
+              ? null
+              : query("range", object().set(leaf.path(), own));
+        });
+  }
+
+  /** Whether the bounds are values of the field's type. */
+  private boolean fits(Mapped.Leaf field, ObjectNode bounds) {
+    if (holdsStrings(field)) {
+      return true;
     }
-    Mapped.Leaf leaf = context.schema().field(field);
-    if (leaf != null) {
-      bounds
-          .properties()
-          .forEach(
-              bound -> {
-                if (bound.getValue().isTextual()) {
-                  bound.setValue(TextNode.valueOf(normalized(leaf, bound.getValue().asText())));
-                }
-              });
+    try {
+      var _ = RangeQueries.parse(context, field.path(), ParseContext.options(bounds, "range"));
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
     }
-    return new Carrier(query("range", object().set(field, bounds)));
+  }
+
+  private static boolean holdsStrings(Mapped.Leaf field) {
+    return field.type() instanceof FieldType.Text || field.type() instanceof FieldType.Keyword;
   }
 
   /** A pattern or bound in the case and spelling of a text field's terms. */
@@ -214,27 +266,37 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   /** The best of a pattern's matches in the text and keyword fields. */
   private Query pattern(String type, String field, String text, ObjectNode options) {
+    return best(
+        field, (leaf, boost) -> pattern(type, leaf, text, options.deepCopy().put("boost", boost)));
+  }
+
+  private @Nullable JsonNode pattern(
+      String type, Mapped.Leaf field, String text, ObjectNode options) {
+    if (lenient && !holdsStrings(field)) {
+      return null;
+    }
+    String value =
+        type.equals("wildcard")
+            ? Wildcards.normalized(text, part -> normalized(field, part))
+            : normalized(field, text);
+    return query(type, object().set(field.path(), options.put("value", value)));
+  }
+
+  /** The best match among the fields that a name stands for. A null leaves a field out. */
+  private Query best(String field, BiFunction<Mapped.Leaf, Float, @Nullable JsonNode> inField) {
     ObjectNode best = object();
     ArrayNode choices = best.putArray("queries");
     FieldList.of(context, fields(field))
         .boosts()
         .forEach(
             (leaf, boost) -> {
-              String value = normalized(leaf, text);
-              if (!lenient
-                  || leaf.type() instanceof FieldType.Text
-                  || leaf.type() instanceof FieldType.Keyword) {
+              JsonNode choice = inField.apply(leaf, boost);
+              if (choice != null) {
                 context.countClause();
-                choices.add(
-                    query(
-                        type,
-                        object()
-                            .set(
-                                leaf.path(),
-                                options.deepCopy().put("value", value).put("boost", boost))));
+                choices.add(choice);
               }
             });
-    return new Carrier(query("dis_max", best));
+    return new Carrier(choices.size() == 1 ? choices.get(0) : query("dis_max", best));
   }
 
   private List<String> fields(String field) {

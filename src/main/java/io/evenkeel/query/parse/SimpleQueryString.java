@@ -82,8 +82,17 @@ final class SimpleQueryString extends SimpleQueryParser {
   static Node parse(ParseContext context, Options options, float outer) {
     String text = text(options);
     var parser = new SimpleQueryString(context, options, outer);
-    Query parsed = parser.parse(parser.withNamesHidden(text));
-    return parser.convert(parsed, options.optionalText("minimum_should_match"), 0);
+    String minimumShould = options.optionalText("minimum_should_match");
+    String hidden = parser.withNamesHidden(text);
+    int clausesBefore = context.clauses();
+    Query parsed = parser.parse(hidden);
+    if (minimumShould != null && parsed instanceof Carrier && parser.fields.isOneUnboosted()) {
+      // The parser found one part, so the minimum is of the words that the analyzer makes of it.
+      context.rewindClauses(clausesBefore);
+      parser.shared.put("minimum_should_match", minimumShould);
+      parsed = parser.parse(hidden);
+    }
+    return parser.convert(parsed, minimumShould, 0);
   }
 
   /** Where the {@code jobs} analyzer reads the query, the signs of C++ are not operators. */
@@ -148,7 +157,9 @@ final class SimpleQueryString extends SimpleQueryParser {
   @Override
   protected @Nullable Query newPrefixQuery(String text) {
     if (analyzeWildcard) {
-      return overFields(match(Match.Kind.WORDS_PREFIX, options(text))::in, 1);
+      // As in OpenSearch, a prefix that is a stop word matches nothing, and is not dropped.
+      Query query = overFields(match(Match.Kind.WORDS_PREFIX, options(text))::prefixesIn, 1);
+      return query == null ? new Carrier(Node.NONE) : query;
     }
     return unanalyzed(Match.Kind.WORDS_PREFIX, options(text));
   }

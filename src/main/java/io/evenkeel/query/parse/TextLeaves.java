@@ -58,6 +58,26 @@ class TextLeaves {
       context.countClause();
       clauses.add(position(List.of(word.text())));
     }
+    return joined(clauses, operator, minimumShould);
+  }
+
+  /** A clause for the terms at each position, where those at the last are unfinished. */
+  final Node endingInPrefixes(
+      List<List<String>> positions, Match.Operator operator, @Nullable String minimumShould) {
+    List<Node> clauses = new ArrayList<>();
+    positions.subList(0, positions.size() - 1).forEach(texts -> clauses.add(position(texts)));
+    List<Node> prefixes = positions.getLast().stream().map(this::startingWith).toList();
+    clauses.add(joined(prefixes, Match.Operator.OR, null));
+    return joined(clauses, operator, minimumShould);
+  }
+
+  private Node startingWith(String text) {
+    var prefix = new Node.Prefix(field, ValueQueries.limitedPattern(text));
+    return Nodes.constant(context.automata().count(prefix), boost);
+  }
+
+  private static Node joined(
+      List<Node> clauses, Match.Operator operator, @Nullable String minimumShould) {
     if (clauses.size() == 1) {
       return clauses.getFirst();
     }
@@ -121,11 +141,7 @@ class TextLeaves {
     }
     // As in OpenSearch, a last word that has synonyms counts as finished.
     return kind == Match.Kind.WORDS_PREFIX && texts.size() == 1
-        ? Nodes.constant(
-            context
-                .automata()
-                .count(new Node.Prefix(field, ValueQueries.limitedPattern(texts.getFirst()))),
-            boost)
+        ? startingWith(texts.getFirst())
         : position(texts);
   }
 

@@ -21,7 +21,7 @@ import java.util.Locale;
 /** Queries on values as they are indexed, without analysis. */
 final class ValueQueries {
   private static final int MAX_TERMS = 65_536;
-  private static final int MAX_PATTERN_BYTES = 500;
+  static final int MAX_PATTERN_BYTES = 500;
 
   private final ParseContext context;
 
@@ -51,8 +51,8 @@ final class ValueQueries {
       return context.inIndex(List.of(value.toLowerCase(Locale.ROOT) + ending));
     }
     context.countAutomaton();
-    String start = pattern(field, value);
-    String pattern = (literal ? start.replaceAll("[*?\\\\]", "\\\\$0") : start) + ending;
+    String pattern =
+        (literal ? Wildcards.literal(pattern(field, value)) : wildcard(field, value)) + ending;
     return context.automata().count(new Node.Caseless(field.path(), pattern));
   }
 
@@ -190,7 +190,13 @@ final class ValueQueries {
       return context.inIndex(List.of(value));
     }
     context.countAutomaton();
-    return context.automata().count(new Node.Wildcard(path, pattern(field, value)));
+    return context.automata().count(new Node.Wildcard(path, wildcard(field, value)));
+  }
+
+  private static String wildcard(Mapped.Leaf field, String value) {
+    return field.type() instanceof FieldType.Keyword type && type.normalizer() != null
+        ? Wildcards.normalized(Surrogates.mended(value), type::term)
+        : pattern(field, value);
   }
 
   Node fuzzy(String path, Options options, float outer) {

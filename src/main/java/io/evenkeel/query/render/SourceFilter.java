@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excludes)
     implements Excerpt {
   public static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
+  public static final SourceFilter NONE = new SourceFilter(false, List.of(), List.of());
 
   /** The URL parameters that {@link #fromParameters} reads. */
   public static final Set<String> PARAMETERS =
@@ -36,9 +37,7 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
   /** Reads a body's {@code _source}: a boolean, names, or includes and excludes. */
   public static SourceFilter parse(@Nullable JsonNode json) {
     if (json == null || json.isBoolean()) {
-      return json == null || json.booleanValue()
-          ? ALL
-          : new SourceFilter(false, List.of(), List.of());
+      return json == null || json.booleanValue() ? ALL : NONE;
     }
     var options =
         ParseContext.options(

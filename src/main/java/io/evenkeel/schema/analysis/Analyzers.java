@@ -1,12 +1,12 @@
 package io.evenkeel.schema.analysis;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
-import java.io.Reader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +15,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.LowerCaseFilter;
@@ -43,7 +42,7 @@ public final class Analyzers {
           "jobs", JobsAnalyzer.LISTINGS);
   private static final Analyzer LOWERCASE =
       new Chain(
-          List.of(), KeywordTokenizer::new, List.of(new Chain.Step(LowerCaseFilter::new, true)));
+          List.of(), KeywordTokenizer::new, List.of(Chain.Step.ofSpelling(LowerCaseFilter::new)));
 
   /** Each token passes through every filter, by a call within a call. */
   private static final int MOST_FILTERS = 50;
@@ -57,19 +56,26 @@ public final class Analyzers {
   private static final List<String> WORD_LISTS =
       List.of("stopwords", "keywords", "articles", "stem_exclusion");
 
+  /** The other lists that one string may give. A synonym rule has commas of its own. */
+  private static final List<String> OTHER_LISTS =
+      List.of("filter", "char_filter", "token_chars", "escaped_tags", "mappings");
+
   /** By the settings' text. Every version of a definition has the same, and they can be large. */
   private static final Cache<String, Analyzers> IN_USE =
       Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
   private final JsonNode settings;
-  private final int mostFilters;
+
+  /** Whether the settings were once accepted, and so must open even if new ones would not. */
+  private final boolean stored;
+
   private final Map<String, Analyzer> analyzers = new ConcurrentHashMap<>(BUILT_IN);
   private final Map<String, Analyzer> normalizers = new HashMap<>(Map.of("lowercase", LOWERCASE));
   private LongSupplier bytes = () -> 0;
 
-  private Analyzers(JsonNode settings, int mostFilters) {
+  private Analyzers(JsonNode settings, boolean stored) {
     this.settings = settings;
-    this.mostFilters = mostFilters;
+    this.stored = stored;
   }
 
   /**
@@ -90,7 +96,7 @@ public final class Analyzers {
   }
 
   private static Analyzers stored(JsonNode settings) {
-    return new Analyzers(settings, Integer.MAX_VALUE).buildAll();
+    return new Analyzers(settings, true).buildAll();
   }
 
   /** The same analyzers, in a form that neither builds them nor keeps them on the heap. */
@@ -98,7 +104,7 @@ public final class Analyzers {
     var spare =
         new SpareAnalyzers(
             () -> Budget.runAside(Budget.For.STORED_DEFINITION, () -> stored(settings)));
-    var light = new Analyzers(settings, Integer.MAX_VALUE);
+    var light = new Analyzers(settings, true);
     light.bytes = spare::weigh;
     var all = new Options(settings, "analysis", ERROR);
     for (String name : all.object("analyzer").remaining()) {
@@ -128,22 +134,18 @@ public final class Analyzers {
 
   /** Throws a 400 if new settings have a mistake, or are past a limit. */
   public static void check(JsonNode settings) {
-    var _ =
-        Budget.run(Budget.For.DEFINITION, () -> new Analyzers(settings, MOST_FILTERS).buildAll());
+    var _ = Budget.run(Budget.For.DEFINITION, () -> new Analyzers(settings, false).buildAll());
   }
 
   /** The same for settings from an export, which may be past the limits of new ones. */
   public static void checkRestored(JsonNode settings) {
     var _ =
-        Budget.run(
-            Budget.For.RESTORED_DEFINITION,
-            () -> new Analyzers(settings, Integer.MAX_VALUE).buildAll());
+        Budget.run(Budget.For.RESTORED_DEFINITION, () -> new Analyzers(settings, true).buildAll());
   }
 
   /** Builds one analyzer of new settings, and only the parts that it names. */
   public static Analyzer only(JsonNode settings, String name) {
-    return Budget.run(
-        Budget.For.DEFINITION, () -> new Analyzers(settings, MOST_FILTERS).analyzer(name));
+    return Budget.run(Budget.For.DEFINITION, () -> new Analyzers(settings, false).analyzer(name));
   }
 
   /** What they were built from. It must not be changed. */
@@ -197,16 +199,26 @@ public final class Analyzers {
 
   /** Builds a part from its settings. A name without settings stands for a type's defaults. */
   private <T> T build(String kind, String name, Function<Options, T> factory) {
-    JsonNode json = settings.path(kind).get(name);
-    var options =
-        new Options(
-            json == null ? StrictJson.newObject().put("type", name) : json,
-            kind + " " + name,
-            ERROR);
+    JsonNode given = settings.path(kind).get(name);
     Budget.current().make(PART_BYTES);
-    Budget.current().make(json == null ? 0 : Character.BYTES * (long) json.toString().length());
+    Budget.current().make(given == null ? 0 : Character.BYTES * (long) given.toString().length());
+    JsonNode json = given == null ? StrictJson.newObject().put("type", name) : given;
+    JsonNode split = withListsSplit(json);
+    try {
+      return build(split, kind + " " + name, factory);
+    } catch (ApiException e) {
+      if (!stored || e instanceof Budget.Exceeded || split.equals(json)) {
+        throw e;
+      }
+      // It was stored when a string was a list of one, and makes sense only as that.
+      return build(json, kind + " " + name, factory);
+    }
+  }
+
+  private static <T> T build(JsonNode json, String name, Function<Options, T> factory) {
+    var options = new Options(json, name, ERROR);
     for (String list : WORD_LISTS) {
-      Budget.current().hold(json == null ? 0 : WORD_BYTES * json.path(list).size());
+      Budget.current().hold(WORD_BYTES * json.path(list).size());
     }
     try {
       T part = factory.apply(options);
@@ -215,6 +227,24 @@ public final class Analyzers {
     } catch (IllegalArgumentException e) {
       throw options.error("is invalid: " + e.getMessage());
     }
+  }
+
+  /** A part's settings, with each list that is given as one string split at its commas. */
+  private static JsonNode withListsSplit(JsonNode part) {
+    if (!(part instanceof ObjectNode given)) {
+      return part;
+    }
+    ObjectNode split = StrictJson.newObject().setAll(given);
+    given.forEachEntry(
+        (key, value) -> {
+          if (value.isTextual() && (WORD_LISTS.contains(key) || OTHER_LISTS.contains(key))) {
+            Stream.of(value.asText().split(",", -1))
+                .map(String::trim)
+                .filter(item -> !item.isEmpty())
+                .forEach(split.putArray(key)::add);
+          }
+        });
+    return split;
   }
 
   private Analyzer defineAnalyzer(Options options) {
@@ -234,19 +264,20 @@ public final class Analyzers {
   }
 
   private Analyzer chain(Options options, Tokenizers.Source source, boolean normalizer) {
-    if (options.list("char_filter").size() + options.list("filter").size() > mostFilters) {
-      throw options.error("is limited to " + mostFilters + " filters");
+    if (!stored
+        && options.list("char_filter").size() + options.list("filter").size() > MOST_FILTERS) {
+      throw options.error("is limited to " + MOST_FILTERS + " filters");
     }
     var charFilters =
         Stream.concat(
                 options.texts("char_filter").stream().map(this::charFilter),
-                source.meters().stream())
+                source.meters().stream().map(meter -> new Chain.CharStep(meter, false)))
             .toList();
     Supplier<Tokenizer> tokenizer = source.create();
     List<Chain.Step> steps = new ArrayList<>();
     for (String name : options.texts("filter")) {
-      Chain.Step step = step(name, new Chain(charFilters, tokenizer, steps));
-      if (normalizer && !step.normalizes()) {
+      Chain.Step step = step(name, new Chain(charFilters, tokenizer, steps).forSynonymRules());
+      if (normalizer && !step.suitsKeywords()) {
         throw options.error("may not use filter [" + name + "]");
       }
       steps.add(step);
@@ -254,7 +285,7 @@ public final class Analyzers {
     return new Chain(charFilters, tokenizer, steps);
   }
 
-  private UnaryOperator<Reader> charFilter(String name) {
+  private Chain.CharStep charFilter(String name) {
     return build("char_filter", name, Tokenizers::charFilter);
   }
 
@@ -263,6 +294,6 @@ public final class Analyzers {
   }
 
   private Chain.Step step(String name, Analyzer before) {
-    return build("filter", name, options -> TokenFilters.step(options, before));
+    return build("filter", name, options -> TokenFilters.step(options, before, stored));
   }
 }

@@ -17,23 +17,55 @@ final class Chain extends Analyzer {
   /**
    * A token filter.
    *
-   * @param normalizes whether it also suits keywords and prefixes
+   * @param onPartialWords its form for prefixes, patterns, bounds and fuzzy words
+   * @param onSynonymRules its form for the rules of a later synonym filter
+   * @param suitsKeywords whether a normalizer may have it
    * @param joinsWords whether what it makes of a token can depend on the tokens around it
    */
-  record Step(UnaryOperator<TokenStream> wrap, boolean normalizes, boolean joinsWords) {
-    Step(UnaryOperator<TokenStream> wrap, boolean normalizes) {
-      this(wrap, normalizes, false);
+  record Step(
+      UnaryOperator<TokenStream> wrap,
+      UnaryOperator<TokenStream> onPartialWords,
+      UnaryOperator<TokenStream> onSynonymRules,
+      boolean suitsKeywords,
+      boolean joinsWords) {
+    /** The form of a filter that is left out. */
+    static final UnaryOperator<TokenStream> SKIP = UnaryOperator.identity();
+
+    /** One that respells any text, whether it is a whole word or not. */
+    static Step ofSpelling(UnaryOperator<TokenStream> wrap) {
+      return new Step(wrap, wrap, wrap, true, false);
+    }
+
+    /** One that needs whole words. */
+    static Step ofWords(UnaryOperator<TokenStream> wrap) {
+      return new Step(wrap, SKIP, wrap, false, false);
+    }
+
+    /** One that needs the words around each word too. */
+    static Step ofSequences(UnaryOperator<TokenStream> wrap) {
+      return new Step(wrap, SKIP, wrap, false, true);
     }
   }
 
-  private final List<UnaryOperator<Reader>> charFilters;
+  /** A character filter. */
+  record CharStep(UnaryOperator<Reader> wrap, boolean onPartialWords) {}
+
+  private final List<CharStep> charFilters;
   private final Supplier<Tokenizer> tokenizer;
   private final List<Step> steps;
 
-  Chain(List<UnaryOperator<Reader>> charFilters, Supplier<Tokenizer> tokenizer, List<Step> steps) {
+  Chain(List<CharStep> charFilters, Supplier<Tokenizer> tokenizer, List<Step> steps) {
     this.charFilters = List.copyOf(charFilters);
     this.tokenizer = tokenizer;
     this.steps = List.copyOf(steps);
+  }
+
+  /** This chain as it reads the rules of a synonym filter that follows it. */
+  Analyzer forSynonymRules() {
+    return new Chain(
+        charFilters,
+        tokenizer,
+        steps.stream().map(Step::onSynonymRules).map(Step::ofSequences).toList());
   }
 
   /** This chain without its character filters, or null if any other part looks across a space. */
@@ -50,8 +82,17 @@ final class Chain extends Analyzer {
   @Override
   protected Reader initReader(String field, Reader reader) {
     Reader filtered = reader;
-    for (UnaryOperator<Reader> filter : charFilters) {
-      filtered = filter.apply(filtered);
+    for (CharStep filter : charFilters) {
+      filtered = filter.wrap().apply(filtered);
+    }
+    return filtered;
+  }
+
+  @Override
+  protected Reader initReaderForNormalization(String field, Reader reader) {
+    Reader filtered = reader;
+    for (CharStep filter : charFilters) {
+      filtered = filter.onPartialWords() ? filter.wrap().apply(filtered) : filtered;
     }
     return filtered;
   }
@@ -73,7 +114,7 @@ final class Chain extends Analyzer {
   protected TokenStream normalize(String field, TokenStream in) {
     TokenStream stream = in;
     for (Step step : steps) {
-      stream = step.normalizes() ? step.wrap().apply(stream) : stream;
+      stream = step.onPartialWords().apply(stream);
     }
     return stream;
   }

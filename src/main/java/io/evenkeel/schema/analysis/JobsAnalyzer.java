@@ -30,12 +30,12 @@ public final class JobsAnalyzer {
 
   private static Analyzer create(boolean listings) {
     return new Chain(
-        List.of(Markup::stripped),
+        List.of(new Chain.CharStep(Markup::stripped, false)),
         () -> new JobsTokenizer(listings),
         List.of(
-            new Chain.Step(FoldingFilter::new, true),
-            new Chain.Step(EnglishPossessiveFilter::new, false),
-            new Chain.Step(in -> new ElisionFilter(in, FrenchAnalyzer.DEFAULT_ARTICLES), false),
-            new Chain.Step(KStemFilter::new, false)));
+            Chain.Step.ofSpelling(FoldingFilter::new),
+            Chain.Step.ofWords(EnglishPossessiveFilter::new),
+            Chain.Step.ofWords(in -> new ElisionFilter(in, FrenchAnalyzer.DEFAULT_ARTICLES)),
+            Chain.Step.ofWords(KStemFilter::new)));
   }
 }

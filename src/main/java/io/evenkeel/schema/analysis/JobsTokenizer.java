@@ -22,6 +22,7 @@ final class JobsTokenizer extends Tokenizer {
   /** Arabic stretches a word with it. */
   static final int TATWEEL = 0x640;
 
+  private static final int ZERO_WIDTH_SPACE = 0x200B;
   private static final int MAX_WORD_CHARS = 255;
   private static final List<String> BEFORE_DOT_NET = List.of("asp", "vb", "ado");
 
@@ -31,6 +32,11 @@ final class JobsTokenizer extends Tokenizer {
     UNSPACED,
     /** An accent or an invisible character, which belongs to what it follows. */
     ATTACHED,
+    /**
+     * A zero-width space. It ends a word, but not a run in a script without spaces, where readers
+     * neither see nor type it.
+     */
+    BREAK,
     OTHER
   }
 
@@ -113,7 +119,8 @@ final class JobsTokenizer extends Tokenizer {
 
   private int characterEnd(int start) {
     int end = text.offsetByCodePoints(start, 1);
-    while (kindAt(end) == Kind.ATTACHED && end - start < MAX_WORD_CHARS) {
+    while ((kindAt(end) == Kind.ATTACHED || kindAt(end) == Kind.BREAK)
+        && end - start < MAX_WORD_CHARS) {
       end = text.offsetByCodePoints(end, 1);
     }
     return end;
@@ -137,7 +144,7 @@ final class JobsTokenizer extends Tokenizer {
   private boolean continuesWord(int index) {
     return switch (kindAt(index)) {
       case SPACED, ATTACHED -> true;
-      case UNSPACED -> false;
+      case UNSPACED, BREAK -> false;
       case OTHER -> signAt(index) == '\'' && isSpacedLetter(index + 1);
     };
   }
@@ -175,8 +182,8 @@ final class JobsTokenizer extends Tokenizer {
       return Character.isLetterOrDigit(c) ? Kind.SPACED : Kind.OTHER;
     }
     return switch (Character.getType(c)) {
-      case Character.NON_SPACING_MARK, Character.COMBINING_SPACING_MARK, Character.FORMAT ->
-          Kind.ATTACHED;
+      case Character.NON_SPACING_MARK, Character.COMBINING_SPACING_MARK -> Kind.ATTACHED;
+      case Character.FORMAT -> c == ZERO_WIDTH_SPACE ? Kind.BREAK : Kind.ATTACHED;
       case Character.DECIMAL_DIGIT_NUMBER -> Kind.SPACED;
       default -> Character.isAlphabetic(c) && plainSign(c) != '\'' ? kindOfLetter(c) : Kind.OTHER;
     };

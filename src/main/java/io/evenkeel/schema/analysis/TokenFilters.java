@@ -32,6 +32,7 @@ import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.analysis.util.ElisionFilter;
 import org.apache.lucene.util.CharsRef;
+import org.apache.lucene.util.CharsRefBuilder;
 
 /** Token filters by type. */
 final class TokenFilters {
@@ -39,19 +40,29 @@ final class TokenFilters {
 
   private TokenFilters() {}
 
-  /** Builds a filter. {@code before} is the chain ahead of it, which synonym rules pass through. */
-  static Step step(Options options, Analyzer before) {
+  /**
+   * Builds a filter.
+   *
+   * @param before the chain ahead of it, which synonym rules pass through
+   * @param stored whether it is of a stored definition, whose synonyms are always {@code lenient}
+   */
+  static Step step(Options options, Analyzer before, boolean stored) {
     String type = options.text("type");
     return switch (type) {
-      case "lowercase" -> new Step(LowerCaseFilter::new, true);
-      case "uppercase" -> new Step(UpperCaseFilter::new, true);
-      case "trim" -> new Step(TrimFilter::new, true);
-      case "german_normalization" -> new Step(GermanNormalizationFilter::new, true);
+      case "lowercase" -> Step.ofSpelling(LowerCaseFilter::new);
+      case "uppercase" -> Step.ofSpelling(UpperCaseFilter::new);
+      case "trim" -> Step.ofSpelling(TrimFilter::new);
+      case "german_normalization" -> Step.ofSpelling(GermanNormalizationFilter::new);
       case "asciifolding" -> {
         boolean keep = options.flag("preserve_original", false);
         yield keep
-            ? new Step(in -> MeteredTokens.multiplied(new ASCIIFoldingFilter(in, true)), false)
-            : new Step(ASCIIFoldingFilter::new, true);
+            ? new Step(
+                in -> MeteredTokens.multiplied(new ASCIIFoldingFilter(in, true)),
+                ASCIIFoldingFilter::new,
+                ASCIIFoldingFilter::new,
+                false,
+                false)
+            : Step.ofSpelling(ASCIIFoldingFilter::new);
       }
       case "elision" -> {
         boolean ignoreCase = options.flag("articles_case", false);
@@ -59,15 +70,20 @@ final class TokenFilters {
             options.has("articles")
                 ? new CharArraySet(options.texts("articles"), ignoreCase)
                 : FrenchAnalyzer.DEFAULT_ARTICLES;
-        yield new Step(in -> new ElisionFilter(in, articles), true);
+        yield Step.ofSpelling(in -> new ElisionFilter(in, articles));
       }
-      case "pattern_replace" -> new Step(replacing(options), true);
+      case "pattern_replace" -> {
+        var replacing = replacing(options);
+        yield new Step(replacing, Step.SKIP, replacing, true, false);
+      }
+      case "flatten_graph" -> Step.ofSequences(FlattenGraphFilter::new);
       // Lucene's n-gram filters carry a short token's position over to the next one.
-      default ->
-          new Step(
-              wordFilter(type, options, before),
-              false,
-              type.matches("synonym.*|flatten_graph|.*ngram"));
+      case "edge_ngram", "ngram" -> Step.ofSequences(grams(options, type.equals("edge_ngram")));
+      case "synonym", "synonym_graph" -> {
+        var synonyms = synonyms(options, before, type.equals("synonym_graph"), stored);
+        yield new Step(synonyms, Step.SKIP, Step.SKIP, false, true);
+      }
+      default -> Step.ofWords(wordFilter(type, options));
     };
   }
 
@@ -83,8 +99,7 @@ final class TokenFilters {
                 new MeteredTokens(in, charge), metered.pattern(), replacement, all));
   }
 
-  private static UnaryOperator<TokenStream> wordFilter(
-      String type, Options options, Analyzer before) {
+  private static UnaryOperator<TokenStream> wordFilter(String type, Options options) {
     return switch (type) {
       case "stop" -> {
         var words = Languages.stopWords(options, "_english_");
@@ -108,9 +123,6 @@ final class TokenFilters {
         yield in -> new LengthFilter(in, min, max);
       }
       case "remove_duplicates" -> RemoveDuplicatesTokenFilter::new;
-      case "flatten_graph" -> FlattenGraphFilter::new;
-      case "edge_ngram", "ngram" -> grams(options, type.equals("edge_ngram"));
-      case "synonym", "synonym_graph" -> synonyms(options, before, type.equals("synonym_graph"));
       default -> throw options.unsupported("type", type);
     };
   }
@@ -128,7 +140,8 @@ final class TokenFilters {
 
   @SuppressWarnings("deprecation") // OpenSearch's "synonym" is Lucene's older, graphless filter.
   private static UnaryOperator<TokenStream> synonyms(
-      Options options, Analyzer before, boolean graph) {
+      Options options, Analyzer before, boolean graph, boolean stored) {
+    boolean lenient = options.flag("lenient", false) || stored;
     Budget building = Budget.current();
     var parser =
         new SolrSynonymParser(true, options.flag("expand", true), before) {
@@ -137,10 +150,23 @@ final class TokenFilters {
           public void add(CharsRef input, CharsRef output, boolean keepsInput) {
             building.step(1 + ((long) input.length + output.length) / 8);
             building.make(SYNONYM_PAIR_BYTES);
-            super.add(input, output, keepsInput);
+            if (!lenient || (input.length > 0 && output.length > 0)) {
+              super.add(input, output, keepsInput);
+            }
+          }
+
+          @Override
+          public CharsRef analyze(String text, CharsRefBuilder reuse) throws IOException {
+            try {
+              return super.analyze(text, reuse);
+            } catch (IllegalArgumentException e) {
+              if (lenient) {
+                return new CharsRef();
+              }
+              throw e;
+            }
           }
         };
-    options.allowOnly("lenient", "false");
     try {
       parser.parse(new StringReader(String.join("\n", options.texts("synonyms"))));
       SynonymMap map = parser.build();

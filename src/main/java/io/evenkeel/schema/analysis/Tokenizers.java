@@ -65,8 +65,12 @@ final class Tokenizers {
     };
   }
 
-  static UnaryOperator<Reader> charFilter(Options options) {
+  static Chain.CharStep charFilter(Options options) {
     String type = options.text("type");
+    return new Chain.CharStep(charFilter(type, options), !type.equals("html_strip"));
+  }
+
+  private static UnaryOperator<Reader> charFilter(String type, Options options) {
     return switch (type) {
       case "html_strip" -> {
         Set<String> kept = Set.copyOf(options.texts("escaped_tags"));

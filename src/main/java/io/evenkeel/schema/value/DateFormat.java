@@ -35,7 +35,10 @@ public final class DateFormat {
       throw new IllegalArgumentException(
           "a date format is limited to " + MAX_LENGTH + " characters");
     }
-    var spellings = Stream.of(name.split("\\|\\|", -1)).map(DateSpelling::named).toList();
+    // A leading 8 once asked Elasticsearch for java.time's patterns, and is still in old mappings.
+    String parts = name.replaceFirst("^8(?=[\\s\\[]*[A-Za-z])", "");
+    var spellings =
+        Stream.of(parts.split("\\|\\|", -1)).map(String::trim).map(DateSpelling::named).toList();
     return new DateFormat(name, spellings, spellings.getFirst());
   }
 

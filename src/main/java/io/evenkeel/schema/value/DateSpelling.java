@@ -3,6 +3,7 @@ package io.evenkeel.schema.value;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneId;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,13 @@ sealed interface DateSpelling permits PlainIso, DateSpelling.Epoch, CalendarSpel
   String print(long millis, ZoneId zone);
 
   static DateSpelling named(String name) {
-    String plain = name.startsWith("strict_") ? name.substring("strict_".length()) : name;
-    boolean strict = !plain.equals(name);
+    // Old mappings have the names in camel case, as in dateOptionalTime.
+    String snake =
+        name.matches("[a-z]+([A-Z][a-z]+)+")
+            ? name.replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT)
+            : name;
+    boolean strict = snake.startsWith("strict_");
+    String plain = strict ? snake.substring("strict_".length()) : snake;
     return switch (plain) {
       case "epoch_millis" -> new Epoch(0);
       case "epoch_second" -> new Epoch(3);
