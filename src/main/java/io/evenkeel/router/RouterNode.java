@@ -35,6 +35,7 @@ import io.evenkeel.rest.index.Analyze;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Inspection;
 import io.evenkeel.rest.index.Redefine;
+import io.evenkeel.rest.index.Upkeep;
 import io.evenkeel.rest.search.ByQuery;
 import io.evenkeel.rest.search.DressRehearsal;
 import io.evenkeel.rest.search.MockSearches;
@@ -192,6 +193,7 @@ public final class RouterNode implements AutoCloseable {
                 Identity.routes(cluster, node.name()),
                 new Admin(indexes, coordination, refresher).routes(),
                 new Redefine(indexes, coordination, tasks, InstantSource.system()).routes(),
+                new Upkeep(indexes, coordination, tasks).routes(),
                 new Inspection(indexes).routes(),
                 new Aliases(indexes, coordination).routes(),
                 new Analyze(indexes).routes(),

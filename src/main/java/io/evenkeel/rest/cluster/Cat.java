@@ -45,7 +45,9 @@ public record Cat(Coordination coordination, Searcher searcher) {
   private static Route table(String name, Function<Params, Table> table) {
     return Route.blocking(
             name, Role.READ, request -> table.apply(request.params()).render(request.params()))
-        .params(Table.PARAMETERS);
+        .params(Table.PARAMETERS)
+        .params("bytes", "time", "local") // No column is a size or a duration.
+        .params(Coordination.TIMEOUT_PARAMETERS);
   }
 
   private Table health() {
@@ -148,7 +150,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
                     index.name(),
                     index.uuid(),
                     map.groups().size(),
-                    coordination.cluster().groupSize() - 1,
+                    searcher.indexes().replicas(),
                     searcher.count(index).handle((count, _) -> count == null ? "" : count).join()));
     return table;
   }

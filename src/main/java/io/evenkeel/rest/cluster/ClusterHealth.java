@@ -47,6 +47,9 @@ public final class ClusterHealth {
                 "wait_for_nodes",
                 "wait_for_no_relocating_shards",
                 "wait_for_no_initializing_shards",
+                "wait_for_active_shards",
+                "wait_for_events", // No change waits in a queue.
+                "expand_wildcards",
                 "timeout",
                 "local",
                 "level")
@@ -74,9 +77,13 @@ public final class ClusterHealth {
             params.choice("wait_for_status", "red", "yellow", "green").toUpperCase(Locale.ROOT));
     boolean noneRelocating = params.flag("wait_for_no_relocating_shards", false);
     boolean noneInitializing = params.flag("wait_for_no_initializing_shards", false);
+    boolean allActive = params.get("wait_for_active_shards", "").equals("all");
+    int active = allActive ? 0 : params.count("wait_for_active_shards", 0, Integer.MAX_VALUE);
     Predicate<ClusterMap> ofMap =
         nodesCondition(params.get("wait_for_nodes", ">=0"))
             .and(map -> hasIndex(map, params))
+            .and(map -> active == 0 || Copies.of(map).active() >= active)
+            .and(map -> !allActive || Copies.of(map).activePercent() == 100)
             .and(map -> !noneRelocating || Copies.of(map).relocating() == 0)
             .and(map -> !noneInitializing || Copies.of(map).initializing() == 0);
     return checkup -> checkup.health().status().atLeast(status) && ofMap.test(checkup.map());

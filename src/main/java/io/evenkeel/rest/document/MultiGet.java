@@ -6,6 +6,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Errors;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.query.render.SourceFilter;
@@ -32,6 +34,9 @@ final class MultiGet {
   /** The {@code position} is that of the id among the distinct ones asked of its index. */
   private record Wanted(String index, String id, int position, SourceFilter filter) {}
 
+  /** How OpenSearch's Java classes write that no version is asked for. */
+  private static final String ANY_VERSION = "-3";
+
   private final List<Wanted> wanted = new ArrayList<>();
   private final Map<String, Map<String, Integer>> positionsByIndex = new HashMap<>();
 
@@ -41,7 +46,7 @@ final class MultiGet {
     ObjectNode body = request.requiredJson();
     Invalid.refuseUnknownFields("[mget]", body, Set.of("docs", "ids"));
     String index = request.params().get("index");
-    SourceFilter filter = SourceFilter.fromParameters(request.params().values());
+    SourceFilter filter = Reads.shown(request.params());
     var get = new MultiGet();
     for (Map.Entry<String, JsonNode> field : body.properties()) {
       if (!field.getValue().isArray()) {
@@ -62,7 +67,14 @@ final class MultiGet {
   }
 
   private void addDoc(JsonNode doc, @Nullable String index, SourceFilter filter) {
-    Invalid.refuseUnknownFields("[docs]", doc, Set.of("_index", "_id", "_source"));
+    if (doc instanceof ObjectNode fields) {
+      fields.properties().removeIf(field -> field.getValue().isNull());
+    }
+    Invalid.refuseUnknownFields(
+        "[docs]", doc, Set.of("_index", "_id", "_source", "routing", "version", "version_type"));
+    Params params = Json.scalars(doc);
+    params.choice("version", ANY_VERSION);
+    Action.versionType(params);
     add(
         doc.hasNonNull("_index") ? doc.get("_index").asText() : index,
         doc.path("_id"),

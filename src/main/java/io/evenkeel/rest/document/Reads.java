@@ -46,12 +46,21 @@ public final class Reads {
 
   public List<Route> routes() {
     return List.of(
-        route("get", this::get).on("GET", "/{index}/_doc/{id}").params("version", "version_type"),
+        route("get", request -> get(request.params(), shown(request.params())))
+            .on("GET", "/{index}/_doc/{id}")
+            .params("version", "version_type", "stored_fields"),
+        route(
+                "exists",
+                request ->
+                    get(request.params(), SourceFilter.fromParameters(request.params().values())))
+            .on("HEAD", "/{index}/_doc/{id}")
+            .params("version", "version_type", "stored_fields"),
         route("get_source", this::source)
             .on("GET", "/{index}/_source/{id}")
             .params("version", "version_type"),
         route("mget", request -> MultiGet.parse(request).answer(this))
             .on("GET POST", "/_mget", "/{index}/_mget")
+            .params("stored_fields")
             .body(Limits.JSON_BODY_BYTES));
   }
 
@@ -61,6 +70,7 @@ public final class Reads {
             Role.READ,
             request -> refreshIfAsked(request.params()).thenCompose(_ -> handler.handle(request)))
         .params("preference", "realtime", "refresh")
+        .params("routing") // The id alone finds a listing.
         .params(SourceFilter.PARAMETERS);
   }
 
@@ -74,9 +84,15 @@ public final class Reads {
     return params.flag("refresh", false) ? refresher.all(List.of()) : completedFuture(Shards.NONE);
   }
 
-  private CompletableFuture<RestResponse> get(RestRequest request) {
-    Params params = request.params();
-    SourceFilter filter = SourceFilter.fromParameters(params.values());
+  /** What is shown of a source. To ask for no stored fields is to ask for none of it. */
+  static SourceFilter shown(Params params) {
+    params.choice("stored_fields", "_none_");
+    return params.has("stored_fields") && SourceFilter.PARAMETERS.stream().noneMatch(params::has)
+        ? SourceFilter.NONE
+        : SourceFilter.fromParameters(params.values());
+  }
+
+  private CompletableFuture<RestResponse> get(Params params, SourceFilter filter) {
     return readOne(params)
         .thenApply(
             read -> {

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 /** The endpoints that write listings by id. */
 public final class Writes {
   private static final List<String> COMMON =
-      List.of("refresh", "timeout", "wait_for_active_shards", "require_alias");
+      List.of("refresh", "timeout", "wait_for_active_shards", "require_alias", "pipeline");
   private static final List<String> CONDITIONS =
       List.of("if_seq_no", "if_primary_term", "version", "version_type");
 
@@ -121,7 +121,8 @@ public final class Writes {
 
   /** Checks the parameters that clients send with any write, and that change nothing here. */
   public static void checkIdleParameters(Params params) {
-    params.choice("wait_for_active_shards", "1", "2"); // No write is acknowledged with fewer.
+    params.choice("wait_for_active_shards", "1", "0", "2"); // No write is acknowledged with fewer.
+    params.choice("pipeline", "_none");
     params.duration("timeout", Duration.ZERO);
   }
 

@@ -47,10 +47,12 @@ public final class Admin {
             .params(IndexExpression.PARAMETERS),
         change("put_mapping", this::putMapping)
             .on("PUT POST", "/{index}/_mapping", "/{index}/_mappings")
+            .params("write_index_only")
             .params(IndexExpression.PARAMETERS)
             .body(Limits.JSON_BODY_BYTES),
         change("put_settings", this::putSettings)
             .on("PUT", "/_settings", "/{index}/_settings")
+            .params("flat_settings", "preserve_existing")
             .params(IndexExpression.PARAMETERS)
             .body(Limits.JSON_BODY_BYTES),
         Route.blocking("refresh", Role.WRITE, this::refresh)
@@ -94,6 +96,7 @@ public final class Admin {
   }
 
   private RestResponse putMapping(RestRequest request) {
+    request.params().choice("write_index_only", "false");
     ObjectNode mappings = request.requiredJson();
     List<OpenIndex> selected = selectLatest(request);
     if (selected.isEmpty()) {
@@ -108,6 +111,7 @@ public final class Admin {
 
   /** Load scripts turn refreshes and replicas off and on again. Only such settings are taken. */
   private RestResponse putSettings(RestRequest request) {
+    request.params().choice("preserve_existing", "false");
     ObjectNode body = request.requiredJson();
     JsonNode settings = body.size() == 1 && body.has("settings") ? body.get("settings") : body;
     if (settings.isEmpty()) {

@@ -23,9 +23,9 @@ public record IndexExpression(
     boolean allowNone,
     boolean expands,
     boolean throughAliases) {
-  /** The URL parameters that {@link #of} reads. */
+  /** The URL parameters that {@link #of} reads, and one for frozen indexes, which do not exist. */
   public static final List<String> PARAMETERS =
-      List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
+      List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled");
 
   private static final Set<String> STATES = Set.of("all", "open", "closed", "hidden", "none");
   private static final List<String> ALL = List.of("*");

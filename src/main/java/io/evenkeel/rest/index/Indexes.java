@@ -45,6 +45,17 @@ public final class Indexes {
     return catalogOf(coordination.map());
   }
 
+  /**
+   * How many copies of every listing the cluster keeps beside the first, whatever was asked for.
+   */
+  public int replicas() {
+    return coordination.map().groups().stream()
+            .mapToInt(group -> group.members().size())
+            .min()
+            .orElse(coordination.cluster().groupSize())
+        - 1;
+  }
+
   public Catalog catalogOf(ClusterMap map) {
     Catalog last = known;
     if (!last.infos().equals(map.indexes())) {

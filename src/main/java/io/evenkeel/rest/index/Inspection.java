@@ -13,6 +13,9 @@ import java.util.function.BiFunction;
 
 /** The endpoints that show indexes' mappings and settings. */
 public final class Inspection {
+  private static final List<String> SETTINGS_PARAMETERS =
+      List.of("flat_settings", "include_defaults");
+
   private final Indexes indexes;
 
   public Inspection(Indexes indexes) {
@@ -21,20 +24,22 @@ public final class Inspection {
 
   public List<Route> routes() {
     return List.of(
-        route("get_index", Inspection::whole).on("GET", "/{index}").params("flat_settings"),
-        common(Route.blocking("index_exists", Role.READ, this::exists)).on("HEAD", "/{index}"),
+        route("get_index", this::whole).on("GET", "/{index}").params(SETTINGS_PARAMETERS),
+        common(Route.blocking("index_exists", Role.READ, this::exists))
+            .on("HEAD", "/{index}")
+            .params(SETTINGS_PARAMETERS),
         common(Route.blocking("index_state", Role.READ, this::state))
             .on("GET", "/_cluster/state/metadata", "/_cluster/state/metadata/{index}"),
         route("get_mapping", (index, _) -> mappings(index))
             .on("GET", "/_mapping", "/_mappings", "/{index}/_mapping", "/{index}/_mappings"),
-        route("get_settings", Inspection::settings)
+        route("get_settings", this::settings)
             .on(
                 "GET",
                 "/_settings",
                 "/_settings/{name}",
                 "/{index}/_settings",
                 "/{index}/_settings/{name}")
-            .params("flat_settings"));
+            .params(SETTINGS_PARAMETERS));
   }
 
   private Route route(String name, BiFunction<OpenIndex, Params, ObjectNode> describe) {
@@ -87,7 +92,7 @@ public final class Inspection {
     return RestResponse.ok(state);
   }
 
-  private static ObjectNode whole(OpenIndex index, Params params) {
+  private ObjectNode whole(OpenIndex index, Params params) {
     ObjectNode whole = Json.object().set("aliases", index.schema().aliases());
     whole.setAll(mappings(index));
     whole.setAll(settings(index, params));
@@ -98,10 +103,10 @@ public final class Inspection {
     return Json.object().set("mappings", index.schema().mappings());
   }
 
-  private static ObjectNode settings(OpenIndex index, Params params) {
-    return Json.object()
-        .set(
-            "settings",
-            Settings.of(index, params.names("name"), params.flag("flat_settings", false)));
+  private ObjectNode settings(OpenIndex index, Params params) {
+    boolean flat = params.flag("flat_settings", false);
+    ObjectNode shown = Json.object();
+    shown.set("settings", Settings.of(index, indexes.replicas(), params.names("name"), flat));
+    return params.flag("include_defaults", false) ? shown.set("defaults", Json.object()) : shown;
   }
 }

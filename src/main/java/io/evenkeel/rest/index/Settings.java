@@ -11,10 +11,11 @@ final class Settings {
   private Settings() {}
 
   /** Those whose dotted name matches a pattern, or all if there is none. */
-  static ObjectNode of(OpenIndex index, List<String> patterns, boolean flat) {
-    ObjectNode own = Json.object().put("number_of_shards", "1").put("number_of_replicas", "1");
+  static ObjectNode of(OpenIndex index, int replicas, List<String> patterns, boolean flat) {
+    ObjectNode own = Json.object().put("number_of_shards", "1");
     own.setAll((ObjectNode) index.schema().settings());
-    own.put("provided_name", index.name())
+    own.put("number_of_replicas", Integer.toString(replicas))
+        .put("provided_name", index.name())
         .put("creation_date", Long.toString(index.info().createdMillis()))
         .put("uuid", index.uuid());
     ObjectNode all = flatten(Json.object().set("index", own));

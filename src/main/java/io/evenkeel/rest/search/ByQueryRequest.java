@@ -6,6 +6,7 @@ import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.parse.QueryParser;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.document.Destination;
@@ -61,13 +62,15 @@ record ByQueryRequest(
           "scroll",
           "slices",
           "requests_per_second",
+          "request_cache",
+          "search_type",
+          "search_timeout",
+          "stats",
+          "pipeline",
           "refresh",
           "timeout",
           "wait_for_active_shards",
           "wait_for_completion");
-
-  private static final List<String> CLAUSES =
-      List.of("query", "must", "filter", "should", "must_not");
 
   private static final int DEFAULT_PAGE = 1_000;
 
@@ -78,12 +81,14 @@ record ByQueryRequest(
         body,
         kind == Kind.REINDEX
             ? Set.of("source", "dest", "conflicts", "max_docs")
-            : Set.of("query", "conflicts", "max_docs"));
+            : Set.of("query", "conflicts", "max_docs", "size", "_source"));
     Params inBody = Json.scalars(body);
     refuseTwoLimits(inBody, request.params());
     var values = new HashMap<>(inBody.values());
     values.putAll(request.params().values());
-    if (kind != Kind.REINDEX) {
+    if (kind == Kind.UPDATE && !SourceFilter.parse(body.get("_source")).equals(SourceFilter.ALL)) {
+      throw Invalid.request("[_source] is not supported in this context");
+    } else if (kind != Kind.REINDEX) {
       if (kind == Kind.DELETE && !body.has("query") && !values.containsKey("q")) {
         throw Invalid.request("query is missing");
       }
@@ -100,9 +105,6 @@ record ByQueryRequest(
     if (indexes.isEmpty()) {
       throw Invalid.request("use _all if you really want to copy from all existing indexes");
     }
-    if (source.hasNonNull("size")) {
-      values.put("scroll_size", source.get("size").asText());
-    }
     return parse(
         kind,
         IndexExpression.of(indexes),
@@ -117,11 +119,20 @@ record ByQueryRequest(
       @Nullable Destination destination,
       ObjectNode body,
       Map<String, String> values) {
-    refuseNullQueries(body);
+    String nullClause = QueryParser.nullClause(body);
+    if (nullClause != null) {
+      throw Invalid.request("[" + nullClause + "] is null");
+    }
+    if (body.hasNonNull("size")) {
+      values.putIfAbsent("scroll_size", body.get("size").asText()); // It is a page's, not a limit.
+    }
     var params = new Params(values);
     Writes.checkIdleParameters(params);
     params.duration("scroll", Duration.ZERO); // Nothing is held between pages.
-    params.choice("slices", "1", "auto"); // Each page is written to all servers at once anyway.
+    // Each page is written to all servers at once, however many slices are asked for.
+    if (!params.get("slices", "auto").equals("auto") && params.number("slices", 1) < 1) {
+      throw ApiException.badRequest("[slices] must be a positive integer or the string \"auto\"");
+    }
     int maxDocs = params.count("max_docs", Integer.MAX_VALUE, Integer.MAX_VALUE);
     int pageSize = Math.max(1, params.count("scroll_size", DEFAULT_PAGE, SearchParser.MAX_WINDOW));
     ObjectNode search =
@@ -150,16 +161,6 @@ record ByQueryRequest(
       throw ApiException.badRequest(
           "[max_docs] set to two different values [" + stated + "] and [" + used + "]");
     }
-  }
-
-  /** The parser takes a null for a clause that was left out, which matches more listings. */
-  private static void refuseNullQueries(JsonNode json) {
-    for (String clause : CLAUSES) {
-      if (json.path(clause).isNull()) {
-        throw Invalid.request("[" + clause + "] is null");
-      }
-    }
-    json.forEach(ByQueryRequest::refuseNullQueries);
   }
 
   String description() {

@@ -53,7 +53,9 @@ final class MultiSearch {
   private static final int HITS_AT_ONCE = 10 * SEARCHES_AT_ONCE;
 
   private static final Set<String> HEADER_FIELDS =
-      Stream.concat(Searcher.PARAMETERS.stream(), Stream.of("index")).collect(Collectors.toSet());
+      Stream.of(Searcher.PARAMETERS, Searches.IDLE_PARAMETERS, List.of("index"))
+          .flatMap(List::stream)
+          .collect(Collectors.toSet());
 
   private final RestRequest request;
   private final SearchLog log;

@@ -26,6 +26,16 @@ public final class Searches {
 
   private static final int BYTES_PER_BUCKET = 32;
 
+  /** These tune how OpenSearch reaches an index's shards. Here each index acts as one shard. */
+  static final List<String> IDLE_PARAMETERS =
+      List.of(
+          "routing",
+          "batched_reduce_size",
+          "ccs_minimize_roundtrips",
+          "max_concurrent_shard_requests",
+          "pre_filter_shard_size",
+          "stats");
+
   private final Searcher searcher;
   private final SearchLog log;
 
@@ -39,6 +49,7 @@ public final class Searches {
         Route.of("search", Role.READ, this::search)
             .on("GET POST", "/_search", "/{index}/_search")
             .params(Searcher.PARAMETERS)
+            .params(IDLE_PARAMETERS)
             .params(Answer.Style.PARAMETERS)
             .params(SearchParser.PARAMETERS)
             .params("scroll")
@@ -47,11 +58,13 @@ public final class Searches {
         Route.of("count", Role.READ, this::count)
             .on("GET POST", "/_count", "/{index}/_count")
             .params(Searcher.PARAMETERS)
+            .params(IDLE_PARAMETERS)
             .params(SearchParser.QUERY_PARAMETERS)
             .body(SearchParser.MAX_BODY_BYTES),
         Route.blocking("msearch", Role.READ, this::multiSearch)
             .on("GET POST", "/_msearch", "/{index}/_msearch")
             .params(Searcher.PARAMETERS)
+            .params(IDLE_PARAMETERS)
             .params(Answer.Style.PARAMETERS)
             .params("max_concurrent_searches")
             .body(Limits.MULTI_SEARCH_BYTES));
