@@ -13,6 +13,7 @@ import io.evenkeel.runtime.CallException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Lateness;
 import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.RetryBudget;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,10 +72,11 @@ final class Ask {
   private Request<Reply> request() {
     if (units.getFirst() instanceof Unit.Range range) {
       List<Integer> owners = range.owners();
-      return new AskRange(gather.frame, glossary.known(), owners.getFirst(), owners.getLast());
+      return new AskRange(
+          gather.frameToSend(), glossary.known(), owners.getFirst(), owners.getLast());
     }
     List<Share> shares = units.stream().map(unit -> ((Unit.Single) unit).share()).toList();
-    return new AskShares(gather.frame, glossary.known(), shares);
+    return new AskShares(gather.frameToSend(), glossary.known(), shares);
   }
 
   /** Whether its outcome is undecided, and can still count. */
@@ -120,14 +122,29 @@ final class Ask {
       peers.get(server).overdueAtNanos = peers.loop.nowNanos();
       debt = gather.frame.costly() ? null : peers.lateness.overdue(address, false);
     }
-    // Older frames get at the budget first, and hopeless ones can keep it empty for seconds.
-    boolean mustAsk = attempt.parent() == null && gather.isStuck(ageNanos);
-    if (second == null && (mustAsk || peers.lateness.budget().allows(allowancesTaken))) {
-      HEDGED.inc(units.getFirst().owners().size());
+    int owners = units.getFirst().owners().size();
+    double weight = owners * gather.weight;
+    if (second == null && isAffordable(weight, ageNanos, allowancesTaken)) {
+      HEDGED.inc(owners);
       second = new Attempt(gather, this);
       // About half of a request's cost is fixed, and half follows its shares.
-      peers.lateness.budget().spend((1 + second.start(units)) / 2.0);
+      peers.budget.spend(weight * (1 + second.start(units)) / 2.0);
     }
+  }
+
+  /**
+   * While the servers have no time to spare, a peer that answers pings is late only because it has
+   * a queue, and asking twice would lengthen the others'. Otherwise older frames get at the budget
+   * first, and hopeless ones can keep it empty for seconds, so a stuck request has a reserve.
+   */
+  private boolean isAffordable(double weight, long ageNanos, double allowancesTaken) {
+    RetryBudget budget = peers.budget;
+    if (peers.credit.grant(peers.loop.nowNanos()).isSaturated()
+        && !peers.lateness.isSilent(address)) {
+      return budget.hasEarned(weight);
+    }
+    boolean stuck = attempt.parent() == null && gather.isStuck(ageNanos);
+    return stuck ? budget.allowsForStuck() : budget.allows(allowancesTaken);
   }
 
   private void ended(@Nullable Reply got, @Nullable Throwable failure) {
@@ -136,6 +153,7 @@ final class Ask {
     }
     if (got != null) {
       peers.maps.heard(address, got.newestMap());
+      peers.heard(server, got.load());
       if (!got.isRefusal()) {
         gather.answered(server, gather.ageNanos() - sentAtNanos, debt != null);
       }

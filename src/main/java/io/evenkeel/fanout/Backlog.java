@@ -21,16 +21,26 @@ final class Backlog {
   /**
    * Jobs that stay together: one search, or at a relay one router's frame.
    *
+   * @param searches as {@link Frame#searches}
    * @param asOf the oldest version of the map that will do
    * @param answered gets the merged frame, and the place in it of each of the jobs
    * @param expired runs instead, if the deadline passes before they are sent
    */
   record Ticket(
       List<PackedJob> jobs,
+      int searches,
       ClusterMap asOf,
       long deadlineNanos,
       BiConsumer<Merged, int[]> answered,
-      Runnable expired) {}
+      Runnable expired) {
+    private long bytes() {
+      long bytes = 0;
+      for (PackedJob job : jobs) {
+        bytes += job.heapBytes();
+      }
+      return bytes;
+    }
+  }
 
   /**
    * Tickets that agree on this can share a frame.
@@ -54,6 +64,7 @@ final class Backlog {
     private final List<PackedJob> distinct = new ArrayList<>();
     private final Map<PackedJob, Integer> placeOf = new HashMap<>();
     private long waitNanos;
+    int searches;
 
     private Batch(Kind kind) {
       this.kind = kind;
@@ -73,6 +84,7 @@ final class Backlog {
         }
       }
       tickets.add(ticket);
+      searches += ticket.searches;
       asOf = ticket.asOf.version() >= asOf.version() ? ticket.asOf : asOf;
       places.add(own);
       waitNanos = Math.max(waitNanos, ticket.deadlineNanos - nowNanos);
@@ -106,16 +118,22 @@ final class Backlog {
 
   private final SequencedMap<Kind, Deque<Ticket>> waiting = new LinkedHashMap<>();
   private int jobs;
+  private long bytes;
 
   /** Returns how many jobs waited before. */
   synchronized int add(Kind kind, Ticket ticket) {
     waiting.computeIfAbsent(kind, _ -> new ArrayDeque<>()).add(ticket);
     jobs += ticket.jobs.size();
+    bytes += ticket.bytes();
     return jobs - ticket.jobs.size();
   }
 
   synchronized int size() {
     return jobs;
+  }
+
+  synchronized long bytes() {
+    return bytes;
   }
 
   synchronized int kinds() {
@@ -129,6 +147,7 @@ final class Backlog {
     var batch = new Batch(oldest.getKey());
     while (!tickets.isEmpty() && batch.size() < most) {
       jobs -= tickets.element().jobs.size();
+      bytes -= tickets.element().bytes();
       batch.add(tickets.remove(), nowNanos);
     }
     if (!tickets.isEmpty()) {

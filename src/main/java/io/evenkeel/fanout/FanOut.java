@@ -44,7 +44,7 @@ public final class FanOut {
   public FanOut(Loop loop, Calls calls, MapSource maps, Lane lane, int directOwners) {
     this.loop = loop;
     this.lane = lane;
-    peers = new Peers(loop, calls, maps);
+    peers = new Peers(loop, calls, maps, lane);
     units = new Units(calls.self(), directOwners);
     pace = new Pace(lane, loop.nowNanos());
   }
@@ -57,6 +57,11 @@ public final class FanOut {
   /** How many owners the last search of the whole cluster was for. */
   public int lastOwners() {
     return lastOwners;
+  }
+
+  /** This node's part of the servers' time. */
+  public Credit credit() {
+    return peers.credit;
   }
 
   /** How each server has done for this node. */
@@ -81,6 +86,7 @@ public final class FanOut {
         new Backlog.Kind(scope, indexId, 0),
         new Backlog.Ticket(
             List.of(PackedJob.of(job)),
+            1,
             asOf,
             deadlineNanos,
             (merged, places) -> unpack(job, merged, places[0], pay, answer),
@@ -109,8 +115,8 @@ public final class FanOut {
     return new Answer(Partial.EMPTY, false, owners.size(), new Coverage(owners, false, 0, -1));
   }
 
-  int waitingJobs() {
-    return backlog.size();
+  long waitingBytes() {
+    return backlog.bytes();
   }
 
   /** Only the first job of a frame wakes the loop, and the one that fills it. */
@@ -151,7 +157,9 @@ public final class FanOut {
     if (batch.kind.scope().equals(Scope.ALL)) {
       lastOwners = Math.max(1, cut.owners().size());
     }
-    Pace.Flight flight = pace.sent(loop.nowNanos(), batch.size(), batch.waitNanos());
+    Pace.Flight flight =
+        pace.sent(
+            loop.nowNanos(), batch.size(), batch.waitNanos(), peers.credit.grant(loop.nowNanos()));
     var gather = new Gather(peers, lane, batch, cut, flight, this::sendSoon);
     if (out.isEmpty()) {
       loop.schedule(TICK, this::tick);
@@ -162,6 +170,7 @@ public final class FanOut {
 
   private void tick() {
     List.copyOf(out).forEach(Gather::check);
+    peers.updateCredit();
     sendSoon();
     out.removeIf(gather -> gather.done);
     if (!out.isEmpty()) {

@@ -11,6 +11,8 @@ import java.util.List;
  * @param sender who has that version, for a server that lacks it
  * @param costly whether they run apart from the cheap ones, see {@link Lane}
  * @param waitNanos for how long after its arrival somebody may still be waiting for the answers
+ * @param searches how many searches the jobs stand for, since equal ones travel once
+ * @param demand the sender's, or that of the routers that it relays for
  * @param packedJobs one {@link PackedJob} after another
  */
 record Frame(
@@ -19,7 +21,14 @@ record Frame(
     long indexId,
     boolean costly,
     long waitNanos,
+    int searches,
+    Demand demand,
     byte[] packedJobs) {
+  /** The same frame for a later request. */
+  Frame askedAgain(long leftNanos) {
+    return new Frame(sender, mapVersion, indexId, costly, leftNanos, searches, demand, packedJobs);
+  }
+
   List<PackedJob> jobs() {
     List<PackedJob> jobs = new ArrayList<>();
     for (var in = new ByteReader(packedJobs); in.remaining() > 0; ) {

@@ -26,6 +26,9 @@ final class Gather {
   /** A cheap request that has nothing to be measured against is overdue after this. */
   private static final long STUCK_NANOS = Duration.ofMillis(750).toNanos();
 
+  /** A frame that takes a server longer than this counts as several. */
+  private static final double USUAL_WORK_SECONDS = 0.01;
+
   /** So much of a reply takes no room for each job. The limit on waiting searches bounds that. */
   private static final int FREE_BYTES_PER_JOB = 1024;
 
@@ -33,6 +36,10 @@ final class Gather {
   final Frame frame;
   final Units.Cut cut;
   final Set<Address> relieved;
+
+  /** What one server's work on this frame counts for in the budget for asking twice. */
+  final double weight;
+
   private final Backlog.Batch batch;
   private final Pace.Flight flight;
   private final Runnable whenRoom;
@@ -71,16 +78,24 @@ final class Gather {
             batch.kind.indexId(),
             lane == Lane.COSTLY,
             batch.waitNanos(),
+            batch.searches,
+            peers.credit.demand(peers.loop.nowNanos()),
             batch.packedJobs());
     startNanos = peers.watched.nowNanos();
     deadlineNanos = peers.loop.nowNanos() + batch.waitNanos();
+    weight = Math.max(1, batch.searches / peers.credit.load().capacity() / USUAL_WORK_SECONDS);
     relieved = peers.toRelieve(cut);
     root = new Attempt(this, null);
   }
 
   void start() {
     firstRequests = root.start(cut.units());
-    peers.lateness.budget().earn(firstRequests);
+    peers.budget.earn(weight * cut.owners().size());
+  }
+
+  /** The frame for a request that leaves now, with the time that is left. */
+  Frame frameToSend() {
+    return firstRequests == 0 ? frame : frame.askedAgain(deadlineNanos - peers.loop.nowNanos());
   }
 
   /** Call it every few milliseconds. */

@@ -1,12 +1,14 @@
 package io.evenkeel.fanout;
 
+import java.time.Duration;
+
 /**
  * Cheap and costly searches share no queue, frame, connection or thread, because a frame is as slow
  * as all its plans together. The router chooses.
  */
 public enum Lane {
-  CHEAP(256, 3),
-  COSTLY(16, 2);
+  CHEAP(256, 3, Duration.ofMillis(100)),
+  COSTLY(16, 2, Duration.ofSeconds(1));
 
   /** A frame with this many jobs is full. */
   final int jobs;
@@ -14,8 +16,26 @@ public enum Lane {
   /** How many frames may be out that most servers have yet to answer. */
   final int window;
 
-  Lane(int jobs, int window) {
+  private final Duration queue;
+
+  Lane(int jobs, int window, Duration queue) {
     this.jobs = jobs;
     this.window = window;
+    this.queue = queue;
+  }
+
+  /** How much of the servers' time all routers together may have in hand during an overload. */
+  public Duration queue() {
+    return queue;
+  }
+
+  /** Short enough for an overload to show before it has queued much more than that. */
+  Duration demandWindow() {
+    return queue.multipliedBy(5).dividedBy(2);
+  }
+
+  /** Long enough for a pause not to look like a slower server. */
+  Duration capacityWindow() {
+    return queue.multipliedBy(20);
   }
 }

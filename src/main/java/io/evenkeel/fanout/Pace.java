@@ -11,10 +11,13 @@ import java.time.Duration;
  * <p>Much of a small frame's cost is waking every server, and frames that left at once would shrink
  * until that had used up all spare CPU. So they leave twice as far apart as they take, which leaves
  * servers room for their other work and adds little to a quick search. While no search overlaps
- * another, none waits.
+ * another, none waits. The busier the servers and the more askers share them, the longer the gap.
  */
 final class Pace {
   private static final long LONGEST_GAP_NANOS = Duration.ofMillis(15).toNanos();
+
+  /** How far apart all askers' frames together reach a server that has no time to spare. */
+  private static final double SERVERS_GAP_NANOS = 2.5e6;
 
   /** Nor is a gap longer than this part of the time that searches are willing to wait. */
   private static final int GAPS_PER_WAIT = 5;
@@ -49,6 +52,7 @@ final class Pace {
   private long sent;
   private long passed;
   private long gapNanos;
+  private long leastGapNanos;
   private long sentAtNanos;
   private long overlappedAtNanos;
 
@@ -68,10 +72,13 @@ final class Pace {
     } else if (nowNanos - overlappedAtNanos >= OVERLAP_REMEMBERED_NANOS) {
       return 0;
     }
-    return Math.max(0, gapNanos - (nowNanos - sentAtNanos));
+    return Math.max(0, Math.max(gapNanos, leastGapNanos) - (nowNanos - sentAtNanos));
   }
 
-  Flight sent(long nowNanos, int searches, long waitNanos) {
+  Flight sent(long nowNanos, int searches, long waitNanos, Credit.Grant grant) {
+    double busy = Math.min(1, grant.utilization());
+    double turnNanos = Math.min(SERVERS_GAP_NANOS / grant.part(), lane.queue().toNanos() / 2.0);
+    leastGapNanos = Math.min((long) (busy * busy * turnNanos), waitNanos / GAPS_PER_WAIT);
     gapNanos = Math.min(gapNanos, waitNanos / GAPS_PER_WAIT);
     sentAtNanos = nowNanos;
     overlappedAtNanos = searches > 1 ? nowNanos : overlappedAtNanos;

@@ -58,6 +58,11 @@ final class PackedJob {
     return mostHits;
   }
 
+  /** About what it holds while it waits, its ticket included. */
+  int heapBytes() {
+    return end - start + 256;
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof PackedJob job

@@ -11,6 +11,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Lateness;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.RetryBudget;
 import io.evenkeel.runtime.WatchedClock;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,8 @@ final class Peers {
     long overdueAtNanos;
     long covered;
     double usualNanos;
+    private Load load = Load.UNKNOWN;
+    private long loadAtNanos;
 
     /** The part of all frames that it should sit out. It settles where the server keeps up. */
     private double rest;
@@ -75,17 +78,52 @@ final class Peers {
   final MapSource maps;
   final Lateness lateness;
   final Outages outages;
+  final Credit credit;
+  final RetryBudget budget;
   final AnswerMerger merger = new AnswerMerger();
   final AnswerRoom room = AnswerRoom.ofHeap();
   private final Map<Integer, Peer> byServer = new ConcurrentHashMap<>();
+  private final long loadLastsNanos;
+  private boolean hasNewLoads;
 
-  Peers(Loop loop, Calls calls, MapSource maps) {
+  Peers(Loop loop, Calls calls, MapSource maps, Lane lane) {
     this.loop = loop;
     this.calls = calls;
     this.maps = maps;
     lateness = calls.lateness();
     outages = new Outages(loop, lateness);
     watched = new WatchedClock(loop);
+    budget = new RetryBudget(loop);
+    credit = new Credit(loop, lane);
+    loadLastsNanos = lane.demandWindow().toNanos();
+  }
+
+  /** How many of that many owners may be covered just for being slow. */
+  static int mostRelieved(int owners) {
+    return Math.ceilDiv(owners, OWNERS_PER_RELIEVED);
+  }
+
+  void heard(int server, Load load) {
+    if (load.isKnown()) {
+      Peer peer = get(server);
+      peer.load = load;
+      peer.loadAtNanos = loop.nowNanos();
+      hasNewLoads = true;
+    }
+  }
+
+  /** Passes on what the servers have lately said of their load. */
+  void updateCredit() {
+    long now = loop.nowNanos();
+    if (hasNewLoads) {
+      hasNewLoads = false;
+      credit.heard(
+          Load.ofBottleneck(
+              byServer.values().stream()
+                  .filter(peer -> peer.load.isKnown() && now - peer.loadAtNanos < loadLastsNanos)
+                  .map(peer -> peer.load)
+                  .toList()));
+    }
   }
 
   Peer get(int server) {
@@ -105,7 +143,7 @@ final class Peers {
    * were overdue in the last second. To replace a relay costs nothing, so every late one is.
    */
   Set<Address> toRelieve(Units.Cut cut) {
-    int most = Math.ceilDiv(cut.owners().size(), OWNERS_PER_RELIEVED);
+    int most = mostRelieved(cut.owners().size());
     Set<Address> relieved = lateness.toRelieve(cut.relayed() ? Integer.MAX_VALUE : most);
     byServer.entrySet().stream()
         .filter(each -> each.getValue().rest > 2 * REST_STEP && !cut.relayed())

@@ -29,20 +29,27 @@ final class Protocol {
    *
    * @param leftOut the shares that the answers leave out, which the asker may get elsewhere
    * @param newestMap the answering node's map version, from which the asker may catch up
+   * @param load how busy the server is in the frame's lane, or the relay's range
    */
   record Reply(
       byte[] answers,
       Glossary.Supplement glossary,
       List<Share> leftOut,
       Coverage coverage,
-      long newestMap) {
+      long newestMap,
+      Load load) {
     static Reply refusal(boolean outdated, long newestMap) {
       return new Reply(
           new byte[0],
           Glossary.Supplement.NONE,
           List.of(),
           new Coverage(List.of(), outdated, 0, -1),
-          newestMap);
+          newestMap,
+          Load.UNKNOWN);
+    }
+
+    Reply with(Load newest) {
+      return new Reply(answers, glossary, leftOut, coverage, newestMap, newest);
     }
 
     boolean isRefusal() {

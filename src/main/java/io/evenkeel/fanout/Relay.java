@@ -18,9 +18,6 @@ import java.util.concurrent.CompletableFuture;
  * level.
  */
 public final class Relay {
-  /** Past this many waiting jobs it refuses, and the router asks another relay. */
-  private static final int MOST_WAITING = 16_384;
-
   private final FanOut cheap;
   private final FanOut costly;
   private final MapWait mapWait;
@@ -33,10 +30,7 @@ public final class Relay {
 
   public static Relay serve(Loop loop, Calls calls, MapSource maps) {
     var relay = new Relay(loop, calls, maps);
-    calls.serve(
-        AskRange.class,
-        Runnable::run,
-        ask -> relay.mapWait.asOf(ask.frame(), map -> relay.answer(ask, map)));
+    calls.serve(AskRange.class, Runnable::run, relay::answer);
     return relay;
   }
 
@@ -45,9 +39,21 @@ public final class Relay {
     return cheap.figures();
   }
 
-  private CompletableFuture<Reply> answer(AskRange ask, ClusterMap asOf) {
-    FanOut fanOut = ask.frame().costly() ? costly : cheap;
-    if (fanOut.waitingJobs() > MOST_WAITING) {
+  private CompletableFuture<Reply> answer(AskRange ask) {
+    Frame frame = ask.frame();
+    FanOut fanOut = frame.costly() ? costly : cheap;
+    long deadlineNanos = mapWait.loop().nowNanos() + frame.waitNanos();
+    Credit credit = fanOut.credit();
+    return credit.relayed.serve(
+        frame,
+        () -> mapWait.asOf(frame, map -> submit(ask, fanOut, map, deadlineNanos)),
+        credit::load);
+  }
+
+  /** If too much is waiting it refuses, and the router asks another relay. */
+  private CompletableFuture<Reply> submit(
+      AskRange ask, FanOut fanOut, ClusterMap asOf, long deadlineNanos) {
+    if (fanOut.waitingBytes() >= FrameQueue.MOST_BYTES) {
       return CompletableFuture.completedFuture(mapWait.refusal());
     }
     var reply = new CompletableFuture<Reply>();
@@ -58,8 +64,9 @@ public final class Relay {
             asOf.version()),
         new Backlog.Ticket(
             ask.frame().jobs(),
+            ask.frame().searches(),
             asOf,
-            mapWait.loop().nowNanos() + ask.frame().waitNanos(),
+            deadlineNanos,
             (merged, places) -> reply.complete(reply(ask, merged, places)),
             () -> reply.complete(mapWait.refusal())));
     return reply;
@@ -77,6 +84,7 @@ public final class Relay {
         merged.answers().glossary().beyond(ask.known()),
         merged.leftOut().stream().map(unit -> ((Unit.Single) unit).share()).toList(),
         merged.coverage(),
-        mapWait.maps().current().version());
+        mapWait.maps().current().version(),
+        Load.UNKNOWN);
   }
 }

@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -52,24 +51,27 @@ public final class ShareServer {
           .withoutExemplars()
           .register();
 
-  /** Each asker has only a few frames out, so this is reached only if the threads are stuck. */
-  private static final int MOST_QUEUED_FRAMES = 1024;
-
   /**
    * Where frames run. Costly ones have their own threads, so that cheap ones never wait for them.
+   *
+   * @param each how many frames either of them runs at once
    */
-  public record Threads(Executor cheap, Executor costly) {}
+  public record Threads(Executor cheap, Executor costly, int each) {
+    public Threads(Executor cheap, Executor costly) {
+      this(cheap, costly, 1);
+    }
+  }
 
   /** What one lane has to itself. */
   private record Desk(
-      Executor threads,
-      AtomicInteger queued,
+      FrameQueue queue,
+      Askers askers,
       AtomicReference<Glossary> glossary,
       AtomicReference<SearchWork> work) {
-    Desk(Executor threads) {
+    Desk(Loop loop, Lane lane, Executor threads, int count) {
       this(
-          threads,
-          new AtomicInteger(),
+          new FrameQueue(threads, new CapacityMeter(loop, lane, count)),
+          new Askers(loop, lane),
           new AtomicReference<>(new Glossary()),
           new AtomicReference<>(SearchWork.NONE));
     }
@@ -93,8 +95,8 @@ public final class ShareServer {
     this.index = index;
     this.guard = guard;
     this.mapWait = mapWait;
-    cheap = new Desk(threads.cheap);
-    costly = new Desk(threads.costly);
+    cheap = new Desk(mapWait.loop(), Lane.CHEAP, threads.cheap, threads.each);
+    costly = new Desk(mapWait.loop(), Lane.COSTLY, threads.costly, threads.each);
   }
 
   /**
@@ -114,10 +116,7 @@ public final class ShareServer {
       ShareGuard guard,
       Threads threads) {
     var server = new ShareServer(self, index, guard, new MapWait(loop, maps), threads);
-    calls.serve(
-        AskShares.class,
-        Runnable::run,
-        ask -> server.mapWait.asOf(ask.frame(), map -> server.confirmAndQueue(ask, map)));
+    calls.serve(AskShares.class, Runnable::run, server::receive);
     return server;
   }
 
@@ -125,8 +124,18 @@ public final class ShareServer {
     return (lane == Lane.COSTLY ? costly : cheap).work.get();
   }
 
-  private CompletableFuture<Reply> confirmAndQueue(AskShares ask, ClusterMap asOf) {
-    long deadlineNanos = nowNanos() + ask.frame().waitNanos();
+  private CompletableFuture<Reply> receive(AskShares ask) {
+    Frame frame = ask.frame();
+    Desk desk = frame.costly() ? costly : cheap;
+    long deadlineNanos = nowNanos() + frame.waitNanos();
+    return desk.askers.serve(
+        frame,
+        () -> mapWait.asOf(frame, map -> confirmAndQueue(ask, map, deadlineNanos)),
+        desk.queue::load);
+  }
+
+  private CompletableFuture<Reply> confirmAndQueue(
+      AskShares ask, ClusterMap asOf, long deadlineNanos) {
     Map<Integer, CompletableFuture<Boolean>> byGroup = new TreeMap<>();
     for (Share share : ask.shares()) {
       byGroup.computeIfAbsent(
@@ -141,17 +150,11 @@ public final class ShareServer {
   private CompletableFuture<Reply> queue(
       AskShares ask, ClusterMap asOf, List<Share> confirmed, long deadlineNanos) {
     Desk desk = ask.frame().costly() ? costly : cheap;
-    if (desk.queued.get() >= MOST_QUEUED_FRAMES) {
+    if (desk.queue.isFull()) {
       desk.count(SearchWork.DROPPED_FRAME);
       return completedFuture(mapWait.refusal());
     }
-    desk.queued.incrementAndGet();
-    return CompletableFuture.supplyAsync(
-        () -> {
-          desk.queued.decrementAndGet();
-          return answer(ask, asOf, confirmed, desk, deadlineNanos);
-        },
-        desk.threads);
+    return desk.queue.add(ask.frame(), () -> answer(ask, asOf, confirmed, desk, deadlineNanos));
   }
 
   /**
@@ -243,7 +246,8 @@ public final class ShareServer {
         answers.glossary().beyond(ask.known()),
         refused,
         new Coverage(List.of(), false, mapWait.redefinedBy(asOf), self),
-        mapWait.maps().current().version());
+        mapWait.maps().current().version(),
+        Load.UNKNOWN);
   }
 
   /** Each group is asked about once, so that its shares are all allowed or all refused. */

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  *
  * <ul>
  *   <li>A request is <em>overdue</em> once it has taken much longer than others like it. It may
- *       then be made again elsewhere, within one budget, and the first answer stands.
+ *       then be made again elsewhere, within a budget, and the first answer stands.
  *   <li>A peer is <em>late</em> while it owes an overdue request or ignores a ping. New work goes
  *       to others, if they can take it.
  *   <li>A peer is <em>lost</em> once it has ignored pings for the whole {@link #patienceNanos}.
@@ -106,6 +106,7 @@ public final class Lateness {
     return hops * GRACE_NANOS + 2 * usualNanos;
   }
 
+  /** For reads. Each lane of searches has its own, so that none can use up what another needs. */
   public RetryBudget budget() {
     return budget;
   }

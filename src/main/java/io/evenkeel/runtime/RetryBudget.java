@@ -2,7 +2,8 @@ package io.evenkeel.runtime;
 
 /**
  * Limits the work that a node asks for twice, so that lateness starts no storm. It is counted in
- * requests for a frame of searches, and a lighter request weighs a fraction of one. Thread-safe.
+ * one server's work on a frame of searches, and a lighter request weighs a fraction of one.
+ * Thread-safe.
  */
 public final class RetryBudget {
   private static final double EARNED_FRACTION =
@@ -21,11 +22,14 @@ public final class RetryBudget {
 
   private static final double MOST_OVERDRAFT = 50;
 
+  /** A further overdraft, for requests that may never be answered unless they are made again. */
+  private static final double RESERVE = 100;
+
   private final Clock clock;
   private double saved = IDLE_SAVINGS;
   private long updatedAtNanos;
 
-  RetryBudget(Clock clock) {
+  public RetryBudget(Clock clock) {
     this.clock = clock;
     updatedAtNanos = clock.nowNanos();
   }
@@ -43,6 +47,18 @@ public final class RetryBudget {
   public synchronized boolean allows(double allowancesTaken) {
     saved = savedNow();
     return saved > -Math.min((allowancesTaken - 1) * OVERDRAFT_PER_ALLOWANCE, MOST_OVERDRAFT);
+  }
+
+  /** Whether a request may be made again that has taken so long that it may be lost. */
+  public synchronized boolean allowsForStuck() {
+    saved = savedNow();
+    return saved > -MOST_OVERDRAFT - RESERVE;
+  }
+
+  /** Whether first requests have paid for that much, with no overdraft and nothing for idleness. */
+  public synchronized boolean hasEarned(double weight) {
+    saved = savedNow();
+    return saved - IDLE_SAVINGS >= weight;
   }
 
   /** Notes requests that are made in the place of an overdue one. */

@@ -1,132 +1,109 @@
 package io.evenkeel.search;
 
+import io.evenkeel.fanout.Credit;
+import io.evenkeel.fanout.Lane;
+import io.evenkeel.runtime.Rate;
 import java.time.Duration;
 
 /**
- * Decides which of a lane's searches to shed. A burst may queue, because it drains. A queue that
- * has stood for a while, or holds half a second of work, only adds delay, so it is then cut to what
- * the cluster finishes in a tenth of a second. Thread-safe.
+ * Decides which of a lane's searches to shed. Thread-safe. See journal/admission-by-credit.md.
  *
- * <p>The queue is judged by its mean length, not its least: answers come a frame at a time, so even
- * a standing queue is short for a moment.
- *
- * <p>Searches with a short timeout never make a long queue, since they leave it by timing out, and
- * in overload all of them would. So while many time out, a search is let in only if the queue ahead
- * of it would be finished well within its timeout.
+ * <p>A router may have as many searches in hand as its {@link Credit} pays for within some time. A
+ * burst drains, so it may queue for five times the lane's {@linkplain Lane#queue queue}. In an
+ * overload a long queue only adds delay, so the time is then the lane's own.
  */
 final class Admission {
-  private static final int BURST_LIMIT = 4096;
-  private static final int LEAST_LIMIT = 200;
-  private static final long WINDOW_NANOS = Duration.ofMillis(500).toNanos();
-  private static final int WINDOWS_PER_QUEUE = 5;
+  private static final int QUEUES_PER_BURST = 5;
 
-  /** How many windows a queue must stand for. The backlog after a failure drains in less. */
-  private static final int STANDING_WINDOWS = 5;
-
-  /** How many windows must be calm before bursts are allowed again. */
-  private static final int CALM_WINDOWS = 4;
+  /** Demand of this many times the capacity is an overload, before any queue has filled. */
+  private static final double OVERLOAD = 1.5;
 
   /**
-   * A window is calm if it sheds less than one search in so many. Where searches take most of 100
-   * ms anyway, ordinary bursts touch the tight limit, and it would otherwise never be lifted.
+   * Until they shed, all routers together take this many searches however slow those are. A pool of
+   * clients that wait for their answers can cause no overload, and would gain nothing by a refusal.
    */
-  private static final int ARRIVALS_PER_SHED = 10;
+  private static final int POOL = 256;
 
-  /** Many time out if more do than one for this many that finish. */
-  private static final int FINISHED_PER_TIMEOUT = 10;
+  /** What one router may hold, whatever the servers could do. */
+  private static final int MOST_RUNNING = 4096;
 
-  /** The part of its timeout that a search may be expected to take, and the least limit then. */
+  /**
+   * Any router can answer this many a second. Past it the router may itself be the bottleneck, so
+   * in an overload it uses little more credit than it has been turning into answers.
+   */
+  private static final int ANY_ROUTERS_RATE = 2000;
+
+  /** Searches are being shed, or are timing out, if over this part of them lately have. */
+  private static final double MANY = 0.02;
+
+  /** The part of its timeout that a search may be expected to take. */
   private static final double USABLE_TIMEOUT = 0.6;
 
-  private static final int LEAST_TIMED_LIMIT = 64;
-
+  private final Credit credit;
+  private final double queueSeconds;
+  private final Rate answered;
+  private final Rate shed;
+  private final Rate timedOut;
   private int running;
-  private int limit = BURST_LIMIT;
-  private int calmWindows = CALM_WINDOWS;
-  private int standingWindows;
-  private boolean heedsTimeouts;
-  private int lastFinished;
 
-  private long windowStartNanos;
-  private int arrivals;
-  private long runningAtArrivals;
-  private int finished;
-  private int timedOut;
-  private int shed;
-  private boolean shedForTimeout;
-
-  Admission(long nowNanos) {
-    windowStartNanos = nowNanos;
+  Admission(Lane lane, Credit credit, long nowNanos) {
+    this.credit = credit;
+    queueSeconds = lane.queue().toNanos() / 1e9;
+    Duration window = lane.queue().multipliedBy(QUEUES_PER_BURST);
+    answered = new Rate(window, nowNanos);
+    shed = new Rate(window, nowNanos);
+    timedOut = new Rate(window, nowNanos);
   }
 
   /** Sheds a search if there is no room whatever it asks for, which saves parsing it. */
   synchronized boolean shedsAny(long nowNanos) {
-    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      endWindow(nowNanos);
-    }
-    if (running < limit) {
-      return false;
-    }
-    noteArrival();
-    shed++;
-    if (limit == BURST_LIMIT) {
-      // A burst that fills the whole queue is overload, and there is no need to wait and see.
-      calmWindows = 0;
-      limit = tightLimit(lastFinished);
-    }
-    return true;
+    return sheds(nowNanos, Long.MAX_VALUE);
   }
 
   synchronized boolean tryEnter(long nowNanos, long timeoutNanos) {
-    if (shedsAny(nowNanos)) {
+    if (sheds(nowNanos, timeoutNanos)) {
       return false;
     }
-    noteArrival();
-    double inTime = lastFinished * USABLE_TIMEOUT * timeoutNanos / WINDOW_NANOS;
-    if (heedsTimeouts && running >= Math.max(LEAST_TIMED_LIMIT, inTime)) {
-      shedForTimeout = true;
-      return false;
-    }
+    credit.offered(nowNanos);
     running++;
     return true;
   }
 
-  synchronized void leave(boolean byTimeout) {
+  synchronized void leave(long nowNanos, boolean byTimeout) {
     running--;
-    finished += byTimeout ? 0 : 1;
-    timedOut += byTimeout ? 1 : 0;
+    (byTimeout ? timedOut : answered).add(nowNanos, 1);
   }
 
-  private static int tightLimit(int finishedInAWindow) {
-    return Math.clamp(finishedInAWindow / WINDOWS_PER_QUEUE, LEAST_LIMIT, BURST_LIMIT);
-  }
-
-  private void noteArrival() {
-    arrivals++;
-    runningAtArrivals += running;
-  }
-
-  private void endWindow(long nowNanos) {
-    int tight = tightLimit(finished);
-    standingWindows = runningAtArrivals > (long) tight * arrivals ? standingWindows + 1 : 0;
-    boolean tooLong = running > WINDOWS_PER_QUEUE * tight;
-    boolean standing = running > tight && standingWindows >= (tooLong ? 1 : STANDING_WINDOWS);
-    long windows = (nowNanos - windowStartNanos) / WINDOW_NANOS;
-    boolean shedMany = shed * ARRIVALS_PER_SHED > arrivals;
-    if (standing || (shedMany && calmWindows < CALM_WINDOWS && windows == 1)) {
-      calmWindows = 0;
-    } else {
-      calmWindows = (int) Math.min(CALM_WINDOWS, calmWindows + windows);
+  /** A router with nothing in hand sheds nothing, since only a search can bring it more credit. */
+  private boolean sheds(long nowNanos, long timeoutNanos) {
+    if (running == 0 || running < limit(nowNanos, credit.grant(nowNanos), timeoutNanos)) {
+      return false;
     }
-    limit = calmWindows < CALM_WINDOWS ? tight : BURST_LIMIT;
-    heedsTimeouts = windows == 1 && (shedForTimeout || timedOut * FINISHED_PER_TIMEOUT > finished);
-    lastFinished = finished;
-    windowStartNanos = nowNanos;
-    arrivals = 0;
-    runningAtArrivals = 0;
-    finished = 0;
-    timedOut = 0;
-    shed = 0;
-    shedForTimeout = false;
+    credit.offered(nowNanos);
+    shed.add(nowNanos, 1);
+    return true;
+  }
+
+  /**
+   * Searches with a short timeout never make a long queue, since they leave it by timing out, and
+   * in an overload all of them would. So the queue ahead of one must then fit well within it.
+   */
+  private double limit(long nowNanos, Credit.Grant grant, long timeoutNanos) {
+    double answers = answered.perSecond(nowNanos);
+    double ownRate = Math.max(OVERLOAD * answers, ANY_ROUTERS_RATE);
+    boolean shedding = shed.perSecond(nowNanos) > MANY * (answers + running);
+    boolean timingOut = timedOut.perSecond(nowNanos) > MANY * (answers + running);
+    boolean overloaded = shedding ? grant.isSaturated() : grant.utilization() > OVERLOAD;
+
+    double paidFor = grant.perSecond() * queueSeconds * (overloaded ? 1 : QUEUES_PER_BURST);
+    double limit =
+        shedding
+            ? Math.min(paidFor, ownRate * queueSeconds)
+            : Math.max(paidFor, grant.part() * POOL);
+    if (shedding || timingOut) {
+      double seconds = USABLE_TIMEOUT * timeoutNanos / 1e9;
+      limit = Math.min(limit, Math.min(grant.perSecond(), ownRate) * seconds);
+    }
+    return Math.min(limit, MOST_RUNNING);
   }
 }

@@ -97,7 +97,7 @@ public final class SearchService {
           var fanOut = new FanOut(own, calls, maps, lane, FanOut.DIRECT_OWNERS);
           return new Track(
               new Parts(own, maps, settled, fanOut, documents, null),
-              new Admission(own.nowNanos()));
+              new Admission(lane, fanOut.credit(), own.nowNanos()));
         };
     cheap = track.apply(loop, Lane.CHEAP);
     costly = track.apply(costlyLoop, Lane.COSTLY);
@@ -172,7 +172,9 @@ public final class SearchService {
                   : other.thenCompose(found -> start.apply(parse.apply(found), found));
             })
         .whenCompleteAsync(
-            (result, _) -> track.admission.leave(result != null && result.timedOut()), caller);
+            (result, _) ->
+                track.admission.leave(parts.loop.nowNanos(), result != null && result.timedOut()),
+            caller);
   }
 
   /**

@@ -136,7 +136,8 @@ public final class ServerWiring implements AutoCloseable {
     var threads =
         new ShareServer.Threads(
             host.threads.pool("search", count),
-            host.threads.backgroundPool("costly-search", count));
+            host.threads.backgroundPool("costly-search", count),
+            count);
     Relay ranges = Relay.serve(relay, host.calls, host.maps);
     var server =
         ShareServer.serve(self, relay, host.calls, host.maps, index.shares, replication, threads);

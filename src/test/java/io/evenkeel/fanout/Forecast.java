@@ -120,7 +120,8 @@ public final class Forecast {
               glossary.beyond(ask.known()),
               List.of(),
               new Coverage(List.of(), false, 0, self),
-              map.version());
+              map.version(),
+              Load.UNKNOWN);
       return node.after(
               occupy(FRAME_MICROS + jobs * SEARCHES_PER_JOB * searchMicros * parts * luck))
           .thenApply(_ -> reply);

@@ -2,14 +2,16 @@ package io.evenkeel.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.fanout.Credits;
+import io.evenkeel.fanout.Lane;
 import org.junit.jupiter.api.Test;
 
 /** The cluster here finishes 5 searches a millisecond. */
 class AdmissionTest {
   private static final int CAPACITY = 5;
 
-  private final Admission admission = new Admission(0);
   private long nowMillis;
+  private Admission admission = admission(CAPACITY * 1000, 0, 0);
   private int running;
   private int shed;
 
@@ -23,7 +25,10 @@ class AdmissionTest {
   @Test
   void aBacklogThatDrainsWithinTwoSecondsIsNotShed() {
     offer(CAPACITY - 1, 1000);
-    arrive(CAPACITY * 400);
+    for (; running < CAPACITY * 400; nowMillis++) {
+      arrive(CAPACITY - 1);
+      assertThat(shed).isZero();
+    }
     offer(CAPACITY - 1, 5000);
     assertThat(shed).isZero();
   }
@@ -56,13 +61,81 @@ class AdmissionTest {
 
   @Test
   void aQueueThatEmptiesOnlyForAMomentIsStillCut() {
+    int longest = 0;
     for (int frame = 0; frame < 8; frame++) {
       for (long end = nowMillis + 400; nowMillis < end; nowMillis++) {
-        arrive(CAPACITY);
+        arrive(CAPACITY + 2);
       }
+      assertThat(running).isLessThanOrEqualTo(CAPACITY * 500);
+      longest = running;
       finish(running);
     }
-    assertThat(shed).isPositive();
+    assertThat(longest).isLessThanOrEqualTo(CAPACITY * 100);
+  }
+
+  @Test
+  void aRouterThatIsItselfTheBottleneckKeepsAShortQueueToo() {
+    admission = admission(10 * CAPACITY * 1000, 0, 0);
+    offer(2 * CAPACITY, 3000);
+    shed = 0;
+    offer(2 * CAPACITY, 1000);
+    assertThat(shed).isBetween(CAPACITY * 950, CAPACITY * 1050);
+    assertThat(running).isLessThanOrEqualTo(CAPACITY * 150);
+  }
+
+  @Test
+  void aRouterWithATenthOfTheDemandGetsATenthOfTheQueue() {
+    admission = admission(CAPACITY * 1000, 9, 18_000);
+    for (int millis = 0; millis < 3000; millis++, nowMillis++) {
+      arrive(2);
+      finish(millis % 2);
+    }
+    assertThat(running).isBetween(CAPACITY * 9, CAPACITY * 11);
+  }
+
+  @Test
+  void aSlightOverloadEndsInAShortQueueToo() {
+    offer(CAPACITY + 1, 4000);
+    for (int look = 0; look < 50; look++) {
+      offer(CAPACITY + 1, 100);
+      assertThat(running).isLessThanOrEqualTo(CAPACITY * 100);
+    }
+  }
+
+  @Test
+  void aFloodThroughAnotherRouterLeavesThisOneAnEqualPart() {
+    admission = admission(CAPACITY * 1000, 1, 100_000);
+    for (int millis = 0; millis < 2000; millis++, nowMillis++) {
+      arrive(2);
+      finish(millis < 200 ? 0 : 2);
+    }
+    assertThat(shed).isZero();
+  }
+
+  @Test
+  void aPoolOfWaitingClientsIsNotShedHoweverSlowItsSearches() {
+    admission = admission(100, 0, 0);
+    arrive(250);
+    for (int answers = 0; answers < 1000; answers++, nowMillis += 10) {
+      finish(1);
+      arrive(1);
+    }
+    assertThat(shed).isZero();
+  }
+
+  @Test
+  void anOverloadOfLongAgoShedsNoBurst() {
+    admission = admission(CAPACITY * 1000, 49, 1_000_000);
+    nowMillis += 3000;
+    arrive(1500);
+    assertThat(shed).isZero();
+  }
+
+  private Admission admission(int capacity, int otherRouters, int othersDemand) {
+    return new Admission(
+        Lane.CHEAP,
+        Credits.of(() -> nowMillis * 1_000_000, capacity, otherRouters, othersDemand),
+        0);
   }
 
   private void offer(int perMilli, int millis) {
@@ -82,7 +155,7 @@ class AdmissionTest {
 
   private void finish(int searches) {
     for (int i = 0; i < searches && running > 0; i++, running--) {
-      admission.leave(false);
+      admission.leave(nowMillis * 1_000_000, false);
     }
   }
 }

@@ -31,7 +31,7 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The real admission and fan-out, on two routers over twelve simulated servers of one core each. A
+ * The real admission and fan-out, on some routers over twelve simulated servers of one core each. A
  * search costs a server 200 µs, half of it in proportion to the shares that it answers.
  */
 final class LoadRig {
@@ -79,6 +79,10 @@ final class LoadRig {
   private int searches;
 
   LoadRig() {
+    this(2);
+  }
+
+  LoadRig(int routerCount) {
     Arrays.fill(slowness, 1);
     world.encodeMessages(false);
     ClusterMap laidOut = Layout.example(SERVERS, SERVERS * SHARES_EACH / 3, 3, 1);
@@ -99,7 +103,7 @@ final class LoadRig {
           (_, _, _) -> true,
           new ShareServer.Threads(searching, _ -> {}));
     }
-    for (int i = 0; i < 2; i++) {
+    for (int i = 0; i < routerCount; i++) {
       SimNode node = world.boot(new Address("router", i));
       var documents =
           new RemoteDocuments(

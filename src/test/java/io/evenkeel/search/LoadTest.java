@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.search.LoadRig.Outcomes;
 import io.evenkeel.sim.SimNode;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Overload and failures under load, in simulated time. */
 class LoadTest {
-  private final LoadRig rig = new LoadRig();
+  private LoadRig rig = new LoadRig();
 
   @ParameterizedTest
   @CsvSource({"2, 30000", "5, 30000", "2, 50", "5, 50"})
@@ -32,6 +33,31 @@ class LoadTest {
     Outcomes after = rig.offer(0.5, 2, timeout);
 
     assertAllQuick(after);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 1", "8, 20", "50, 20"})
+  void manyRoutersTogetherQueueNoMoreThanOne(int routers, int slowness) {
+    rig = new LoadRig(routers);
+    Arrays.fill(rig.slowness, slowness);
+    rig.offer(0.5 / slowness, 1, null);
+    rig.offer(5.0 / slowness, 2, null);
+
+    Outcomes overload = rig.offer(5.0 / slowness, 3, null);
+    rig.offer(0.5 / slowness, 1, null);
+
+    assertThat(overload.answered()).as("%s", overload).isGreaterThan(3L * PEAK * 9 / 10 / slowness);
+    assertThat(overload.p99Millis()).as("%s", overload).isLessThan(250);
+    assertAllQuick(rig.offer(0.5 / slowness, 2, null));
+  }
+
+  @Test
+  void theBacklogOfAPauseOfAllServersIsNotShed() {
+    rig.offer(0.7, 3, null);
+    rig.servers.forEach(SimNode::pause);
+    rig.world.after(Duration.ofMillis(400), () -> rig.servers.forEach(SimNode::resume));
+
+    assertThat(rig.offer(0.7, 3, null).refused).isZero();
   }
 
   @ParameterizedTest

@@ -1,0 +1,76 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.fanout.Protocol.Reply;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Clock;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Sums the {@link Demand} of those who send frames to a server or relay. Thread-safe.
+ *
+ * <p>An asker's figure stands for as long as it has a frame here, and a moment more. So the sum
+ * stays right in an overload, when frames are few and far apart.
+ */
+final class Askers {
+  private static final class Asker {
+    Demand demand = Demand.NONE;
+    int frames;
+    long endedAtNanos;
+  }
+
+  private final Clock clock;
+  private final long heldNanos;
+  private final Map<Address, Asker> askers = new HashMap<>();
+  private Demand total = Demand.NONE;
+  private long sweptAtNanos;
+
+  Askers(Clock clock, Lane lane) {
+    this.clock = clock;
+    heldNanos = 2 * lane.demandWindow().toNanos();
+    sweptAtNanos = clock.nowNanos();
+  }
+
+  /** Counts the frame's sender until its reply, which gets the load with the others' demand. */
+  CompletableFuture<Reply> serve(
+      Frame frame, Supplier<CompletableFuture<Reply>> answer, Supplier<Load> load) {
+    arrived(frame);
+    return answer
+        .get()
+        .whenComplete((_, _) -> ended(frame))
+        .thenApply(reply -> reply.with(load.get().plus(besides(frame))));
+  }
+
+  private synchronized void arrived(Frame frame) {
+    Asker asker = askerOf(frame);
+    total = total.plus(frame.demand()).minus(asker.demand);
+    asker.demand = frame.demand();
+    asker.frames++;
+  }
+
+  private synchronized void ended(Frame frame) {
+    Asker asker = askerOf(frame);
+    asker.frames--;
+    asker.endedAtNanos = clock.nowNanos();
+  }
+
+  private synchronized Demand besides(Frame frame) {
+    return total().minus(askerOf(frame).demand);
+  }
+
+  synchronized Demand total() {
+    long now = clock.nowNanos();
+    if (now - sweptAtNanos > heldNanos / 4) {
+      sweptAtNanos = now;
+      askers.values().removeIf(each -> each.frames == 0 && now - each.endedAtNanos > heldNanos);
+      total = askers.values().stream().map(each -> each.demand).reduce(Demand.NONE, Demand::plus);
+    }
+    return total;
+  }
+
+  private Asker askerOf(Frame frame) {
+    return askers.computeIfAbsent(frame.sender(), _ -> new Asker());
+  }
+}

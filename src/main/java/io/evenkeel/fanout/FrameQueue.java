@@ -1,0 +1,52 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.fanout.Protocol.Reply;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** The frames that wait for a server's threads in one lane. Thread-safe. */
+final class FrameQueue {
+  /** Routers admit only what the servers have time for, so this takes threads that are stuck. */
+  static final long MOST_BYTES = 32 << 20;
+
+  /** About what a frame holds besides its plans. */
+  private static final int FRAME_BYTES = 2 << 10;
+
+  private final Executor threads;
+  private final CapacityMeter meter;
+  private final AtomicLong bytes = new AtomicLong();
+
+  FrameQueue(Executor threads, CapacityMeter meter) {
+    this.threads = threads;
+    this.meter = meter;
+  }
+
+  boolean isFull() {
+    return bytes.get() >= MOST_BYTES;
+  }
+
+  CompletableFuture<Reply> add(Frame frame, Supplier<Reply> answer) {
+    long size = FRAME_BYTES + (long) frame.packedJobs().length;
+    bytes.addAndGet(size);
+    meter.queued();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          bytes.addAndGet(-size);
+          int answered = 0;
+          try {
+            Reply reply = answer.get();
+            answered = reply.isRefusal() ? 0 : frame.searches();
+            return reply;
+          } finally {
+            meter.ended(answered);
+          }
+        },
+        threads);
+  }
+
+  Load load() {
+    return new Load(meter.capacity(), Demand.NONE);
+  }
+}

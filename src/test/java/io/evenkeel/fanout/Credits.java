@@ -1,0 +1,15 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.runtime.Clock;
+
+/** Credit for tests that have no servers. */
+public final class Credits {
+  private Credits() {}
+
+  /** That of a router whose servers have told it these figures, in searches a second. */
+  public static Credit of(Clock clock, int capacity, int otherRouters, int othersDemand) {
+    var credit = new Credit(clock, Lane.CHEAP);
+    credit.heard(new Load(capacity, new Demand(othersDemand, otherRouters)));
+    return credit;
+  }
+}
