@@ -6,6 +6,7 @@ import io.evenkeel.runtime.Request;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
+import io.evenkeel.store.Stamps;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,11 @@ public sealed interface ClientMessage extends Message {
     /** A part that names no id settles every id of the group, in every index. */
     public boolean settlesAll() {
       return ops.isEmpty() && settled.isEmpty() && stage != Stage.WITHDRAWN;
+    }
+
+    /** Whether it logs nothing: it settles all ids, or some for a request that was refused. */
+    public boolean isBarrier() {
+      return ops.isEmpty() && (settled.isEmpty() || settler == null);
     }
 
     public Part at(Stage next) {
@@ -97,9 +103,9 @@ public sealed interface ClientMessage extends Message {
     /**
      * Acknowledged.
      *
-     * @param horizon that of a request that {@linkplain Part#settlesAll settles all}
+     * @param start see {@link DocumentClient#settleAll}
      */
-    record Done(Receipt receipt, int copies, @Nullable Horizon horizon) implements Verdict {}
+    record Done(Receipt receipt, int copies, @Nullable Stamps start) implements Verdict {}
 
     /** Logged, and waiting for a member. There is no need to send it again yet. */
     record Waiting(RequestId request) implements Verdict {}

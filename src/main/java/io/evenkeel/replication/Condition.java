@@ -1,5 +1,8 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Stamps;
+
 /** What must hold of an id's stored version for a write to go ahead. */
 public sealed interface Condition {
   Condition NONE = new None();
@@ -9,6 +12,13 @@ public sealed interface Condition {
 
   /** {@code if_seq_no} and {@code if_primary_term}: the last write must be that one. */
   record IfSeqNo(long seqNo, long term) implements Condition {}
+
+  /** The id must have been neither written nor found unchanged since it was read so. */
+  record Untouched(IfSeqNo version, Stamps stamps) implements Condition {
+    public static Untouched since(Listing read) {
+      return new Untouched(new IfSeqNo(read.seqNo(), read.term()), read.stamps());
+    }
+  }
 
   /**
    * {@code version_type=external}: the version must be above the stored one, and replaces it.

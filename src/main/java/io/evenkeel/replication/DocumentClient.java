@@ -3,6 +3,7 @@ package io.evenkeel.replication;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Excerpt;
+import io.evenkeel.store.Stamps;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -28,10 +29,11 @@ public interface DocumentClient {
 
   /**
    * Settles every write to these ids whose outcome is unknown to its client: reads that follow see
-   * it, or it is never applied. Each group commits an empty part for that.
+   * it, or it is never applied.
    *
    * @param idsByGroup an empty list stands for all the group's ids, in every index
-   * @param arrival that of the request, if there is one
+   * @param arrival that of a request that found the listed ids unchanged, which is logged in their
+   *     stamps. With none, nothing is logged
    * @return why, for each group that did not
    */
   CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
@@ -41,10 +43,12 @@ public interface DocumentClient {
       Permit permit);
 
   /**
-   * {@linkplain #settle Settles} every id, and gives the request's horizon in each group of the
-   * index. It fails with the error of a group that did not.
+   * {@linkplain #settle Settles} every id of every index, and logs nothing. By group, it gives when
+   * the request came and the last entry was logged. Any listing's stamps can be compared with those
+   * for as long as the request runs, whoever leads. It fails with the error of a group that did
+   * not.
    */
-  CompletableFuture<Map<Integer, Horizon>> settleAll(
+  CompletableFuture<Map<Integer, Stamps>> settleAll(
       long indexId, WriteOp.Arrival arrival, Permit permit);
 
   /**

@@ -101,6 +101,7 @@ public sealed interface PeerMessage extends Message {
    *
    * @param round rises whenever the leader goes back, so that it can ignore old complaints
    * @param cleared no member answers a search from a version that was overwritten up to here
+   * @param rollCall rises whenever the leader wants to know that the follower still follows it
    */
   record Append(
       int group,
@@ -114,7 +115,8 @@ public sealed interface PeerMessage extends Message {
       long committed,
       long cleared,
       @Nullable Pledge pledge,
-      boolean wantsSearchable)
+      boolean wantsSearchable,
+      long rollCall)
       implements GroupMessage {
     @Override
     public boolean bulky() {
@@ -135,6 +137,7 @@ public sealed interface PeerMessage extends Message {
    * @param durable the last position that is synced and is known to match the leader's log
    * @param fenced whether a removed member may still hold a lease from it
    * @param pledged whether it has taken the leader's pledge
+   * @param rollCall the highest that it has been sent in this epoch
    */
   record Progress(
       int group,
@@ -145,7 +148,8 @@ public sealed interface PeerMessage extends Message {
       long released,
       long searchable,
       boolean fenced,
-      boolean pledged)
+      boolean pledged,
+      long rollCall)
       implements GroupMessage {}
 
   /**

@@ -75,9 +75,6 @@ public final class Timing {
   /** Writes to one id that reach their routers within this time may be applied in either order. */
   public static final long SIMULTANEOUS = 250 * MILLI;
 
-  /** How long a member can tell when a version was logged. An older request replaces nothing. */
-  public static final long ARRIVAL_MEMORY = 120 * SECOND;
-
   /** How long past its expiry an attempt can still be told from a repeat, and so be declined. */
   public static final long ATTEMPT_MEMORY = 20 * SECOND;
 
@@ -143,9 +140,6 @@ public final class Timing {
     require(
         WRITE_DEADLINE <= LONGEST_WRITE && INDEX_STALL < LONGEST_WRITE,
         "a write outlasts the eviction of a stuck index");
-    require(
-        2 * WRITE_DEADLINE + LONGEST_WRITE < ARRIVAL_MEMORY,
-        "a write that waits its turn is refused only for a later one");
     require(LONGEST_WRITE + ADMISSION < RECEIPT_LIFE, "no retry outlives its receipt");
   }
 

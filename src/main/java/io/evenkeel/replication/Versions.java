@@ -2,11 +2,15 @@ package io.evenkeel.replication;
 
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Receipt;
+import io.evenkeel.store.Stamps;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** OpenSearch's rules for versions, and its words for a conflict. */
 public final class Versions {
+  public static final String WRITTEN_LATER = "the document was written after the request came";
+  public static final String DELETED = "the document has been deleted";
+
   private Versions() {}
 
   /** Whether the write may follow what is stored, which may be a tombstone or nothing. */
@@ -16,12 +20,9 @@ public final class Versions {
     }
     return switch (op.condition()) {
       case Condition.None _ -> canRise(stored);
-      case Condition.IfSeqNo(long seqNo, long term) ->
-          stored != null
-              && !stored.deleted()
-              && stored.seqNo() == seqNo
-              && stored.term() == term
-              && canRise(stored);
+      case Condition.IfSeqNo version -> isAt(version, stored);
+      case Condition.Untouched(Condition.IfSeqNo version, Stamps stamps) ->
+          stored != null && stored.stamps().equals(stamps) && isAt(version, stored);
       case Condition.External(long version, boolean orEqual) ->
           stored == null || version > stored.version() || (orEqual && version == stored.version());
       case Condition.Exported(long version) ->
@@ -29,6 +30,33 @@ public final class Versions {
               ? stored == null || (stored.deleted() && version > stored.version())
               : canRise(stored);
     };
+  }
+
+  private static boolean isAt(Condition.IfSeqNo version, @Nullable Listing stored) {
+    return stored != null
+        && !stored.deleted()
+        && stored.seqNo() == version.seqNo()
+        && stored.term() == version.term()
+        && canRise(stored);
+  }
+
+  /**
+   * Whether the listing may have been written or found unchanged since a write by query's request
+   * came.
+   *
+   * @param start see {@link DocumentClient#settleAll}
+   */
+  public static boolean isTouchedSince(Stamps start, Listing listing) {
+    return listing.stamps().loggedAfter(start)
+        || listing.stamps().nanosAskedAfter(start) > Timing.SIMULTANEOUS;
+  }
+
+  /** Whether the listing's id was surely new after that request came. */
+  public static boolean isAddedSince(Stamps start, Listing listing) {
+    long writtenAt = listing.stamps().loggedAt() - listing.stamps().versionAge();
+    return listing.version() == 1
+        && !listing.external()
+        && (listing.term() > start.epoch() || writtenAt > start.loggedAt());
   }
 
   public static long next(WriteOp op, @Nullable Listing stored) {
@@ -86,6 +114,7 @@ public final class Versions {
     }
     return switch (op.condition()) {
       case Condition.None _ -> current + " is the highest possible";
+      case Condition.Untouched _ -> exists ? WRITTEN_LATER : DELETED;
       case Condition.Exported _ -> current + " takes precedence over the exported one";
       case Condition.External(long version, boolean orEqual) ->
           "%s is higher %s the one provided [%s]"

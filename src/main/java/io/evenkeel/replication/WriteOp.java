@@ -42,9 +42,9 @@ public record WriteOp(
       return new Arrival(request.nanos(), yields, request.heldNanos());
     }
 
-    /** The date by which it gives way to others. Others give way to it by its own. */
-    public Arrival earliest() {
-      return new Arrival(nanos - heldNanos, yields);
+    /** When its client may have made it, if the router kept that waiting. */
+    public long earliestNanos() {
+      return nanos - heldNanos;
     }
   }
 
@@ -73,21 +73,6 @@ public record WriteOp(
 
   public Chain chain() {
     return new Chain(indexId, id, arrival == null ? 0 : arrival.nanos());
-  }
-
-  public boolean yields() {
-    return arrival != null && arrival.yields();
-  }
-
-  /**
-   * Whether it is a delete by query's. Its {@link Horizon} tells it of later versions, but not of a
-   * later update that found a version unchanged.
-   */
-  public boolean yieldsOnlyToNoops() {
-    return arrival != null
-        && !arrival.yields()
-        && kind == Kind.DELETE
-        && condition instanceof Condition.IfSeqNo;
   }
 
   public WriteOp arrived(Arrival when) {

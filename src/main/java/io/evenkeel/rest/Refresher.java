@@ -1,14 +1,13 @@
 package io.evenkeel.rest;
 
 import io.evenkeel.replication.DocumentClient;
-import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.search.SearchService;
+import io.evenkeel.store.Stamps;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,23 +27,19 @@ public record Refresher(
 
   /**
    * Makes every earlier write searchable, or sure never to be applied. Blocks, and throws if it
-   * cannot. Returns the request's horizons by index id and group.
+   * cannot. Returns the request's {@linkplain DocumentClient#settleAll start} in each group.
    */
-  public Map<Long, Map<Integer, Horizon>> showEarlierWrites(
+  public Map<Integer, Stamps> showEarlierWrites(
       List<OpenIndex> indexes, WriteOp.Arrival arrival, Permit permit) {
-    var settling = new HashMap<Long, CompletableFuture<Map<Integer, Horizon>>>();
-    for (OpenIndex index : indexes) {
-      settling.put(index.id(), documents.settleAll(index.id(), arrival, permit));
-    }
-    var horizons = new HashMap<Long, Map<Integer, Horizon>>();
-    settling.forEach((indexId, each) -> horizons.put(indexId, each.join()));
+    Map<Integer, Stamps> starts =
+        documents.settleAll(indexes.getFirst().id(), arrival, permit).join();
     List<String> missing =
         documents.refreshAll(indexes.stream().map(OpenIndex::name).toList()).join();
     if (!missing.isEmpty()) {
       throw ApiException.unanswered(
           missing + " did not confirm that earlier writes are searchable");
     }
-    return horizons;
+    return starts;
   }
 
   private CompletableFuture<Shards> finish(CompletableFuture<List<String>> missing) {

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a run of committed entries into one batch for the disk, and the changes that it makes. It
@@ -26,7 +25,7 @@ final class Application {
   private final List<LiveEntry> entries;
   private final List<List<Change>> changes = new ArrayList<>();
   private final List<Disk.Step> steps = new ArrayList<>();
-  private final Map<ListingId, Change> latest = new HashMap<>();
+  private final Map<ListingId, ListingRows> latest = new HashMap<>();
   private final TreeMap<Long, Map<Integer, Long>> shares = new TreeMap<>();
   private LogPoint applied;
   private Marks marks;
@@ -82,8 +81,12 @@ final class Application {
       steps.add(RecordStore.put(key, RecordStore.RECEIPT.encode(receipt)));
     }
     var made = new ArrayList<Change>(entry.edits().size());
-    for (Edit edit : entry.edits()) {
-      made.add(apply(edit, live.analysis(made.size())));
+    for (int i = 0; i < entry.edits().size(); i++) {
+      Edit edit = entry.edits().get(i);
+      Change change = apply(edit, live.analysis(i));
+      if (!(edit instanceof Edit.Touch)) {
+        made.add(change);
+      }
     }
     changes.add(made);
   }
@@ -106,7 +109,8 @@ final class Application {
 
   private Change apply(Edit edit, byte[] analysis) {
     byte[] key = Keys.listing(slot, edit.indexId(), edit.hash(), edit.id());
-    Listing before = before(edit, key);
+    ListingRows stored = stored(edit, key);
+    Listing before = stored.listing();
     Listing after = edit.applyTo(before);
     if (before != null) {
       count(before, -1);
@@ -114,34 +118,42 @@ final class Application {
         steps.add(RecordStore.delete(Keys.tombstone(slot, before)));
       }
     }
+    // A tombstone has no source to spare the writing of.
+    boolean headerOnly = !(edit instanceof Edit.Write) && after != null && !after.deleted();
+    if (stored.hasHeader() && !headerOnly) {
+      steps.add(RecordStore.delete(Keys.headerOf(key)));
+    }
     if (after == null) {
       steps.add(RecordStore.delete(key));
     } else {
       count(after, 1);
-      steps.add(RecordStore.put(key, RecordStore.LISTING.encode(after)));
+      steps.add(
+          headerOnly
+              ? RecordStore.put(Keys.headerOf(key), Header.CODEC.encode(Header.of(after)))
+              : RecordStore.put(key, RecordStore.LISTING.encode(after)));
       if (after.deleted()) {
         steps.add(RecordStore.put(Keys.tombstone(slot, after), edit.id().getBytes(UTF_8)));
       } else if (edit instanceof Edit.Reown) {
         moved++;
       }
     }
-    var change = new Change(before, after, analysis);
-    latest.put(change.latest().fullId(), change);
-    return change;
+    latest.put(new ListingId(edit.indexId(), edit.id()), new ListingRows(after, headerOnly));
+    return new Change(before, after, analysis);
   }
 
-  private @Nullable Listing before(Edit edit, byte[] key) {
+  private ListingRows stored(Edit edit, byte[] key) {
     if (edit instanceof Edit.Write write && write.first()) {
-      return null;
+      return ListingRows.NONE;
     }
-    Change earlier = latest.get(new ListingId(edit.indexId(), edit.id()));
-    Listing before = earlier != null ? earlier.after() : store.read(key, RecordStore.LISTING);
+    ListingRows earlier = latest.get(new ListingId(edit.indexId(), edit.id()));
+    ListingRows stored = earlier != null ? earlier : store.rowsAt(key);
+    Listing before = stored.listing();
     if (before == null) {
       throw store.condemn("group " + Keys.groupIn(slot) + " lacks a listing that its log edits");
     }
     replacedBytes += before.bytes();
     store.replacedBytes.addAndGet(before.bytes());
-    return before;
+    return stored;
   }
 
   private void count(Listing listing, long step) {

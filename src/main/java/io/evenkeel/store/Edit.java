@@ -48,6 +48,14 @@ public sealed interface Edit {
     }
   }
 
+  /** An update that found the listing unchanged. It makes no {@link Change}. */
+  record Touch(long indexId, long hash, String id, Stamps stamps) implements Edit {
+    @Override
+    public @Nullable Listing applyTo(@Nullable Listing before) {
+      return before == null ? null : before.withStamps(stamps);
+    }
+  }
+
   /** The end of a tombstone. Only the logs of earlier releases have it. */
   record Forget(long indexId, long hash, String id) implements Edit {
     @Override

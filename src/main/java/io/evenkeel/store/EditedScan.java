@@ -14,6 +14,7 @@ final class EditedScan implements RecordReader.Scan {
   private final int slot;
   private final long indexId;
   private final Disk.Cursor cursor;
+  private final ListingCursor listings;
   private LogPoint now = LogPoint.ORIGIN;
   private Iterator<String> rest = Set.<String>of().iterator();
 
@@ -22,6 +23,7 @@ final class EditedScan implements RecordReader.Scan {
     slot = store.slot(group);
     this.indexId = indexId;
     cursor = store.cursor(Keys.slot(slot), Keys.of(slot, Keys.LISTING, indexId + 1));
+    listings = new ListingCursor(store, cursor);
   }
 
   static RecordReader.@Nullable Edited open(
@@ -80,9 +82,10 @@ final class EditedScan implements RecordReader.Scan {
   public @Nullable Listing next() {
     while (rest.hasNext()) {
       String id = rest.next();
-      Disk.Row row = rowAt(Keys.listing(slot, indexId, Hashes.of(id), id));
-      if (row != null) {
-        return store.decode(RecordStore.LISTING, row.value());
+      listings.seek(Keys.listing(slot, indexId, Hashes.of(id), id));
+      Listing listing = listings.next();
+      if (listing != null && listing.id().equals(id)) {
+        return listing;
       }
     }
     return null;

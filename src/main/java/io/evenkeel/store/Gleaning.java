@@ -214,17 +214,36 @@ final class Gleaning {
             Absences known = absences.get(groupOf(row.key()));
             for (Listing listing : listings) {
               var pile = new Pile(spares, keys == null || isConfirmed(listing, row.key(), keys));
-              found
-                  .computeIfAbsent(pile, _ -> new ArrayList<>())
-                  .add(known == null ? listing : known.correct(listing));
+              add(pile, known == null ? listing : known.correct(listing));
             }
-            foundBytes += row.value().length;
-          }
-          if (foundBytes >= BATCH_BYTES) {
-            flush();
           }
         });
     flush();
+    keepHeaders(byGroup);
+  }
+
+  /** Reads every file once more, now that each header's listing is at hand. */
+  private void keepHeaders(Map<Integer, Spares> byGroup) throws IOException {
+    read(
+        row -> {
+          Spares spares = Keys.isHeader(row.key()) ? byGroup.get(groupOf(row.key())) : null;
+          if (spares == null) {
+            return;
+          }
+          Header header = Header.CODEC.decode(row.value());
+          for (Listing listing : spares.changedBy(header, Keys.listingOf(row.key()))) {
+            add(new Pile(spares, spares.confirms(listing)), listing);
+          }
+        });
+    flush();
+  }
+
+  private void add(Pile pile, Listing listing) {
+    found.computeIfAbsent(pile, _ -> new ArrayList<>()).add(listing);
+    foundBytes += listing.bytes();
+    if (foundBytes >= BATCH_BYTES) {
+      flush();
+    }
   }
 
   /** Whether the store's newest copy is known to have had an id that was found under that key. */

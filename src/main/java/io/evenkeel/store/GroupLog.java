@@ -44,6 +44,7 @@ public final class GroupLog {
   private LogPoint start;
   private long durable;
   private long tailBytes;
+  private long lastTakenNanos;
   private int truncations;
   private @Nullable Stop stop;
   private Flaw flaw = Flaw.NONE;
@@ -66,6 +67,7 @@ public final class GroupLog {
     nextStart = start;
     committed = start.position();
     durable = committed;
+    lastTakenNanos = loop.nowNanos();
   }
 
   /** Reads the group from the store, where no write to it may be under way. */
@@ -153,7 +155,7 @@ public final class GroupLog {
         switch (edit) {
           case Edit.Write write -> owners.add(write.listing().owner().server());
           case Edit.Reown move -> owners.add(move.owner().server());
-          case Edit.Forget _ -> {}
+          case Edit.Touch _, Edit.Forget _ -> {}
         }
       }
     }
@@ -184,6 +186,11 @@ public final class GroupLog {
 
   public Marks lastMarks() {
     return tail.isEmpty() ? state.marks() : tail.getLast().entry().marks();
+  }
+
+  /** A time on the loop's clock by which the last entry had been made. */
+  public long lastTakenNanos() {
+    return lastTakenNanos;
   }
 
   /** The last position that is applied, or that has edits waiting to be. */
@@ -397,6 +404,7 @@ public final class GroupLog {
   private void hold(LiveEntry live) {
     Entry entry = live.entry();
     tail.add(live);
+    lastTakenNanos = loop.nowNanos();
     tailBytes += live.bytes();
     recent.add(entry);
     overwrites.add(entry, loop.nowNanos());

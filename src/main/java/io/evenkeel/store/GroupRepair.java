@@ -68,6 +68,9 @@ public final class GroupRepair {
     try (Disk.Cursor cursor = store.cursor(Keys.movedTo(slot, from), end)) {
       long left = bytes;
       for (Disk.Row row; (row = cursor.next()) != null; left -= row.value().length) {
+        if (Keys.isHeader(row.key())) {
+          continue;
+        }
         if (left <= 0) {
           return new Page(listings, confirmed, row.key());
         }
@@ -113,7 +116,7 @@ public final class GroupRepair {
 
   /** The listing's own row, and a tombstone's place in the list of those. */
   static List<Disk.Step> rowsOf(int slot, Listing listing) {
-    byte[] key = Keys.listing(slot, listing.indexId(), listing.hash(), listing.id());
+    byte[] key = Keys.listing(slot, listing);
     Disk.Step own = RecordStore.put(key, RecordStore.LISTING.encode(listing));
     return listing.deleted()
         ? List.of(own, RecordStore.put(Keys.tombstone(slot, listing), listing.id().getBytes(UTF_8)))
@@ -190,16 +193,18 @@ public final class GroupRepair {
     var nextSeqNos = new TreeMap<Long, Long>();
     lastMarks.counters().forEach(each -> nextSeqNos.put(each.indexId(), each.nextSeqNo()));
     var generation = new LongAccumulator(Math::max, lastMarks.generation());
+    var clock = new LongAccumulator(Math::max, lastMarks.clockNanos());
     Map<Long, Map<Integer, Long>> shares =
         count(
             listing -> {
               nextSeqNos.merge(listing.indexId(), listing.seqNo() + 1, Math::max);
               generation.accumulate(listing.owner().generation());
+              clock.accumulate(listing.stamps().loggedAt());
               boolean stays = listing.deleted() || !unconfirmed.containsKey(listing.fullId());
               if (!stays) {
-                steps.add(
-                    RecordStore.delete(
-                        Keys.listing(slot, listing.indexId(), listing.hash(), listing.id())));
+                byte[] key = Keys.listing(slot, listing);
+                steps.addAll(
+                    List.of(RecordStore.delete(key), RecordStore.delete(Keys.headerOf(key))));
               }
               return stays;
             });
@@ -210,7 +215,8 @@ public final class GroupRepair {
                 .map(each -> new Marks.Counter(each.getKey(), each.getValue()))
                 .toList(),
             generation.get(),
-            lastMarks.oldestMapVersion());
+            lastMarks.oldestMapVersion(),
+            clock.get());
     var start = new LogPoint(last.epoch(), last.position() + GAP);
     steps.addAll(RecordStore.begin(slot, new GroupState(start, marks, state.moved(), shares)));
     steps.addAll(
@@ -225,8 +231,8 @@ public final class GroupRepair {
         spares.isOutdated() ? List.of(Keys.LISTING, Keys.UNCONFIRMED) : List.of(Keys.UNCONFIRMED)) {
       try (Disk.Cursor cursor = store.cursor(Keys.of(slot, kind, 0), Keys.of(slot, kind + 1))) {
         for (Disk.Row row; (row = cursor.next()) != null; ) {
-          Listing listing = store.decode(RecordStore.LISTING, row.value());
-          if (!spares.confirms(listing) && spares.isNewest(listing)) {
+          Listing listing = Keys.isHeader(row.key()) ? null : store.rowsAt(row.key()).listing();
+          if (listing != null && !spares.confirms(listing) && spares.isNewest(listing)) {
             keys.put(listing.fullId(), row.key());
           }
         }
@@ -255,8 +261,8 @@ public final class GroupRepair {
     var shares = new TreeMap<Long, Map<Integer, Long>>();
     try (Disk.Cursor cursor =
         store.cursor(Keys.of(slot, Keys.LISTING), Keys.of(slot, Keys.LISTING + 1))) {
-      for (Disk.Row row; (row = cursor.next()) != null; ) {
-        Listing listing = store.decode(RecordStore.LISTING, row.value());
+      var listings = new ListingCursor(store, cursor);
+      for (Listing listing; (listing = listings.next()) != null; ) {
         if (counts.test(listing)) {
           shares
               .computeIfAbsent(listing.indexId(), _ -> new TreeMap<>())

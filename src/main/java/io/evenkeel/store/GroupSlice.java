@@ -4,10 +4,12 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One of several equal parts of a group, as the store showed it when this was opened. Members at
- * the same position hold the same rows, byte for byte, but for the receipts and the slot.
+ * the same position hold the same listings, though one may have a listing in an earlier format, or
+ * with its header folded in.
  */
 public final class GroupSlice {
   /**
@@ -28,10 +30,19 @@ public final class GroupSlice {
   /**
    * What a part holds.
    *
-   * @param weight rises with every write and move, so that of two copies which differ, the lighter
-   *     has lost something
+   * @param weight rises with every write, move and noop, so that of two copies which differ, the
+   *     lighter has lost something
    */
   public record Digest(long hash, long weight) {}
+
+  /** The keys from one up to those that start with another, which a closed range takes in. */
+  private record Range(byte[] from, byte[] end, boolean closed) {
+    boolean reaches(byte[] key) {
+      int order =
+          Arrays.compareUnsigned(key, 0, Math.min(end.length, key.length), end, 0, end.length);
+      return order < 0 || (order == 0 && closed);
+    }
+  }
 
   private final RecordStore store;
   private final int slot;
@@ -57,33 +68,41 @@ public final class GroupSlice {
     try (cursor) {
       hash.putByteArray(RecordStore.STATE.encode(state));
       for (Marks.Counter index : state.marks().counters()) {
-        read(Keys.of(slot, Keys.LISTING, index.indexId()), part.firstHash, part.lastHash);
-        read(Keys.of(slot, Keys.TOMBSTONE, index.indexId()), 0, index.nextSeqNo());
-        read(Keys.of(slot, Keys.LASTING_TOMBSTONE, index.indexId()), 0, index.nextSeqNo());
+        readListings(index.indexId());
+        readTombstones(Keys.of(slot, Keys.TOMBSTONE, index.indexId()), index.nextSeqNo());
+        readTombstones(Keys.of(slot, Keys.LASTING_TOMBSTONE, index.indexId()), index.nextSeqNo());
       }
       return new Digest(hash.getAsLong(), weight);
     }
   }
 
-  /** Reads this part of the rows whose keys have the prefix, and then a number in that range. */
-  private void read(byte[] prefix, long first, long last) {
-    // The last part takes in the range's last number, and so runs to the end of the prefix.
-    boolean isLast = part.number + 1 == part.of;
-    byte[] end =
-        isLast ? prefix : Keys.followedBy(prefix, part.start(part.number + 1, first, last));
-    cursor.seek(Keys.followedBy(prefix, part.start(part.number, first, last)));
-    for (Disk.Row row; (row = cursor.next()) != null; ) {
-      int order =
-          Arrays.compareUnsigned(
-              row.key(), 0, Math.min(end.length, row.key().length), end, 0, end.length);
-      if (order > 0 || (order == 0 && !isLast)) {
-        return;
-      }
-      hash.putByteArray(Keys.movedTo(Keys.groupIn(slot), row.key())).putByteArray(row.value());
-      if (Keys.kindOf(row.key()) == Keys.LISTING) {
-        Listing listing = store.decode(RecordStore.LISTING, row.value());
-        weight += 1 + listing.seqNo() + listing.owner().generation();
-      }
+  private void readListings(long indexId) {
+    Range range = range(Keys.of(slot, Keys.LISTING, indexId), part.firstHash, part.lastHash);
+    var listings = new ListingCursor(store, cursor);
+    listings.seek(range.from);
+    for (Listing each;
+        (each = listings.next()) != null && range.reaches(Keys.listing(slot, each)); ) {
+      hash.putByteArray(RecordStore.LISTING.encode(each));
+      weight += 1 + each.seqNo() + each.owner().generation();
+      weight += TimeUnit.NANOSECONDS.toMillis(each.stamps().loggedAt());
     }
+  }
+
+  private void readTombstones(byte[] prefix, long nextSeqNo) {
+    Range range = range(prefix, 0, nextSeqNo);
+    cursor.seek(range.from);
+    for (Disk.Row row; (row = cursor.next()) != null && range.reaches(row.key()); ) {
+      hash.putByteArray(Keys.movedTo(Keys.groupIn(slot), row.key())).putByteArray(row.value());
+    }
+  }
+
+  /** This part of the keys that have the prefix, and then a number from first to last. */
+  private Range range(byte[] prefix, long first, long last) {
+    // The last part takes in the last number, and so runs to the end of the prefix.
+    boolean isLast = part.number + 1 == part.of;
+    return new Range(
+        Keys.followedBy(prefix, part.start(part.number, first, last)),
+        isLast ? prefix : Keys.followedBy(prefix, part.start(part.number + 1, first, last)),
+        isLast);
   }
 }

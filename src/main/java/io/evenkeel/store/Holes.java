@@ -1,6 +1,5 @@
 package io.evenkeel.store;
 
-import io.evenkeel.wire.Codec;
 import java.util.Arrays;
 import java.util.List;
 
@@ -9,7 +8,7 @@ import java.util.List;
  * mark for was absent in that state, whatever a member that is behind has of it.
  */
 record Holes(GroupState state, List<Span> spans) {
-  static final Codec<Holes> CODEC = Codec.of(Holes.class);
+  static final RowCodec<Holes> CODEC = new RowCodec<>(Holes.class);
 
   /** The keys from one to another, both included. */
   record Span(byte[] from, byte[] to) {

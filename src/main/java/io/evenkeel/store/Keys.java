@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The layout of keys. Each starts with a <em>slot</em>, which is one range of each table. A group
@@ -23,8 +24,13 @@ final class Keys {
 
   private static final int SECOND_SLOT = 1 << 30;
 
+  /** Follows a listing's key in that of its {@link Header}. No id has it, since no UTF-8 does. */
+  private static final byte HEADER_END = (byte) 0xFF;
+
   /** No key of the records has this length. */
   private static final int ENTRY_BYTES = 12;
+
+  private static final int BYTES_BEFORE_ID = of(0, LISTING, 0, 0).length;
 
   /** After every group. */
   static final byte[] STAMP = {(byte) 0xFF};
@@ -70,9 +76,23 @@ final class Keys {
     return key.length == ENTRY_BYTES;
   }
 
-  /** For a key of either table. */
+  /** For a key of either table. A header's is of no kind, though it lies among the listings'. */
   static boolean isOfKind(byte[] key, int kind) {
-    return key.length > Integer.BYTES && !isEntry(key) && kindOf(key) == kind;
+    return key.length > Integer.BYTES && !isEntry(key) && kindOf(key) == kind && !isHeader(key);
+  }
+
+  static boolean isHeader(byte[] key) {
+    return key.length > BYTES_BEFORE_ID
+        && kindOf(key) == LISTING
+        && key[key.length - 1] == HEADER_END;
+  }
+
+  static byte[] headerOf(byte[] listingKey) {
+    return ByteBuffer.allocate(listingKey.length + 1).put(listingKey).put(HEADER_END).array();
+  }
+
+  static byte[] listingOf(byte[] headerKey) {
+    return Arrays.copyOf(headerKey, headerKey.length - 1);
   }
 
   static byte[] followedBy(byte[] prefix, long number) {
@@ -85,6 +105,10 @@ final class Keys {
 
   static byte[] listing(int slot, long indexId, long hash, String id) {
     return withId(slot, LISTING, indexId, hash, id);
+  }
+
+  static byte[] listing(int slot, Listing listing) {
+    return listing(slot, listing.indexId(), listing.hash(), listing.id());
   }
 
   static byte[] withId(int slot, int kind, long indexId, long hash, String id) {

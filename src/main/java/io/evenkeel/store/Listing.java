@@ -1,7 +1,9 @@
 package io.evenkeel.store;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import io.evenkeel.wire.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,38 @@ public record Listing(
     long seqNo,
     long term,
     int mappingVersion,
-    Owner owner) {
+    Owner owner,
+    @Since(5) Stamps stamps) {
+
+  public Listing {
+    stamps = requireNonNullElse(stamps, Stamps.NONE);
+  }
+
+  /** A listing that no leader has logged. */
+  public Listing(
+      long indexId,
+      long hash,
+      String id,
+      byte @Nullable [] source,
+      long version,
+      boolean external,
+      long seqNo,
+      long term,
+      int mappingVersion,
+      Owner owner) {
+    this(
+        indexId,
+        hash,
+        id,
+        source,
+        version,
+        external,
+        seqNo,
+        term,
+        mappingVersion,
+        owner,
+        Stamps.NONE);
+  }
 
   public ListingId fullId() {
     return new ListingId(indexId, id);
@@ -52,17 +85,43 @@ public record Listing(
         seqNo,
         term,
         mappingVersion,
-        owner);
+        owner,
+        stamps);
   }
 
   /** What stands in for this version's deletion, when the real tombstone has been forgotten. */
   Listing asTombstone() {
     return new Listing(
-        indexId, hash, id, null, version + 1, external, seqNo, term, mappingVersion, owner);
+        indexId, hash, id, null, version + 1, external, seqNo, term, mappingVersion, owner, stamps);
   }
 
   public Listing withOwner(Owner newOwner) {
     return new Listing(
-        indexId, hash, id, source, version, external, seqNo, term, mappingVersion, newOwner);
+        indexId,
+        hash,
+        id,
+        source,
+        version,
+        external,
+        seqNo,
+        term,
+        mappingVersion,
+        newOwner,
+        stamps);
+  }
+
+  public Listing withStamps(Stamps newStamps) {
+    return new Listing(
+        indexId,
+        hash,
+        id,
+        source,
+        version,
+        external,
+        seqNo,
+        term,
+        mappingVersion,
+        owner,
+        newStamps);
   }
 }

@@ -2,8 +2,10 @@ package io.evenkeel.store;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.wire.Since;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -14,13 +16,28 @@ import java.util.stream.Stream;
  *     index discards its listings
  * @param generation the placement generation of the last batch of moves
  * @param oldestMapVersion the listings no longer tell who owned them before this version
+ * @param clockNanos the group's clock, which rises with every entry. Each leader runs it on from
+ *     the last entry that it has, so it can lose time and never gains any
  */
 public record Marks(
-    long mapVersion, List<Counter> counters, long generation, long oldestMapVersion) {
+    long mapVersion,
+    List<Counter> counters,
+    long generation,
+    long oldestMapVersion,
+    @Since(5) Long clockNanos) {
   static final Marks NONE = new Marks(0, List.of(), 0, 0);
 
   /** Sequence numbers count from 0 in each index. */
   public record Counter(long indexId, long nextSeqNo) {}
+
+  public Marks {
+    clockNanos = Objects.requireNonNullElse(clockNanos, 0L);
+  }
+
+  /** Marks from before the clock started. */
+  Marks(long mapVersion, List<Counter> counters, long generation, long oldestMapVersion) {
+    this(mapVersion, counters, generation, oldestMapVersion, 0L);
+  }
 
   /** These marks under that map. A map that merely lacks an index may be old, so that one stays. */
   public Marks under(ClusterMap map) {
@@ -36,7 +53,7 @@ public record Marks(
                 .sorted()
                 .map(id -> new Counter(id, nextSeqNo(id)))
                 .toList();
-    return new Marks(map.version(), kept, generation, oldestMapVersion);
+    return new Marks(map.version(), kept, generation, oldestMapVersion, clockNanos);
   }
 
   /** Whether there is a counter for each of the map's indexes, and for none that it has deleted. */
@@ -73,15 +90,20 @@ public record Marks(
   public Marks withNextSeqNo(long indexId, long seqNo) {
     var next = new ArrayList<>(counters);
     next.set(placeOf(indexId), new Counter(indexId, seqNo));
-    return new Marks(mapVersion, next, generation, oldestMapVersion);
+    return new Marks(mapVersion, next, generation, oldestMapVersion, clockNanos);
   }
 
   public Marks withGeneration(long newGeneration) {
-    return new Marks(mapVersion, counters, newGeneration, oldestMapVersion);
+    return new Marks(mapVersion, counters, newGeneration, oldestMapVersion, clockNanos);
   }
 
   /** These marks, with searches before that map version ruled out. */
   public Marks notBefore(long version) {
-    return new Marks(mapVersion, counters, generation, Math.max(oldestMapVersion, version));
+    return new Marks(
+        mapVersion, counters, generation, Math.max(oldestMapVersion, version), clockNanos);
+  }
+
+  public Marks withClock(long nanos) {
+    return new Marks(mapVersion, counters, generation, oldestMapVersion, nanos);
   }
 }

@@ -1,10 +1,10 @@
 package io.evenkeel.store;
 
-import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 final class Migration {
   static final int FROM = 1;
 
-  /** Their rows are read as they are, so they need only a new stamp. */
-  static final List<Integer> COMPATIBLE = List.of(2, 3);
+  /** Their rows are {@linkplain RowCodec read as they are}, so they need only a new stamp. */
+  static final List<Integer> COMPATIBLE = List.of(2, 3, 4);
 
   /** The format in the stamp of a store that is half rewritten, which no earlier release opens. */
   static final int UNDER_WAY = -2;
@@ -79,8 +79,8 @@ final class Migration {
     }
   }
 
-  private static final Codec<OldEntry> OLD_ENTRY = Codec.of(OldEntry.class);
-  private static final Codec<OldState> OLD_STATE = Codec.of(OldState.class);
+  private static final RowCodec<OldEntry> OLD_ENTRY = new RowCodec<>(OldEntry.class);
+  private static final RowCodec<OldState> OLD_STATE = new RowCodec<>(OldState.class);
 
   private final RecordStore store;
   private final String clusterId;
@@ -98,19 +98,19 @@ final class Migration {
 
   /** Reads a state of such a store, whether or not it has been rewritten. */
   static GroupState stateIn(byte[] row) {
-    try {
-      return OLD_STATE.decode(row).migrated();
-    } catch (MalformedException _) {
-      return RecordStore.STATE.decode(row);
-    }
+    return eitherFormat(row, old -> OLD_STATE.decode(old).migrated(), RecordStore.STATE);
   }
 
   /** The same for an entry. */
   static Entry entryIn(byte[] row) {
+    return eitherFormat(row, old -> OLD_ENTRY.decode(old).migrated(), RecordStore.ENTRY);
+  }
+
+  private static <T> T eitherFormat(byte[] row, Function<byte[], T> old, RowCodec<T> rewritten) {
     try {
-      return OLD_ENTRY.decode(row).migrated();
+      return RowCodec.isTagged(row) ? rewritten.decode(row) : old.apply(row);
     } catch (MalformedException _) {
-      return RecordStore.ENTRY.decode(row);
+      return rewritten.decode(row);
     }
   }
 

@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
 /** Groups, listings and logs, laid out on a {@link Disk}. Any thread may read. */
 public final class RecordStore implements RecordReader, AutoCloseable {
   /** Raised with any change to the keys or to the layout of a stored record. */
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
-  static final Codec<Listing> LISTING = Codec.of(Listing.class);
-  static final Codec<Entry> ENTRY = Codec.of(Entry.class);
-  static final Codec<GroupState> STATE = Codec.of(GroupState.class);
+  static final RowCodec<Listing> LISTING = new RowCodec<>(Listing.class);
+  static final RowCodec<Entry> ENTRY = new RowCodec<>(Entry.class);
+  static final RowCodec<GroupState> STATE = new RowCodec<>(GroupState.class);
   static final Codec<Receipt> RECEIPT = Codec.of(Receipt.class);
   static final Codec<LogPoint> POINT = Codec.of(LogPoint.class);
 
@@ -137,7 +137,11 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   @Override
   public @Nullable Listing get(int group, long indexId, long hash, String id) {
-    return read(Keys.listing(slot(group), indexId, hash, id), LISTING);
+    return rowsAt(Keys.listing(slot(group), indexId, hash, id)).listing();
+  }
+
+  ListingRows rowsAt(byte[] key) {
+    return decodeWith(at -> ListingRows.read(disk, at), key);
   }
 
   @Override
@@ -147,6 +151,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     Disk.Cursor cursor = cursor(Keys.slot(slot), Keys.of(slot, Keys.LISTING, indexId + 1));
     GroupState state = stateAt(cursor, slot);
     cursor.seek(Keys.of(slot, Keys.LISTING, indexId, firstHash));
+    var listings = new ListingCursor(this, cursor);
     return new Scan() {
       @Override
       public LogPoint point() {
@@ -155,8 +160,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
       @Override
       public @Nullable Listing next() {
-        Disk.Row row = state == null ? null : cursor.next();
-        return row == null ? null : decode(LISTING, row.value());
+        return state == null ? null : listings.next();
       }
 
       @Override
@@ -256,6 +260,15 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   <T> @Nullable T read(byte[] key, Codec<T> codec) {
     byte[] value = disk.get(Disk.Table.RECORDS, key);
     return value == null ? null : decode(codec, value);
+  }
+
+  <T> @Nullable T read(byte[] key, RowCodec<T> codec) {
+    byte[] value = disk.get(Disk.Table.RECORDS, key);
+    return value == null ? null : decode(codec, value);
+  }
+
+  <T> T decode(RowCodec<T> codec, byte[] stored) {
+    return decodeWith(codec::decode, stored);
   }
 
   <T> T decode(Codec<T> codec, byte[] stored) {

@@ -227,15 +227,17 @@ final class Rescue {
 
   private Flaw copyRows(RocksRemains remains, int slot, GroupState state) {
     listings = 0;
-    List<Holes.Span> missed =
+    var missed = new ArrayList<Holes.Span>();
+    missed.addAll(
         remains.scan(
             Disk.Table.RECORDS,
             Keys.of(slot, Keys.LISTING),
             Keys.of(slot, Keys.LISTING + 1),
             row -> {
-              listings++;
-              add(GroupRepair.rowsOf(slot, RecordStore.LISTING.decode(row.value())), row);
-            });
+              if (!Keys.isHeader(row.key()) && !copyListing(remains, slot, row)) {
+                missed.add(new Holes.Span(row.key(), row.key()));
+              }
+            }));
     var _ =
         remains.scan(
             Disk.Table.RECORDS,
@@ -251,6 +253,22 @@ final class Rescue {
       }
     }
     return flaw;
+  }
+
+  /** Folds its header in. If that may be lost, so may its owner, and the listing is a hole. */
+  private boolean copyListing(RocksRemains remains, int slot, Disk.Row row) {
+    byte[] key = Keys.headerOf(row.key());
+    byte[] header = remains.get(key);
+    if (header == null && !remains.readsAsAbsent(key)) {
+      return false;
+    }
+    Listing listing = RecordStore.LISTING.decode(row.value());
+    listings++;
+    add(
+        GroupRepair.rowsOf(
+            slot, header == null ? listing : Header.CODEC.decode(header).applyTo(listing)),
+        row);
+    return true;
   }
 
   /** Ends the copying, and judges the copy. */

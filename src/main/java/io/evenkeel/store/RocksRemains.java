@@ -68,8 +68,13 @@ final class RocksRemains implements AutoCloseable {
 
   /** Whether the record is known to be absent, as of the last write that can be read. */
   boolean lacks(byte[] key) {
+    return !condemned && readsAsAbsent(key);
+  }
+
+  /** Whether the files have no such record, right or wrong. */
+  boolean readsAsAbsent(byte[] key) {
     try {
-      return !condemned && db.get(tables.of(Disk.Table.RECORDS), key) == null;
+      return db.get(tables.of(Disk.Table.RECORDS), key) == null;
     } catch (RocksDBException _) {
       return false;
     }

@@ -26,7 +26,9 @@ record Spares(Disk disk, int slot) {
       Comparator.comparingLong(Listing::term)
           .thenComparingLong(Listing::seqNo)
           .thenComparing(Listing::deleted)
-          .thenComparingLong(listing -> listing.owner().generation());
+          .thenComparingLong(listing -> listing.owner().generation())
+          .thenComparingLong(listing -> listing.stamps().epoch())
+          .thenComparingLong(listing -> listing.stamps().loggedAt());
 
   static boolean isNewer(Listing listing, @Nullable Listing than) {
     return than == null || BY_AGE.compare(listing, than) > 0;
@@ -98,9 +100,24 @@ record Spares(Disk disk, int slot) {
         Disk.Table.RECORDS, Keys.of(slot, Keys.SPARE), Keys.of(slot, Keys.UNCONFIRMED + 1));
   }
 
+  /** The versions that the copy has under a listing's key and that the header changes, changed. */
+  List<Listing> changedBy(Header header, byte[] listingKey) {
+    var changed = new ArrayList<Listing>();
+    for (int kind : List.of(Keys.LISTING, Keys.SPARE, Keys.UNCONFIRMED)) {
+      Listing stored = stored(Keys.asKind(kind, Keys.movedTo(slot, listingKey)));
+      if (stored != null && isNewer(header.applyTo(stored), stored)) {
+        changed.add(header.applyTo(stored));
+      }
+    }
+    return changed;
+  }
+
   private @Nullable Listing stored(int kind, Listing like) {
-    byte[] value = disk.get(Disk.Table.RECORDS, key(kind, like));
-    return value == null ? null : RecordStore.LISTING.decode(value);
+    return stored(key(kind, like));
+  }
+
+  private @Nullable Listing stored(byte[] key) {
+    return ListingRows.read(disk, key).listing();
   }
 
   private byte[] key(int kind, Listing listing) {

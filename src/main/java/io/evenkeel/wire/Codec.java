@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Codec<T> {
   private static final int MOST_KEPT_BYTES = 1 << 20;
+  private static final byte[] NO_BYTES = {};
 
   /** Growing a new writer for each value would allocate four times the value's size. */
   private static final ThreadLocal<@Nullable ByteWriter> SPARE = new ThreadLocal<>();
@@ -50,9 +51,17 @@ public final class Codec<T> {
   }
 
   public byte[] encode(T value) {
+    return encodeAfter(NO_BYTES, value);
+  }
+
+  /** Those bytes, and then the value's. */
+  public byte[] encodeAfter(byte[] prefix, T value) {
     ByteWriter out = Objects.requireNonNullElseGet(SPARE.get(), ByteWriter::new);
     SPARE.set(null); // A record's accessor may encode another value.
     out.clear();
+    for (byte each : prefix) {
+      out.writeByte(each);
+    }
     write(out, value);
     SPARE.set(out.size() <= MOST_KEPT_BYTES ? out : null);
     return out.toByteArray();
@@ -65,7 +74,13 @@ public final class Codec<T> {
 
   /** The same for bytes that were stored in that format. See {@link Since}. */
   public T decode(byte[] bytes, int format) {
+    return decodeFrom(0, bytes, format);
+  }
+
+  /** The same for a value that fills the array from that offset on. */
+  public T decodeFrom(int offset, byte[] bytes, int format) {
     var in = new ByteReader(bytes);
+    in.seek(offset);
     in.format = format;
     T value = read(in);
     if (in.remaining() > 0) {

@@ -111,6 +111,19 @@ class GivenUpWritesTest {
   }
 
   @Test
+  void norAConflictOfAnIdThatHasNoStamps() {
+    holdWrites(Duration.ofMillis(500));
+    var add = rig.router.write(List.of(rig.op("new", "added")), () -> client);
+    rig.run(0.1);
+    client = Permit.State.ENDED;
+    WriteOp edit = rig.op("new", "edited", new Condition.IfSeqNo(2, 1));
+    assertThat(status(rig.await(rig.otherRouter.write(List.of(edit))).getFirst())).isEqualTo(409);
+
+    rig.await(add);
+    assertThat(rig.get("new")).isEqualTo("absent");
+  }
+
+  @Test
   void aSlowRouterGetsItsTurnAtAnIdThatAnotherWritesAllTheTime() {
     holdWrites(Duration.ofMillis(200));
     var edit = edit();

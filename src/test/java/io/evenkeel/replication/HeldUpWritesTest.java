@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.store.Listing;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,17 +62,35 @@ class HeldUpWritesTest {
   }
 
   @Test
-  void aRequestOlderThanTheLeadersMemoryStillUndoesNothing() {
+  void aRequestThatIsMinutesOldStillUndoesNothing() {
     WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
     rig.run(0.3);
     written(write(rig.otherRouter, delete("a")));
-    rig.run(Timing.ARRIVAL_MEMORY / 1e9 + 1);
+    rig.run(121);
     List<WriteOp> recent = List.of(arrived(rig.router, rig.op("b", "edited")));
     rig.run(1);
     written(write(rig.otherRouter, rig.op("c", "other")));
 
     assertThat(rig.write(edit)).isEqualTo(WriteErrors.LATE);
     written(rig.await(rig.router.write(recent)).getFirst());
+  }
+
+  /** The group's clock loses the time for which it was down, so both ids look newer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartOfAllMembersForgetsNoLaterRequestAndRefusesNoOtherId(boolean noop) {
+    rig.run(60);
+    List<WriteOp> edits = arrivedEdits();
+    rig.run(0.3);
+    if (noop) {
+      settle(List.of("a"));
+    } else {
+      written(write(rig.otherRouter, rig.op("a", "first")));
+    }
+    rig.restartAll(5);
+
+    assertThat(rig.await(rig.router.write(edits)).getFirst()).isEqualTo(WriteErrors.LATE);
+    assertThat(Stream.of("a", "b").map(rig::get)).containsExactly("first", "edited");
   }
 
   @Test
@@ -129,21 +145,6 @@ class HeldUpWritesTest {
     written(rig.await(rig.otherRouter.write(List.of(delete("a").arrived(request)))).getFirst());
 
     assertThat(rig.write(edit)).isEqualTo(WriteErrors.LATE);
-  }
-
-  @Test
-  @KnownBug("by-query-forgets-later-noops")
-  void aDeleteByQuerySparesALaterNoopHoweverManyFollow() {
-    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
-    rig.run(1);
-    settle(List.of("a"));
-    settle(IntStream.range(0, 10_001).mapToObj(Integer::toString).toList());
-    Listing hit = stored("a").getFirst();
-    var found = new Condition.IfSeqNo(hit.seqNo(), hit.term());
-
-    rig.write(WriteOp.delete(rig.indexId(), 1, "a", found).arrived(request));
-
-    assertThat(rig.get("a")).isEqualTo("first");
   }
 
   @ParameterizedTest
@@ -226,101 +227,6 @@ class HeldUpWritesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aHorizonPartsTheVersionsOfEarlierAndLaterRequests(boolean failover) {
-    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
-    rig.run(3);
-    Stream.of("a", "c").forEach(id -> written(write(rig.otherRouter, rig.op(id, "meanwhile"))));
-    if (failover) {
-      rig.kill(rig.leader());
-    }
-    Horizon horizon = horizon(request);
-    Stream.of("d", "e", "e").forEach(id -> written(write(rig.otherRouter, rig.op(id, "later"))));
-
-    List<Listing> stored = stored("a", "b", "c", "d", "e");
-    assertThat(stored.stream().filter(horizon::mayPrecede).map(Listing::id))
-        .containsExactly("a", "c", "d", "e");
-    assertThat(stored.stream().filter(horizon::precedesAllOf).map(Listing::id))
-        .containsExactly("d");
-  }
-
-  @Test
-  void aHorizonDoubtsNoEarlierRequestThatWasLoggedAfterALaterOne() {
-    WriteOp pipelined = arrived(rig.router, rig.op("b", "earlier"));
-    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
-    rig.run(1);
-    written(write(rig.otherRouter, rig.op("a", "meanwhile")));
-    written(rig.write(pipelined));
-
-    assertThat(stored("a", "b").stream().map(horizon(request)::mayPrecede))
-        .containsExactly(true, false);
-  }
-
-  @Test
-  void norOneThatCameJustBeforeThoughItsRouterWasLongIdle() {
-    written(write(rig.router, rig.op("b", "for a reading of the leader's clock")));
-    rig.run(25);
-    written(write(rig.otherRouter, rig.op("a", "earlier")));
-
-    Horizon horizon = horizon(new WriteOp.Arrival(rig.nowNanos(rig.router), false));
-
-    assertThat(stored("a", "b")).noneMatch(horizon::mayPrecede);
-  }
-
-  @Test
-  void aDeleteByQuerySparesAListingThatALaterUpdateFoundUnchanged() {
-    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
-    rig.run(1);
-    settle(List.of("a"));
-
-    for (Listing hit : stored("a", "b")) {
-      var found = new Condition.IfSeqNo(hit.seqNo(), hit.term());
-      rig.write(WriteOp.delete(rig.indexId(), 1, hit.id(), found).arrived(request));
-    }
-
-    assertThat(Stream.of("a", "b").map(rig::get)).containsExactly("first", "absent");
-  }
-
-  @Test
-  void butNotOneThatAnEarlierUpdateDidHoweverLongItRuns() {
-    settle(List.of("a"));
-    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
-    rig.run(60);
-    written(write(rig.router, rig.op("b", "for a reading of the leader's clock")));
-    Listing hit = stored("a").getFirst();
-    var found = new Condition.IfSeqNo(hit.seqNo(), hit.term());
-
-    written(rig.write(WriteOp.delete(rig.indexId(), 1, "a", found).arrived(request)));
-  }
-
-  @Test
-  void aSlowLinkDelaysAHorizonAndDoesNotRefuseIt() {
-    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
-    rig.run(0.3);
-    written(write(rig.otherRouter, rig.op("a", "meanwhile")));
-
-    var horizons = rig.router.settleAll(rig.indexId(), request, Permit.ALWAYS);
-    while (!horizons.isDone()) {
-      rig.world.holdBulk(new Address("router-0", 1), Duration.ofMillis(400));
-      rig.run(0.01);
-    }
-
-    assertThat(stored("a", "b").stream().map(horizons.join().get(0)::mayPrecede))
-        .containsExactly(true, false);
-  }
-
-  private Horizon horizon(WriteOp.Arrival request) {
-    return rig.await(rig.router.settleAll(rig.indexId(), request, Permit.ALWAYS)).get(0);
-  }
-
-  private List<Listing> stored(String... ids) {
-    return rig.await(rig.router.read(rig.indexId(), List.of(ids), Duration.ofSeconds(5))).stream()
-        .map(result -> ((ReadResult.Found) result).listing())
-        .toList();
-  }
-
-  /** The leader remembers the id, has forgotten it for others, or has died. */
-  @ParameterizedTest
   @CsvSource({"0, false", "10001, false", "0, true"})
   void aDeleteDoesNotUndoALaterNoop(int otherNoops, boolean failover) {
     WriteOp delete = arrived(rig.router, delete("a"));
@@ -350,7 +256,7 @@ class HeldUpWritesTest {
   }
 
   @Test
-  void aMemberThatHasTooManyNotesForgetsNoDelete() {
+  void noNumberOfOtherWritesMakesADeleteForgotten() {
     WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
     rig.run(0.3);
     written(write(rig.otherRouter, delete("a")));

@@ -119,6 +119,15 @@ final class Rig {
     disk(server).losePower(world.random());
   }
 
+  /** Cuts every server's power for that long. */
+  void restartAll(double seconds) {
+    List<Integer> all = List.copyOf(servers.keySet());
+    all.forEach(this::losePower);
+    run(seconds);
+    all.forEach(this::start);
+    settle();
+  }
+
   void cutFromCoordinators(int server) {
     withoutCoordinators.add(address(server));
   }

@@ -29,7 +29,6 @@ import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.replication.DocumentClient;
-import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.ScanPage;
 import io.evenkeel.replication.ShareGuard;
@@ -46,6 +45,7 @@ import io.evenkeel.sim.SimWorld;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
+import io.evenkeel.store.Stamps;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -512,7 +512,7 @@ class SearchTest {
     }
 
     @Override
-    public CompletableFuture<Map<Integer, Horizon>> settleAll(
+    public CompletableFuture<Map<Integer, Stamps>> settleAll(
         long indexId, WriteOp.Arrival arrival, Permit permit) {
       throw new UnsupportedOperationException();
     }

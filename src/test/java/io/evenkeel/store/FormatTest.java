@@ -26,17 +26,19 @@ class FormatTest {
 
   @Test
   void theLayoutOfStoredRecordsIsPinned() {
-    assertThat(RecordStore.FORMAT).isEqualTo(4);
+    assertThat(RecordStore.FORMAT).isEqualTo(5);
     assertThat(RecordStore.ENTRY.describe())
         .isEqualTo(
             "Entry(point: LogPoint(epoch: Long, position: Long), marks: Marks(mapVersion: "
                 + "Long, counters: List<Counter(indexId: Long, nextSeqNo: Long)>, generation: Long, "
-                + "oldestMapVersion: Long), edits: List<Edit{Forget(indexId: Long, hash: Long, id: "
+                + "oldestMapVersion: Long, clockNanos: Long), edits: List<Edit{Forget(indexId: Long, hash: Long, id: "
                 + "String) | Reown(indexId: Long, hash: Long, id:"
                 + " String, owner: Owner(server: Integer, previous: Integer, generation: Long)) |"
+                + " Touch(indexId: Long, hash: Long, id: String, stamps: Stamps(epoch: Long, loggedAt:"
+                + " Long, askedAt: Long, router: Long, routerNanos: Long, versionAge: Long)) |"
                 + " Write(listing: Listing(indexId: Long, hash: Long, id: String, source: "
                 + "byte[]?, version: Long, external: Boolean, seqNo: Long, term: Long, "
-                + "mappingVersion: Integer, owner: Owner), first: Boolean)}>, receipt: "
+                + "mappingVersion: Integer, owner: Owner, stamps: Stamps), first: Boolean)}>, receipt: "
                 + "Receipt(request: RequestId(router: Long, number: Long), items: List<Item(fate:"
                 + " Fate[CREATED, UPDATED, DELETED, NOT_FOUND, CONFLICT, CONFLICT_ABSENT, DEFERRED], "
                 + "version: Long, seqNo: Long, term: Long)>)?)");
@@ -44,8 +46,11 @@ class FormatTest {
         .isEqualTo(
             "GroupState(applied: LogPoint(epoch: Long, position: Long), marks: "
                 + "Marks(mapVersion: Long, counters: List<Counter(indexId: Long, nextSeqNo: Long)>, "
-                + "generation: Long, oldestMapVersion: Long), moved: Long, "
+                + "generation: Long, oldestMapVersion: Long, clockNanos: Long), moved: Long, "
                 + "shares: Map<Long, Map<Integer, Long>>)");
+    assertThat(Header.CODEC.describe())
+        .startsWith("Header(term: Long, seqNo: Long, owner: Owner(")
+        .contains("), stamps: Stamps(");
   }
 
   @Test
@@ -59,8 +64,19 @@ class FormatTest {
   void theBytesOfAnEntryArePinned() {
     assertThat(hex(RecordStore.ENTRY.encode(ENTRY)))
         .isEqualTo(
-            "0a1002010e0a12000313020e0302c3a901027b7d0601080a0c0204120019dc0e02016104040030470e04"
-                + "0162010204010106080a");
+            "0b0a1002010e0a1200000313020e0302c3a901027b7d0601080a0c0204120000000000000019dc0e020161"
+                + "04040030470e040162010204010106080a");
+  }
+
+  @Test
+  void anEntryOfFormatFourIsReadAsItIs() {
+    String row =
+        "0a1002010e0a12000313020e0302c3a901027b7d0601080a0c0204120019dc0e02016104040030470e04"
+            + "0162010204010106080a";
+
+    assertThat(RecordStore.ENTRY.decode(HexFormat.of().parseHex(row)))
+        .usingRecursiveComparison()
+        .isEqualTo(ENTRY);
   }
 
   @Test
@@ -69,6 +85,8 @@ class FormatTest {
     assertThat(hex(Keys.of(3, Keys.LOG_START))).isEqualTo("0000000301");
     assertThat(hex(Keys.listing(3, 7, -2, "é")))
         .isEqualTo("0000000302" + "0000000000000007" + "fffffffffffffffe" + "c3a9");
+    assertThat(hex(Keys.headerOf(Keys.listing(3, LISTING))))
+        .isEqualTo("0000000302" + "0000000000000007" + "fffffffffffffffe" + "c3a9" + "ff");
     assertThat(hex(Keys.of(3, Keys.TOMBSTONE, 7, 4)))
         .isEqualTo("0000000303" + "0000000000000007" + "0000000000000004");
     assertThat(hex(Keys.tombstone(3, LISTING)))

@@ -4,13 +4,13 @@ import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.Verdict;
-import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Receipt;
+import io.evenkeel.store.Stamps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -30,8 +30,8 @@ final class PendingPart {
   final Permit permit;
   final CompletableFuture<List<WriteResult>> results = new CompletableFuture<>();
 
-  /** That of its acknowledgement, once it has its results. */
-  @Nullable Horizon horizon;
+  /** Those of its acknowledgement, once it has its results. */
+  @Nullable Stamps stamps;
 
   /** The attempts that were not declined, and so may have been admitted. */
   private final Set<Long> open = new HashSet<>();
@@ -159,7 +159,7 @@ final class PendingPart {
     for (Receipt.Item item : done.receipt().items()) {
       all.add(Versions.result(part.ops().get(all.size()), item, done.copies()));
     }
-    horizon = done.horizon();
+    stamps = done.start();
     results.complete(all);
   }
 }

@@ -8,7 +8,6 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.DocumentClient;
-import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.ScanPage;
 import io.evenkeel.replication.WriteErrors;
@@ -23,6 +22,7 @@ import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Excerpt;
+import io.evenkeel.store.Stamps;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.Collection;
@@ -119,7 +119,7 @@ public final class RemoteDocuments implements DocumentClient {
   }
 
   @Override
-  public CompletableFuture<Map<Integer, Horizon>> settleAll(
+  public CompletableFuture<Map<Integer, Stamps>> settleAll(
       long indexId, WriteOp.Arrival arrival, Permit permit) {
     Map<Integer, List<String>> allIds =
         maps.current().groups().stream().collect(Collectors.toMap(Group::id, _ -> List.of()));
@@ -130,7 +130,7 @@ public final class RemoteDocuments implements DocumentClient {
               if (!failures.isEmpty()) {
                 throw failures.iterator().next().toException();
               }
-              return parts(all, Settled::horizon);
+              return parts(all, Settled::start);
             });
   }
 

@@ -12,7 +12,6 @@ import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
-import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
@@ -22,6 +21,7 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.RequestId;
+import io.evenkeel.store.Stamps;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -91,7 +91,7 @@ final class WriteSender {
   }
 
   /** What became of a part with no writes. */
-  record Settled(WriteResult.@Nullable Failed failure, @Nullable Horizon horizon) {}
+  record Settled(WriteResult.@Nullable Failed failure, @Nullable Stamps start) {}
 
   /** Commits a part with no writes. */
   CompletableFuture<Settled> settle(
@@ -106,7 +106,7 @@ final class WriteSender {
     return pending.results.thenApply(
         results -> {
           if (results.isEmpty() || !(results.getFirst() instanceof WriteResult.Failed failed)) {
-            return new Settled(null, pending.horizon);
+            return new Settled(null, pending.stamps);
           }
           // Whether or not the empty part is logged, nothing was written.
           return new Settled(

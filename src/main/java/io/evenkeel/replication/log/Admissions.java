@@ -7,20 +7,20 @@ import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
-import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
-import io.evenkeel.replication.member.Arrivals;
 import io.evenkeel.replication.member.Host;
-import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.ReadAhead;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
+import io.evenkeel.store.Stamps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -46,13 +46,18 @@ public final class Admissions {
 
   /** Any thread may call. */
   public void receive(Address from, WriteAttempt attempt) {
-    boolean few = attempt.parts().stream().mapToInt(part -> part.ops().size()).sum() <= FEW_WRITES;
+    boolean few =
+        attempt.parts().stream().mapToInt(part -> part.ops().size() + part.settled().size()).sum()
+            <= FEW_WRITES;
     host.offLoop(() -> readAhead(attempt, few), read -> consider(from, read), few);
   }
 
   private WriteAttempt readAhead(WriteAttempt attempt, boolean few) {
     if (host.now() - attempt.expiresNanos() < 0) {
       for (Part part : attempt.parts()) {
+        if (!part.isBarrier()) {
+          ReadAhead.of(host.store, part.group(), part.indexId(), part.settled());
+        }
         List<String> ids = part.ops().stream().map(WriteOp::id).toList();
         List<Listing> replaced =
             ReadAhead.of(
@@ -94,73 +99,84 @@ public final class Admissions {
     if (leader == null) {
       return Obstacle.NOT_LEADER;
     }
-    Member member = leader.member;
-    Receipt receipt = member.log().receipt(part.request());
     if (host.now() - attempt.expiresNanos() >= 0) {
       return Obstacle.EXPIRED;
     }
-    Horizon horizon = horizon(member, attempt, part);
-    if (horizon != null && !horizon.doubtful().isEmpty() && mayBeDatedBetter(attempt, part)) {
-      return Obstacle.VAGUE;
+    RequestId number = attempt.attempt();
+    Consumer<Verdict> router = verdict -> reply(from, number, List.of(verdict));
+    Receipt receipt = leader.member.log().receipt(part.request());
+    if (receipt == null && part.stage() != Stage.WITHDRAWN) {
+      return admitNew(leader, attempt, part, router);
     }
-    if (receipt == null && part.stage() == Stage.WITHDRAWN) {
-      if (!leader.admits()) {
-        return Obstacle.TOO_FEW_REPLICAS;
-      }
-      receipt = new Receipt(part.request(), List.of(Receipt.Item.DEFERRED));
-      leader.append(leader.marks(), List.of(), receipt, List.of(), null);
-    } else if (receipt == null) {
-      int[] candidates = leader.moves().candidates();
-      Obstacle obstacle =
-          candidates.length == 0
-              ? Obstacle.TOO_FEW_REPLICAS
-              : obstacle(member, leader, attempt, part);
-      if (obstacle != null) {
-        return obstacle;
-      }
-      long vagueNanos = part.stage() == Stage.FRESH ? host.now() - attempt.sentAfterNanos() : 0;
-      var sequencer =
-          new Sequencer(
-              member, leader, candidates, arrival -> timeOf(arrival, attempt), vagueNanos);
-      receipt = sequencer.log(part);
-      if (receipt == null) {
-        return sequencer.obstacle();
-      }
-      leader.overtaking.logged(part, receipt.items().size(), host.now());
-    } else if (!leader.writable()) {
+    if (receipt == null ? !leader.admits() : !leader.writable()) {
       return Obstacle.TOO_FEW_REPLICAS;
     }
-    RequestId number = attempt.attempt();
-    leader.acknowledgeLater(receipt, horizon, verdict -> reply(from, number, List.of(verdict)));
+    if (receipt == null) {
+      receipt = new Receipt(part.request(), List.of(Receipt.Item.DEFERRED));
+      leader.append(leader.marks(), List.of(), receipt);
+    }
+    leader.acknowledgeLater(receipt, router);
     return null;
   }
 
-  private @Nullable Horizon horizon(Member member, WriteAttempt attempt, Part part) {
-    if (!part.settlesAll() || part.settler() == null) {
-      return null;
+  private @Nullable Obstacle admitNew(
+      Leader leader, WriteAttempt attempt, Part part, Consumer<Verdict> router) {
+    int[] candidates = leader.moves().candidates();
+    Obstacle obstacle =
+        candidates.length == 0 ? Obstacle.TOO_FEW_REPLICAS : obstacle(leader, attempt, part);
+    if (obstacle != null) {
+      return obstacle;
     }
-    member.noteArrivals();
-    return member.arrivals.horizon(part.indexId(), timeOf(part.settler().earliest(), attempt));
+    Dates dates = leader.datesOf(attempt);
+    if (leader.retries.holdsBack(part)) {
+      obstacle = Obstacle.OVERTAKEN;
+    } else if (part.isBarrier()) {
+      obstacle = raiseBarrier(leader, part, dates, router);
+    } else {
+      obstacle = log(leader, new Sequencer(leader, candidates, part, dates), router);
+    }
+    if (obstacle == Obstacle.OVERTAKEN || (obstacle == Obstacle.VAGUE && !part.isBarrier())) {
+      leader.retries.keep(part, host.now());
+    } else {
+      leader.retries.remove(part);
+    }
+    return obstacle;
   }
 
-  /** A vague date casts doubt on earlier writes. */
-  private boolean mayBeDatedBetter(WriteAttempt attempt, Part part) {
-    return host.now() - attempt.sentAfterNanos() > Timing.SIMULTANEOUS
-        && part.stage() == Stage.FRESH;
+  private static @Nullable Obstacle log(
+      Leader leader, Sequencer sequencer, Consumer<Verdict> router) {
+    Receipt receipt = sequencer.log();
+    if (receipt == null) {
+      return sequencer.obstacle();
+    }
+    leader.acknowledgeLater(receipt, router);
+    return null;
   }
 
-  /** A request that does not yield may be hours old, so drift would put it before earlier ones. */
-  private Arrivals.Time timeOf(WriteOp.Arrival arrival, WriteAttempt attempt) {
-    long age = attempt.sentNanos() - arrival.nanos();
-    return new Arrivals.Time(
-        attempt.attempt().router(),
-        arrival.nanos(),
-        attempt.sentAfterNanos() - age - (arrival.yields() ? Timing.drift(age) : 0),
-        host.now() - age + Timing.drift(age));
+  private static @Nullable Obstacle raiseBarrier(
+      Leader leader, Part part, Dates dates, Consumer<Verdict> router) {
+    long lastLoggedAt = leader.member.log().lastMarks().clockNanos();
+    Stamps start =
+        part.settler() == null
+            ? null
+            : dates.earliest(part.settler().earliestNanos(), lastLoggedAt);
+    // A vague date would make earlier writes look like later ones.
+    if (start != null
+        && part.stage() == Stage.FRESH
+        && dates.now() - dates.sentAt() > Timing.SIMULTANEOUS
+        && lastLoggedAt - start.askedAt() > Timing.SIMULTANEOUS) {
+      return Obstacle.VAGUE;
+    }
+    if (part.settlesAll()) {
+      leader.barriers.raiseAll(dates.now());
+    }
+    part.settled()
+        .forEach(id -> leader.barriers.raise(new ListingId(part.indexId(), id), dates.now()));
+    leader.confirmLater(part.request(), start, router);
+    return null;
   }
 
-  private @Nullable Obstacle obstacle(
-      Member member, Leader leader, WriteAttempt attempt, Part part) {
+  private @Nullable Obstacle obstacle(Leader leader, WriteAttempt attempt, Part part) {
     if (!hasMapping(part)) {
       return host.map.version() >= attempt.mapVersion() ? Obstacle.NO_INDEX : Obstacle.NOT_LEADER;
     }
@@ -170,12 +186,8 @@ public final class Admissions {
     if (!leader.admits()) {
       return Obstacle.TOO_FEW_REPLICAS;
     }
-    if (member.log().unappliedBytes() > GROUP_BACKLOG_BYTES || leader.congested()) {
-      return Obstacle.OVERLOADED;
-    }
-    return leader.overtaking.lets(part, attempt.sentAfterNanos(), host.now())
-        ? null
-        : Obstacle.OVERTAKEN;
+    boolean backlog = leader.member.log().unappliedBytes() > GROUP_BACKLOG_BYTES;
+    return backlog || leader.congested() ? Obstacle.OVERLOADED : null;
   }
 
   private boolean hasMapping(Part part) {

@@ -24,6 +24,7 @@ public final class Follower {
 
   private @Nullable Progress reported;
   private boolean wantsSearchable;
+  private long rollCall;
 
   public Follower(Member member) {
     this.member = member;
@@ -76,7 +77,7 @@ public final class Follower {
           complain(append, Mismatch.NOWHERE);
           return;
         }
-        member.append(live);
+        log.append(live);
       }
     }
     matched = Math.max(matched, after + entries.size());
@@ -85,6 +86,7 @@ public final class Follower {
     log.apply(member.host.map.version());
     consider(append.pledge());
     wantsSearchable = append.wantsSearchable();
+    rollCall = Math.max(rollCall, append.rollCall());
 
     boolean repeated = entries.isEmpty() && log.applied() == log.committed();
     report(repeated);
@@ -132,7 +134,8 @@ public final class Follower {
             member.releases().released(),
             wantsSearchable ? searchable() : IndexProgress.NOT_READY,
             member.fence.holds(),
-            member.pledge() != null);
+            member.pledge() != null,
+            rollCall);
     if (evenIfUnchanged || !progress.equals(reported)) {
       reported = progress;
       member.host.send(member.group().leader(), progress);

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.ClientMessage.Verdict;
-import io.evenkeel.replication.Horizon;
+import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.replication.Timing;
@@ -21,6 +21,8 @@ import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Marks;
 import io.evenkeel.store.Receipt;
+import io.evenkeel.store.RequestId;
+import io.evenkeel.store.Stamps;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -38,13 +40,15 @@ import org.jspecify.annotations.Nullable;
 public final class Leader implements Leading {
   private record Waiter(
       long position,
+      long rollCall,
       long sinceNanos,
       Receipt receipt,
-      @Nullable Horizon horizon,
+      @Nullable Stamps start,
       Consumer<Verdict> router) {}
 
   final Member member;
-  final Overtaking overtaking;
+  final RetryQueue retries = new RetryQueue();
+  final Barriers barriers;
   private final CopyBudget copies;
   private final Host host;
   private final GroupLog log;
@@ -53,6 +57,15 @@ public final class Leader implements Leading {
   private final Joins joins;
   private final Moves moves;
   private final Upkeep upkeep;
+
+  /**
+   * The group's clock less this server's. The time that the last entry took to get here, or lay on
+   * a stopped server's disk, is lost. That makes stored stamps look more recent, never less.
+   */
+  private final long clockOffset;
+
+  /** How often the followers have been asked to confirm that this is still their leader. */
+  private long rollCalls;
 
   private List<Link> needed = List.of();
   private long epochStart;
@@ -73,7 +86,8 @@ public final class Leader implements Leading {
     log = member.log();
 
     reassuredNanos = host.now();
-    overtaking = new Overtaking(host.now());
+    clockOffset = log.lastMarks().clockNanos() - log.lastTakenNanos();
+    barriers = new Barriers(clockNanos());
     joins = new Joins(member);
     moves = new Moves(member, this);
     upkeep = new Upkeep(member, this, moves);
@@ -98,6 +112,7 @@ public final class Leader implements Leading {
     links.keySet().retainAll(wanted);
     wanted.forEach(
         replica -> links.computeIfAbsent(replica, _ -> new Link(member, replica, copies)));
+    links.values().forEach(link -> link.call(rollCalls));
     needed = peers.stream().map(peer -> requireNonNull(links.get(peer))).toList();
   }
 
@@ -138,10 +153,12 @@ public final class Leader implements Leading {
     return member.writable();
   }
 
-  /** Whether a follower has yet to release an entry, or moves are under way. */
+  /**
+   * Whether a follower has yet to release an entry or answer a roll call, or moves are under way.
+   */
   public boolean busy() {
     for (Link link : needed) {
-      if (link.released < log.last().position()) {
+      if (link.released < log.last().position() || link.answeredCall < rollCalls) {
         return true;
       }
     }
@@ -185,24 +202,41 @@ public final class Leader implements Leading {
 
   @Override
   public void append(Marks marks, List<Edit> edits, @Nullable Receipt receipt) {
-    append(marks, edits, receipt, List.of(), null);
+    append(marks, edits, receipt, List.of());
   }
 
-  void append(
-      Marks marks,
-      List<Edit> edits,
-      @Nullable Receipt receipt,
-      List<byte[]> analyses,
-      LiveEntry.@Nullable Origin origin) {
+  void append(Marks marks, List<Edit> edits, @Nullable Receipt receipt, List<byte[]> analyses) {
     var point = new LogPoint(member.group().epoch(), log.last().position() + 1);
-    member.append(new LiveEntry(new Entry(point, marks, edits, receipt), analyses, origin));
+    log.append(
+        new LiveEntry(new Entry(point, marks.withClock(clockNanos()), edits, receipt), analyses));
     flushSoon();
   }
 
   /** Tells the router once everything logged so far can be acknowledged; never, if deposed. */
-  void acknowledgeLater(Receipt receipt, @Nullable Horizon horizon, Consumer<Verdict> router) {
-    waiters.add(new Waiter(log.last().position(), host.now(), receipt, horizon, router));
+  void acknowledgeLater(Receipt receipt, Consumer<Verdict> router) {
+    waiters.add(new Waiter(log.last().position(), 0, host.now(), receipt, null, router));
     flushSoon();
+  }
+
+  /**
+   * The same for a part that logs nothing. In place of a commit, every follower confirms that it is
+   * still in this epoch, so no later leader can have logged anything yet.
+   */
+  void confirmLater(RequestId request, @Nullable Stamps start, Consumer<Verdict> router) {
+    rollCalls++;
+    links.values().forEach(link -> link.call(rollCalls));
+    var receipt = new Receipt(request, List.of());
+    waiters.add(new Waiter(log.last().position(), rollCalls, host.now(), receipt, start, router));
+    flushSoon();
+  }
+
+  Dates datesOf(WriteAttempt attempt) {
+    return new Dates(
+        attempt, member.group().epoch(), attempt.sentAfterNanos() + clockOffset, clockNanos());
+  }
+
+  private long clockNanos() {
+    return Math.max(host.now() + clockOffset, log.lastMarks().clockNanos() + 1);
   }
 
   /** Sends after the tasks that are already waiting, so that what they log travels together. */
@@ -259,16 +293,20 @@ public final class Leader implements Leading {
 
   private void acknowledge() {
     long released = established() ? member.releases().released() : -1;
+    long answered = rollCalls;
     for (Link link : needed) {
       released = Math.min(released, link.released);
+      answered = Math.min(answered, link.answeredCall);
     }
     if (member.clearance().clear(released)) {
       // Before the router hears, so that the followers can show these edits if this server dies.
       needed.forEach(Link::probe);
     }
-    while (!waiters.isEmpty() && waiters.getFirst().position <= released) {
+    while (!waiters.isEmpty()
+        && waiters.getFirst().position <= released
+        && waiters.getFirst().rollCall <= answered) {
       Waiter waiter = waiters.removeFirst();
-      waiter.router.accept(new Verdict.Done(waiter.receipt, needed.size() + 1, waiter.horizon));
+      waiter.router.accept(new Verdict.Done(waiter.receipt, needed.size() + 1, waiter.start));
     }
   }
 
@@ -301,7 +339,8 @@ public final class Leader implements Leading {
   }
 
   public void tick() {
-    overtaking.forgetOld(host.now());
+    retries.forgetOld(host.now());
+    barriers.forgetOld(clockNanos());
     if (established()) {
       reassure();
       moves.tick();

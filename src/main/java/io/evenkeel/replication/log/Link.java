@@ -35,11 +35,16 @@ final class Link {
   private long sent;
   private long sentCommitted;
   private long round;
+  private long rollCall;
+  private long sentCall;
   private long activeNanos;
   private boolean triedStart;
   private boolean stalled;
   private boolean wantsSearchable;
   private @Nullable CopySender copy;
+
+  /** The last roll call that the follower has answered. */
+  long answeredCall;
 
   // What the follower has reported in this epoch.
   long durable;
@@ -97,6 +102,11 @@ final class Link {
     }
   }
 
+  /** Has the follower answer that roll call, from the next flush on. */
+  void call(long number) {
+    rollCall = number;
+  }
+
   /** Sends what the follower has not been sent. */
   void flush() {
     if (copy != null) {
@@ -107,7 +117,7 @@ final class Link {
     while (sent < log.last().position() && (needed || digested()) && sent >= log.start()) {
       send(true);
     }
-    if (sentCommitted < log.committed() && durable >= 0) {
+    if ((sentCommitted < log.committed() || sentCall < rollCall) && durable >= 0) {
       probe();
     }
   }
@@ -136,6 +146,7 @@ final class Link {
       bytes += entries.getLast().bytes();
     }
     sentCommitted = log.committed();
+    sentCall = rollCall;
     activeNanos = host.now();
     host.send(
         replica.server(),
@@ -151,7 +162,8 @@ final class Link {
             sentCommitted,
             log.overwrites().cleared(),
             member.pledge(),
-            wantsSearchable));
+            wantsSearchable,
+            rollCall));
   }
 
   void receive(GroupMessage message) {
@@ -173,6 +185,7 @@ final class Link {
     applied = Math.max(applied, progress.applied());
     released = Math.max(released, progress.released());
     searchable = progress.searchable();
+    answeredCall = Math.max(answeredCall, progress.rollCall());
     fenced &= progress.fenced();
     pledged |= progress.pledged();
     sent = Math.max(sent, durable);
@@ -238,7 +251,12 @@ final class Link {
     stalled =
         watch.stalled(unsynced || applied < log.committed(), durable + applied) && !connecting();
     boolean unpledged = member.pledge() != null && !pledged;
-    if ((unsynced || unreleased || fenced || unpledged || wantsSearchable)
+    if ((unsynced
+            || unreleased
+            || fenced
+            || unpledged
+            || answeredCall < rollCall
+            || wantsSearchable)
         && host.now() - activeNanos >= PROBE) {
       probe();
     }

@@ -2,31 +2,26 @@ package io.evenkeel.replication.log;
 
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteOp;
-import io.evenkeel.replication.member.Arrivals;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.store.Edit;
 import io.evenkeel.store.Listing;
-import io.evenkeel.store.LiveEntry;
+import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Marks;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the writes of one part, in order, against everything logged before, and logs them. */
@@ -37,33 +32,25 @@ final class Sequencer {
   private final Member member;
   private final Leader leader;
   private final int[] candidates;
-  private final Function<WriteOp.Arrival, Arrivals.Time> times;
+  private final Part part;
+  private final Dates dates;
   private final Map<String, Listing> written = new HashMap<>();
   private final List<Edit> edits = new ArrayList<>();
   private final List<byte[]> analyses = new ArrayList<>();
+  private final Set<String> decided = new HashSet<>();
   private final Set<String> passedOver = new HashSet<>();
 
   /** The part ends before a second write of one of these, which its router may have to refuse. */
   private final Set<WriteOp.Chain> late = new HashSet<>();
 
-  /** The later requests whose versions were replaced by writes that need not give way, by id. */
-  private final Map<String, Arrivals.Time> overruled = new HashMap<>();
-
-  private final long vagueNanos;
   private Obstacle obstacle = Obstacle.UNEVEN;
   private long replacedBytes;
   private Marks marks;
 
-  /** It dates requests by the earliest time, which may be too early by {@code vagueNanos}. */
-  Sequencer(
-      Member member,
-      Leader leader,
-      int[] candidates,
-      Function<WriteOp.Arrival, Arrivals.Time> times,
-      long vagueNanos) {
-    this.vagueNanos = vagueNanos;
-    this.times = times;
-    this.member = member;
+  Sequencer(Leader leader, int[] candidates, Part part, Dates dates) {
+    this.part = part;
+    this.dates = dates;
+    member = leader.member;
     this.leader = leader;
     this.candidates = candidates;
     marks = leader.marks();
@@ -73,12 +60,12 @@ final class Sequencer {
    * Logs the part and returns its receipt. Conflicts are logged too: the version in their way may
    * not be committed yet, and a repeat of the part must not succeed after its client saw a 409.
    *
-   * <p>If the placer makes a write wait, only those before it are logged, and the router sends the
-   * rest as a new part, with any that the placer passed over. If that is all of them, nothing is
-   * logged and there is no receipt.
+   * <p>If a write has to wait or to be sent again, only those before it are logged, and the router
+   * sends the rest as a new part, with any that the placer passed over. If that is all of them,
+   * nothing is logged and there is no receipt.
    */
-  @Nullable Receipt log(Part part) {
-    member.noteArrivals();
+  @Nullable Receipt log() {
+    part.settled().forEach(this::touch);
     var items = new ArrayList<Receipt.Item>();
     for (WriteOp op : part.ops()) {
       Receipt.Item item = decide(op, part.ops().subList(items.size() + 1, part.ops().size()));
@@ -94,7 +81,7 @@ final class Sequencer {
       return null;
     }
     var receipt = new Receipt(part.request(), List.copyOf(items));
-    leader.append(marks, edits, receipt, analyses, origin(part));
+    leader.append(marks, edits, receipt, analyses);
     return receipt;
   }
 
@@ -103,28 +90,15 @@ final class Sequencer {
     return obstacle;
   }
 
-  /** No id may count as written earlier than by the version that was replaced. */
-  private LiveEntry.@Nullable Origin origin(Part part) {
-    return Stream.concat(
-            Stream.ofNullable(part.settler()), part.ops().stream().map(WriteOp::arrival))
-        .filter(Objects::nonNull)
-        .max(Comparator.comparingLong(WriteOp.Arrival::nanos))
-        .map(times)
-        .map(
-            request ->
-                new LiveEntry.Origin(
-                    part.indexId(),
-                    stamp(request),
-                    Stream.concat(part.settled().stream(), overruled.keySet().stream())
-                        .map(Hashes::of)
-                        .toList(),
-                    stamp(overruled.values().stream().reduce(request, Arrivals.Time::orLater))))
-        .orElse(null);
-  }
-
-  private LiveEntry.Stamp stamp(Arrivals.Time time) {
-    return new LiveEntry.Stamp(
-        time.router(), time.routerNanos(), member.host.now() - time.latestNanos());
+  private void touch(String id) {
+    long hash = Hashes.of(id);
+    Listing stored = member.log().listingAt(Long.MAX_VALUE, part.indexId(), hash, id);
+    if (stored == null) {
+      leader.barriers.raise(new ListingId(part.indexId(), id), dates.now());
+    } else {
+      edits.add(
+          new Edit.Touch(part.indexId(), hash, id, dates.touched(part.settler(), stored.stamps())));
+    }
   }
 
   /** Returns null if the write has to wait. */
@@ -134,12 +108,17 @@ final class Sequencer {
     }
     long hash = Hashes.of(op.id());
     Listing before = stored(op, hash);
+    var id = new ListingId(op.indexId(), op.id());
+    if (decided.add(op.id()) && isOvertaken(id, before)) {
+      obstacle = Obstacle.OVERTAKEN;
+      return null;
+    }
     if (!Versions.allow(op, before)) {
+      leader.barriers.raise(id, dates.now());
       return Versions.conflict(before);
     }
-    Optional<Arrivals.Time> later = laterRequest(op, before, 0);
-    if (later.isPresent() && givesWay(op, before)) {
-      if (laterRequest(op, before, vagueNanos).isEmpty()) {
+    if (isLate(op, before, dates)) {
+      if (part.stage() == Stage.FRESH && !isLate(op, before, dates.ifSentNow())) {
         obstacle = Obstacle.VAGUE;
         return null;
       }
@@ -163,10 +142,10 @@ final class Sequencer {
             marks.nextSeqNo(op.indexId()),
             member.group().epoch(),
             op.mappingVersion(),
-            owner);
+            owner,
+            dates.written(op.arrival(), before == null ? null : before.stamps()));
     marks = marks.withNextSeqNo(op.indexId(), after.seqNo() + 1);
     written.put(op.id(), after);
-    later.ifPresent(time -> overruled.put(op.id(), time));
     edits.add(new Edit.Write(after, before == null));
     analyses.add(op.analysis());
     return new Receipt.Item(
@@ -180,23 +159,17 @@ final class Sequencer {
         : member.log().listingAt(Long.MAX_VALUE, op.indexId(), hash, op.id());
   }
 
-  private Optional<Arrivals.Time> laterRequest(
-      WriteOp op, @Nullable Listing before, long shiftNanos) {
-    if (before == null || op.arrival() == null) {
-      return Optional.empty();
-    }
-    return written.containsKey(op.id())
-        ? Optional.ofNullable(overruled.get(op.id()))
-        : member.arrivals.follower(
-            before, times.apply(op.arrival().earliest()).shifted(shiftNanos), member.host.now());
+  private boolean isOvertaken(ListingId id, @Nullable Listing before) {
+    return leader.barriers.bars(id, dates.sentAt())
+        || (before != null && dates.isOvertaken(before.stamps()));
   }
 
-  private boolean givesWay(WriteOp op, @Nullable Listing before) {
-    return op.yields()
-        || (op.yieldsOnlyToNoops()
-            && before != null
-            && member.arrivals.isSettledAfter(
-                before, times.apply(Objects.requireNonNull(op.arrival()).earliest())));
+  private static boolean isLate(WriteOp op, @Nullable Listing before, Dates by) {
+    WriteOp.Arrival arrival = op.arrival();
+    return before != null
+        && arrival != null
+        && arrival.yields()
+        && by.isLate(arrival, before.stamps());
   }
 
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {
@@ -218,10 +191,11 @@ final class Sequencer {
       }
       long hash = Hashes.of(op.id());
       Listing before = stored(op, hash);
+      if (!decided.contains(op.id()) && isOvertaken(new ListingId(op.indexId(), op.id()), before)) {
+        break;
+      }
       bytes += before == null || before.source() == null ? 0 : before.source().length;
-      if (Versions.allow(op, before)
-          && !(givesWay(op, before) && laterRequest(op, before, 0).isPresent())
-          && !isWordless(op, before)) {
+      if (Versions.allow(op, before) && !isLate(op, before, dates) && !isWordless(op, before)) {
         steps.add(stepOf(op, hash, before));
       }
     }

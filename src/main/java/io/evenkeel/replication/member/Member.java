@@ -7,7 +7,6 @@ import io.evenkeel.replication.PeerMessage.Pledge;
 import io.evenkeel.replication.leases.Fence;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.GroupLog;
-import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +23,6 @@ public final class Member implements GroupLog.Observer {
   public final Fence fence;
   public final Settling settling;
   public final Proposer proposer;
-  public final Arrivals arrivals = new Arrivals();
   private final Runnable onAdvance;
   private Group group;
   // Worked out when the map or the pledge changes, because every write asks.
@@ -65,7 +63,6 @@ public final class Member implements GroupLog.Observer {
         stored
             ? GroupLog.open(host.store, id, host.loop, this)
             : GroupLog.empty(host.store, id, host.loop, this);
-    arrivals.anySettled(host.now());
     releases = new Releases(host, id, log.applied());
     witnesses = new Witnesses(this, log);
     clearance = new Clearance(this, log);
@@ -90,17 +87,6 @@ public final class Member implements GroupLog.Observer {
 
   public Clearance clearance() {
     return clearance;
-  }
-
-  public void append(LiveEntry live) {
-    noteArrivals();
-    log.append(live);
-    arrivals.appended(live, host.now());
-  }
-
-  /** Notes that all that is in the log has arrived by now. */
-  public void noteArrivals() {
-    arrivals.reached(log.last(), log.lastMarks(), host.now());
   }
 
   /** Whether the map names this run as the leader. */

@@ -145,7 +145,6 @@ final class Roles {
     if (copy.active() || closed) {
       return;
     }
-    member.noteArrivals();
     if (member.hasAppliedThisEpoch()) {
       member.fence.established();
       member.witnesses().established();
@@ -191,7 +190,6 @@ final class Roles {
   }
 
   private void trim(GroupLog log, Group group) {
-    member.arrivals.forgetOld(host.now());
     log.forgetReceiptsOlderThan(Timing.RECEIPT_LIFE);
     if (leader == null || !leader.needsOldEntries()) {
       // Old entries serve only members that are out. Dropped young, they never reach a table file.

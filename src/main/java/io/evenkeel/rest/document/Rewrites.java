@@ -6,9 +6,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.http.Errors;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DocumentClient;
-import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.ReadResult;
-import io.evenkeel.replication.WriteErrors;
+import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.index.Indexes;
@@ -17,6 +16,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.Stamps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -56,31 +56,35 @@ public record Rewrites(
    * Each delete holds only for the version that was found, and only if its stored source matches
    * too. A hit is one server's word, whose search index may be damaged. One that does not match has
    * no result, and nor has one that was added since the request came. Any other that may have been
-   * written since is a conflict: the client may have given up on the request, and gone on.
+   * written or found unchanged since is a conflict: the client may have given up on the request,
+   * and gone on.
    *
-   * @param horizons the request's, by group
+   * @param starts the request's, by group: see {@link DocumentClient#settleAll}
    */
   public Map<String, Result> delete(
-      List<Listing> found, Predicate<Listing> matches, Map<Integer, Horizon> horizons) {
+      List<Listing> found, Predicate<Listing> matches, Map<Integer, Stamps> starts) {
     return withSources(
         found,
         index,
         (hit, stored) -> {
-          Horizon horizon = requireNonNull(horizons.get(indexes.groupOf(hit.id())));
-          if (stored != null && horizon.precedesAllOf(stored)) {
+          if (stored == null) {
+            throw conflict(hit, Versions.DELETED);
+          }
+          Stamps start = requireNonNull(starts.get(indexes.groupOf(hit.id())));
+          if (Versions.isAddedSince(start, stored)) {
             return null;
           }
-          if (horizon.mayPrecede(hit)) {
-            throw writtenLater(hit.id());
+          if (stored.seqNo() != hit.seqNo() || Versions.isTouchedSince(start, stored)) {
+            throw conflict(hit, Versions.WRITTEN_LATER);
           }
-          if (stored != null && stored.seqNo() == hit.seqNo() && !matches.test(stored)) {
+          if (!matches.test(stored)) {
             LOG.warn(
                 "A delete by query spared a hit that does not match: the search index of [{}] may be damaged on server {}",
                 index.name(),
                 stored.owner().server());
             return null;
           }
-          return ifUnchanged(Action.Type.DELETE, hit, Action.NO_BODY);
+          return action(Action.Type.DELETE, hit, Condition.Untouched.since(stored), Action.NO_BODY);
         });
   }
 
@@ -91,10 +95,11 @@ public record Rewrites(
         index,
         (hit, stored) -> {
           if (stored == null) {
-            throw ApiException.conflict(
-                "[" + hit.id() + "]: version conflict, the document has been deleted");
+            throw conflict(hit, Versions.DELETED);
           }
-          return ifUnchanged(Action.Type.INDEX, hit, Bytes.of(requireNonNull(stored.source())));
+          var unchanged = new Condition.IfSeqNo(hit.seqNo(), hit.term());
+          return action(
+              Action.Type.INDEX, hit, unchanged, Bytes.of(requireNonNull(stored.source())));
         });
   }
 
@@ -173,19 +178,16 @@ public record Rewrites(
       Outcome outcome = outcomes.get(i);
       String id = actions.get(i).id();
       ApiException error = outcome instanceof Outcome.Failed(ApiException why) ? why : null;
-      boolean late = error != null && WriteErrors.LATE.reason().equals(error.getMessage());
-      results.put(id, new Result(late ? writtenLater(id) : error, outcome.status() == 201));
+      results.put(id, new Result(error, outcome.status() == 201));
     }
     return results;
   }
 
-  private static ApiException writtenLater(String id) {
-    return ApiException.conflict(
-        "[" + id + "]: version conflict, the document was written after the request came");
+  private static ApiException conflict(Listing hit, String why) {
+    return ApiException.conflict("[" + hit.id() + "]: version conflict, " + why);
   }
 
-  private Action ifUnchanged(Action.Type type, Listing read, Bytes body) {
-    var unchanged = new Condition.IfSeqNo(read.seqNo(), read.term());
-    return new Action(type, index.name(), read.id(), unchanged, body, 0);
+  private Action action(Action.Type type, Listing hit, Condition condition, Bytes body) {
+    return new Action(type, index.name(), hit.id(), condition, body, 0);
   }
 }

@@ -10,7 +10,6 @@ import io.evenkeel.http.Route;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Refresher;
@@ -28,6 +27,7 @@ import io.evenkeel.search.Pins;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.Stamps;
 import io.evenkeel.tasks.Operation;
 import io.evenkeel.tasks.Task;
 import io.evenkeel.tasks.Tasks;
@@ -67,11 +67,14 @@ public final class ByQuery implements Operation {
   /** That of the client, if it waits for the end. */
   private final Permit client;
 
-  /** Its writes do not yield, since it may run for longer than members remember arrivals. */
+  /**
+   * Its writes do not yield, since a date grows vague over hours. Their conditions guard them
+   * instead.
+   */
   private final WriteOp.Arrival arrival;
 
-  /** Where the request came among the versions, by index id and group. */
-  private Map<Long, Map<Integer, Horizon>> horizons = Map.of();
+  /** When the request came, on each group's clock. */
+  private Map<Integer, Stamps> starts = Map.of();
 
   /**
    * The index that a reindex writes to. If there is none at its start, its first write makes it.
@@ -162,7 +165,7 @@ public final class ByQuery implements Operation {
     List<OpenIndex> read = sources.stream().map(Matches::index).toList();
     try {
       if (!sources.isEmpty()) {
-        horizons = refresher.showEarlierWrites(read, arrival, permit(task));
+        starts = refresher.showEarlierWrites(read, arrival, permit(task));
       }
       for (Matches matches : sources) {
         doing = matches.index().name();
@@ -327,10 +330,7 @@ public final class ByQuery implements Operation {
     Destination destination = request.destination();
     if (destination == null) {
       return request.kind() == Kind.DELETE
-          ? rewrites.delete(
-              found,
-              stored -> stillMatches(page, stored),
-              Objects.requireNonNull(horizons.get(page.index().id())))
+          ? rewrites.delete(found, stored -> stillMatches(page, stored), starts)
           : rewrites.index(found);
     }
     if (target == null) {

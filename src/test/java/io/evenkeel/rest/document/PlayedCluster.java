@@ -13,8 +13,8 @@ import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.MapHistory;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.DocumentClient;
-import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
@@ -25,7 +25,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
-import io.evenkeel.store.Place;
+import io.evenkeel.store.Stamps;
 import java.lang.reflect.Proxy;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -41,6 +41,10 @@ import java.util.function.Supplier;
  */
 final class PlayedCluster {
   static final WriteOp.Arrival TASK = new WriteOp.Arrival(7, false);
+
+  /** The task's request came at 20 s on the group's clock, and the last entry was logged at 30. */
+  private static final Stamps START =
+      new Stamps(1, 30 * Timing.SECOND, 20 * Timing.SECOND, 0, 0, 0);
 
   private final LocalCoordinator coordinator =
       new LocalCoordinator(Layout.example(3, 1, 3, 1), () -> 0);
@@ -203,19 +207,19 @@ final class PlayedCluster {
         }
         yield settling.get();
       }
-      case "settleAll" -> horizons();
+      case "settleAll" -> starts();
       case "refreshAll" -> unrefreshed;
       default -> ((List<?>) arguments[1]).stream().map(id -> reads.apply((String) id)).toList();
     };
   }
 
-  /** Those of a request that came after every write, unless the settling fails. */
-  Map<Integer, Horizon> horizons() {
+  /** The task's, unless the settling fails. */
+  Map<Integer, Stamps> starts() {
     WriteResult.Failed failure = settling.get().get(0);
     if (failure != null) {
       throw failure.toException();
     }
-    return Map.of(0, new Horizon(List.of(), new Place(Long.MAX_VALUE, 0)));
+    return Map.of(0, START);
   }
 
   private WriteResult admit(WriteOp op) {

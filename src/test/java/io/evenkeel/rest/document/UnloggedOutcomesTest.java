@@ -1,5 +1,6 @@
 package io.evenkeel.rest.document;
 
+import static io.evenkeel.replication.Timing.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,11 +14,14 @@ import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
+import io.evenkeel.store.Stamps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a router decides from a read or a hit, with no leader to check it. */
 class UnloggedOutcomesTest {
@@ -120,10 +124,36 @@ class UnloggedOutcomesTest {
   void aDeleteByQuerySparesAHitWhoseStoredSourceDoesNotMatch() {
     List<Listing> hits = List.of(listing("a", "{}"));
 
-    assertThat(cluster.rewrites("jobs").delete(hits, _ -> false, cluster.horizons())).isEmpty();
+    assertThat(cluster.rewrites("jobs").delete(hits, _ -> false, cluster.starts())).isEmpty();
     assertThat(sent).isEmpty();
-    assertThat(cluster.rewrites("jobs").delete(hits, _ -> true, cluster.horizons()))
+    assertThat(cluster.rewrites("jobs").delete(hits, _ -> true, cluster.starts()))
         .containsOnlyKeys("a");
+  }
+
+  /** The times are seconds. The request came at 20, and its start saw the log up to 30. */
+  @ParameterizedTest
+  @CsvSource({
+    "10, 10, 10, deleted",
+    "25, 25, 19, deleted",
+    "25, 25, 25, conflict",
+    "10, 25, 25, conflict",
+    "10, 35, 35, conflict",
+    "35, 35, 35, passed over",
+    "35, 40, 40, passed over"
+  })
+  void aDeleteByQueryJudgesAHitByItsStamps(long written, long logged, long asked, String fate) {
+    var stamps = new Stamps(1, logged * SECOND, asked * SECOND, 0, 0, (logged - written) * SECOND);
+    Listing hit = listing("a", "{}");
+    stored = new ReadResult.Found(hit.withStamps(stamps));
+
+    Rewrites.Result result =
+        cluster.rewrites("jobs").delete(List.of(hit), _ -> true, cluster.starts()).get("a");
+
+    assertThat(result == null ? "passed over" : result.error() == null ? "deleted" : "conflict")
+        .isEqualTo(fate);
+    assertThat(sent.stream().map(WriteOp::condition))
+        .hasSize(fate.equals("deleted") ? 1 : 0)
+        .allMatch(Condition.Untouched.since(hit.withStamps(stamps))::equals);
   }
 
   private void commitOnSettling(ReadResult earlier) {

@@ -1,0 +1,69 @@
+package io.evenkeel.replication.log;
+
+import io.evenkeel.replication.ClientMessage.WriteAttempt;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.WriteOp.Arrival;
+import io.evenkeel.store.Stamps;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts the requests of one attempt on their group's clock, and compares them with an id's {@link
+ * Stamps}. A request is judged by the earliest time at which it can have come, and stored with the
+ * latest. So whatever is unknown can only get a write refused.
+ *
+ * @param sentAt the attempt was sent no earlier
+ * @param now nor later
+ */
+record Dates(WriteAttempt attempt, long epoch, long sentAt, long now) {
+  /**
+   * Whether the id was written after the attempt was sent. The attempt's client may have hung up
+   * and made that write, so its router must first say that the client still waits.
+   */
+  boolean isOvertaken(Stamps stored) {
+    return stored.loggedAt() > sentAt;
+  }
+
+  /**
+   * Whether the id was written for a later request. That too may have come from this one's client,
+   * while a cut or a proxy hides its close from the router.
+   */
+  boolean isLate(Arrival request, Stamps stored) {
+    boolean own = stored.router() == router() && stored.routerNanos() == request.nanos();
+    return !own
+        && stored.nanosAskedAfter(earliest(request.earliestNanos(), now)) > Timing.SIMULTANEOUS;
+  }
+
+  /** The best that a new reading of the clock could make of these dates. */
+  Dates ifSentNow() {
+    return new Dates(attempt, epoch, now, now);
+  }
+
+  /** An id's stamps once it is written for the request. Its {@code askedAt} never goes back. */
+  Stamps written(@Nullable Arrival request, @Nullable Stamps stored) {
+    long routerNanos = request == null ? attempt.sentNanos() : request.nanos();
+    long age = attempt.sentNanos() - routerNanos;
+    long askedAt = now - age + Timing.drift(age);
+    if (stored != null) {
+      askedAt = Math.max(askedAt, stored.askedAt());
+      routerNanos += Math.max(0, stored.nanosAskedAfter(earliest(routerNanos, now)));
+    }
+    return new Stamps(epoch, now, askedAt, router(), routerNanos, 0);
+  }
+
+  /** The same once the request has found it unchanged. */
+  Stamps touched(@Nullable Arrival request, Stamps stored) {
+    Stamps next = written(request, stored);
+    long versionAge = stored.versionAge() + now - stored.loggedAt();
+    return new Stamps(epoch, now, next.askedAt(), next.router(), next.routerNanos(), versionAge);
+  }
+
+  /** The stamps of a request that came at that time on its router's clock, at the earliest. */
+  Stamps earliest(long routerNanos, long loggedAt) {
+    long age = attempt.sentNanos() - routerNanos;
+    return new Stamps(epoch, loggedAt, sentAt - age - Timing.drift(age), router(), routerNanos, 0);
+  }
+
+  private long router() {
+    return attempt.attempt().router();
+  }
+}

@@ -1,0 +1,44 @@
+package io.evenkeel.store;
+
+import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.MalformedException;
+
+/**
+ * Writes a row with its format in the first byte, so that rows of several formats can stand side by
+ * side and an upgrade rewrites none.
+ *
+ * <p>That byte is odd. Rows of format 4 and before lack it, and start with an epoch or an index id,
+ * whose first byte is even because it is not negative.
+ */
+final class RowCodec<T> {
+  private static final int LAST_UNTAGGED = 4;
+
+  private final Codec<T> codec;
+
+  RowCodec(Class<T> type) {
+    codec = Codec.of(type);
+  }
+
+  static boolean isTagged(byte[] row) {
+    return row.length > 0 && (row[0] & 1) == 1;
+  }
+
+  byte[] encode(T value) {
+    return codec.encodeAfter(new byte[] {2 * RecordStore.FORMAT + 1}, value);
+  }
+
+  T decode(byte[] row) {
+    if (!isTagged(row)) {
+      return codec.decode(row, LAST_UNTAGGED);
+    }
+    int format = row[0] / 2;
+    if (format <= LAST_UNTAGGED || format > RecordStore.FORMAT) {
+      throw new MalformedException("a row of format " + format);
+    }
+    return codec.decodeFrom(1, row, format);
+  }
+
+  String describe() {
+    return codec.describe();
+  }
+}
