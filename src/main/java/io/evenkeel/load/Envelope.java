@@ -33,9 +33,10 @@ final class Envelope {
   /**
    * An array of objects, by its path and the length of its text.
    *
+   * @param titled whether its first object has a title
    * @param inner the lists in its first object, if that may be a group of listings
    */
-  private record Candidate(List<String> path, long chars, List<String> inner) {
+  private record Candidate(List<String> path, long chars, boolean titled, List<String> inner) {
     String dotted() {
       return String.join(".", path);
     }
@@ -55,6 +56,7 @@ final class Envelope {
   /** Whether the object has an id or a title of its own, as a listing does. */
   private boolean identified;
 
+  private boolean titled;
   private long chars;
 
   private Envelope(JsonParser parser) {
@@ -141,7 +143,7 @@ final class Envelope {
 
   /** One sign raises the doubt, unless the object is one of several that look like listings. */
   private boolean mayWrap(boolean alone) {
-    boolean named = candidates.stream().anyMatch(Candidate::namedLikeList);
+    boolean named = candidates.stream().anyMatch(list -> list.namedLikeList() || list.titled());
     boolean mostlyLists = 2 * candidates.stream().mapToLong(Candidate::chars).sum() > chars;
     return (identified && !alone) ? (named && mostlyLists) : (named || mostlyLists);
   }
@@ -173,8 +175,8 @@ final class Envelope {
         }
         JsonToken value = parser.nextToken();
         if (path.isEmpty() && value.isScalarValue()) {
-          identified |=
-              Ids.isUsualName(inner.getLast()) || Words.last(inner.getLast()).endsWith("title");
+          titled |= Words.last(inner.getLast()).endsWith("title");
+          identified |= titled || Ids.isUsualName(inner.getLast());
         }
         members++;
         collections += value.isStructStart() ? 1 : 0;
@@ -207,7 +209,8 @@ final class Envelope {
       }
     } finally {
       boolean group = !element.isFromCluster() && element.mayWrap(false);
-      var candidate = new Candidate(path, offset() - from, group ? element.paths() : List.of());
+      var candidate =
+          new Candidate(path, offset() - from, element.titled, group ? element.paths() : List.of());
       if (first == JsonToken.START_ARRAY) {
         tableChars = Math.max(tableChars, candidate.chars());
       } else if (first == JsonToken.START_OBJECT

@@ -82,7 +82,7 @@ final class Headings {
     // If no row fits under it, the survey has more to say about why.
     if (votes <= 0 && (below.isEmpty() || !rows.isEmpty())) {
       throw new CommandException(
-          "Line %d (%s) may be a listing and not the headings; name the columns with --columns A,B,C, or pass --headings."
+          "Line %d (%s) may not be the headings; pass --skip-lines if it is a title, --columns A,B,C if it is a listing, or else --headings."
               .formatted(line, Quote.of(String.join(", ", first))));
     }
   }

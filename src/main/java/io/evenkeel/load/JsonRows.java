@@ -151,12 +151,13 @@ final class JsonRows {
       // A name may itself have dots.
       String key = parser.currentName();
       List<String> name = parts(key);
-      boolean container = parser.nextToken().isStructStart();
+      JsonToken value = parser.nextToken();
       var rest = new ArrayList<List<String>>();
       for (List<String> path : paths) {
         if (Collections.indexOfSubList(path, name) == 0) {
           rest.add(path.subList(name.size(), path.size()));
-        } else if (container && path.getFirst().equals("*")) {
+        } else if (path.getFirst().equals("*")
+            && (path.size() == 1 ? value == JsonToken.START_ARRAY : value.isStructStart())) {
           rest.add(path.subList(1, path.size()));
         }
       }
@@ -222,6 +223,6 @@ final class JsonRows {
   /** Jackson's message, without the advice for programmers that follows it. */
   private static String cause(JacksonException failure) {
     return failure.getOriginalMessage()
-        .split(": enable|: not allowed| \\(?(for|start|bound|not rec)|\n", 2)[0];
+        .split(": enable|: not allowed| \\(?(for|start marker|bound|not rec)|\n", 2)[0];
   }
 }

@@ -5,10 +5,9 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.CommandException;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -20,6 +19,9 @@ final class OtherLists {
 
   /** The keys at any depth of each list, by its path. */
   private final Map<String, Set<String>> lists = new LinkedHashMap<>();
+
+  /** The keys of each object that is in no list, such as one featured listing. */
+  private final Map<String, Set<String>> singles = new LinkedHashMap<>();
 
   void addListing(JsonNode listing) {
     listing.fieldNames().forEachRemaining(listingKeys::add);
@@ -41,6 +43,8 @@ final class OtherLists {
         String name = parser.currentName();
         if (keys != null) {
           keys.add(name);
+        } else {
+          singles.computeIfAbsent(path, _ -> new HashSet<>()).add(name);
         }
         parser.nextToken();
         skip(parser, path + "." + name, keys);
@@ -48,16 +52,28 @@ final class OtherLists {
     }
   }
 
-  /** Throws if a list shares a key with the listings, or is named as theirs are. Names the rest. */
+  private long shared(Set<String> keys) {
+    return keys.stream().filter(listingKeys::contains).count();
+  }
+
+  /**
+   * Throws if a list shares a key with the listings or is named as theirs are, or if a single
+   * object has most of their keys. Names the other lists.
+   */
   Optional<Row.Note> requireNoListings(String loaded) {
-    List<String> alike =
-        lists.entrySet().stream()
-            .filter(
-                list ->
-                    Envelope.isNamedLikeList(list.getKey())
-                        || !Collections.disjoint(list.getValue(), listingKeys))
-            .map(Map.Entry::getKey)
-            .toList();
+    var alike = new LinkedHashSet<String>();
+    lists.forEach(
+        (path, keys) -> {
+          if (Envelope.isNamedLikeList(path) || shared(keys) > 0) {
+            alike.add(path);
+          }
+        });
+    singles.forEach(
+        (path, keys) -> {
+          if (2 * shared(keys) > listingKeys.size()) {
+            alike.add(path);
+          }
+        });
     if (!alike.isEmpty()) {
       throw new CommandException(
           "The file has listings in %s, and may have more in %s; pass --rows once for each list to load."

@@ -142,8 +142,10 @@ class ListingFileTest {
   @Test
   void aSecondListOfListingsIsNeverDropped() throws IOException {
     String plain = json("{'status':'ok','data':{'jobs':[{'title':'Cook'}]}}\n");
-    String both = json("{'data':{'top':[{'title':'Chef'}],'n':2,'jobs':[{'title':'Porter'}]}}\n");
+    String both =
+        json("{'data':{'top':[{'title':'Chef'}],'page':{'n':2},'jobs':[{'title':'Porter'}]}}\n");
 
+    assertRefused(json("{'jobs':[{'title':'Cook'}],'top':{'title':'Chef'}}"), "more in 'top'");
     assertRefused(both, "more in 'data.top'");
     assertRefused(plain + both, "more in 'data.top'");
     assertRefused(json("{'jobs':[{'a':1},{'a':2}],'moreJobs':[{'b':1}]}"), "'moreJobs'");
@@ -164,6 +166,7 @@ class ListingFileTest {
         "{'items':%1$s,'found':4}\n{'items':%1$s,'found':4}",
         "[{'items':%1$s,'found':4},{'items':%1$s,'found':4}]",
         "{'id':'r1','items':%1$s}\n{'id':'r2','items':%1$s}",
+        "{'id':'r1','ads':%1$s}\n{'id':'r2','ads':%1$s}",
         "{'stellen':%1$s,'seite':1}\n{'stellen':%1$s,'seite':2}",
         "{'message':'try again'}\n{'items':%1$s,'found':4}",
         "{'data':[{'firm':'Acme','jobs':%1$s},{'firm':'Initech','jobs':%1$s}]}"
@@ -236,6 +239,8 @@ class ListingFileTest {
     assertRefused("Jobs,,,\na,b,c,d\n1,2,3,4\n", "--skip-lines 1");
     assertRefused("Jobs\na,b\n1,2\n", "Most rows cannot be read");
     assertRefused("{\"index\":{}}\n{\"a\":1}\n", "_bulk");
+    assertRefused("# Exported today\n# By Ann\na,b\n1,2\n", "--skip-lines");
+    assertRefused("[{\"a\":1,}]", "to start field name.");
     assertRefused("", "no listings");
     assertRefused("{\"evenkeel_export\":3}\n", "format 1 or 2");
     assertRefused("{\"evenkeel_export\":1}\n{\"_id\":\"a\",\"_source\":{}}\n", "incomplete");
