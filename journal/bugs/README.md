@@ -7,6 +7,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [`load` lost or misread rows, and exited 0](load-misreads-in-silence.md) | Fixed |
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | No fix is possible |
 | [A delete by query can delete a listing that a later update found unchanged](by-query-forgets-later-noops.md) | Partly fixed |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
@@ -254,6 +255,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`load` gives up on a dead router while the one that is resting is well](resting-router-starves-load.md) | Fixed |
 | [One cut link makes a router refuse a third of its writes](router-cut-from-a-leader.md) | Fixed |
 | [A router started with a key that is not its certificate's](router-starts-with-a-wrong-key.md) | Fixed |
+| [A router dropped its requests on SIGTERM](sigterm-drops-requests.md) | Fixed |
 | [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Fixed |
 | [When two servers failed under a feed, a search with facets was a 503 and named none](unconfirmed-hits-refuse-the-search.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |

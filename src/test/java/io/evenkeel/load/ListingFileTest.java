@@ -145,7 +145,8 @@ class ListingFileTest {
     String both =
         json("{'data':{'top':[{'title':'Chef'}],'page':{'n':2},'jobs':[{'title':'Porter'}]}}\n");
 
-    assertRefused(json("{'jobs':[{'title':'Cook'}],'top':{'title':'Chef'}}"), "more in 'top'");
+    assertRefused(
+        json("{'data':{'jobs':[{'title':'Cook'}],'top':{'title':'Chef'}}}"), "more in 'top'");
     assertRefused(both, "more in 'data.top'");
     assertRefused(plain + both, "more in 'data.top'");
     assertRefused(json("{'jobs':[{'a':1},{'a':2}],'moreJobs':[{'b':1}]}"), "'moreJobs'");
