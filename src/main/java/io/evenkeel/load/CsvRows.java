@@ -125,10 +125,23 @@ final class CsvRows {
     ObjectNode fields = Json.object();
     for (int column = 0; column < names.size(); column++) {
       if (!cells.get(column).isEmpty()) {
-        fields.put(names.get(column), cells.get(column));
+        put(fields, names.get(column), cells.get(column), names);
       }
     }
     return new Row.Listing(line, fields, null);
+  }
+
+  /** Columns such as site.city and site.zip fill one object, unless site is a column too. */
+  private static void put(ObjectNode fields, String path, String cell, List<String> names) {
+    ObjectNode object = fields;
+    int from = 0;
+    for (int dot = path.indexOf('.');
+        dot > 0 && !names.contains(path.substring(0, dot));
+        dot = path.indexOf('.', from)) {
+      object = object.withObjectProperty(path.substring(from, dot));
+      from = dot + 1;
+    }
+    object.put(path.substring(from), cell);
   }
 
   /** A label such as "Total" with no words beside it. A company of that name has a job title. */

@@ -114,7 +114,7 @@ class FeedsIT {
     load("2,\"Nurse,31.01.2026,5\n", "--columns=id,JOBTITLE,@seen,pay.min", "--no-quotes");
 
     assertThat(source("1").replace('"', '\''))
-        .isEqualTo("{'ID':'1','jobTitle':'Nurse','@seen':'2026-01-31','pay.min':5}");
+        .isEqualTo("{'ID':'1','jobTitle':'Nurse','@seen':'2026-01-31','pay':{'min':5}}");
     assertThat(source("2")).contains("\"jobTitle\":\"\\\"Nurse\"");
   }
 

@@ -146,7 +146,7 @@ class ListingFileTest {
         json("{'data':{'top':[{'title':'Chef'}],'page':{'n':2},'jobs':[{'title':'Porter'}]}}\n");
 
     assertRefused(
-        json("{'data':{'jobs':[{'title':'Cook'}],'top':{'title':'Chef'}}}"), "more in 'top'");
+        json("{'data':{'jobs':[{'title':'Cook'}],'top':{'title':'Chef'}}}"), "more in 'data.top'");
     assertRefused(both, "more in 'data.top'");
     assertRefused(plain + both, "more in 'data.top'");
     assertRefused(json("{'jobs':[{'a':1},{'a':2}],'moreJobs':[{'b':1}]}"), "'moreJobs'");
