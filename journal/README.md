@@ -33,6 +33,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Routers that have missed a change to the index](trailing-routers.md)
 - [The fault simulator](fault-simulator.md)
 - [Checking the promises from outside](verification.md)
+- [Noticing that all of a group's disks went back in time](noticing-rollbacks.md)
 
 ## Searches
 

@@ -8,7 +8,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [`load` lost or misread rows, and exited 0](load-misreads-in-silence.md) | Fixed |
-| [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | No fix is possible |
+| [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | Partly fixed |
 | [A delete by query can delete a listing that a later update found unchanged](by-query-forgets-later-noops.md) | Partly fixed |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
@@ -228,7 +228,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
-| [A restored map lost the pins that were made after its backup](restored-map-loses-pins.md) | Partly fixed |
+| [A restored map lost the pins that were made after its backup](restored-map-loses-pins.md) | Fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
 | [A bulk got 429s for ids that no other request wrote](bulk-refused-for-another-id.md) | Fixed |
 | [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Fixed |

@@ -42,6 +42,7 @@ public final class Main {
           PinCommand.class,
           DrainCommand.class,
           DeclareLostCommand.class,
+          AcceptRollbackCommand.class,
           InitCommand.class,
           CertifyCommand.class,
           StartCommand.class,

@@ -121,7 +121,8 @@ public final class Coordinator {
         awaits ? "leads, and waits for a server's map" : detail,
         duties == null
             ? List.of()
-            : duties.vouchers().awaited().stream().map(ServerInfo::name).toList());
+            : duties.vouchers().awaited().stream().map(ServerInfo::name).toList(),
+        duties == null ? List.of() : duties.rolledBack());
   }
 
   private boolean inTouch() {

@@ -7,12 +7,14 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.Lineage;
+import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,7 +98,12 @@ final class Leadership {
 
   /** Until the servers have been asked, a new version could contradict one that they hold. */
   private boolean mayBeBehindServers() {
-    return salvaging || excuses.mayHaveLostWrites() || awaitsMap() || runner.map().needsUpgrade();
+    return salvaging || excuses.mayHaveLostWrites() || awaitsMap() || needsUpgrade();
+  }
+
+  /** Nothing else is done first, since both steps go by the version that the map has now. */
+  private boolean needsUpgrade() {
+    return runner.map().needsUpgrade() || runner.map().hasUndatedPins();
   }
 
   /** Whether every coordinator's store was lost, and no server has offered its map yet. */
@@ -105,8 +112,8 @@ final class Leadership {
   }
 
   void tick() {
-    if (runner.map().needsUpgrade()) {
-      var _ = sequencer.submit(List.of(new Command.Upgrade()));
+    if (needsUpgrade()) {
+      var _ = sequencer.submit(List.of(new Command.Upgrade(), new Command.DatePins()));
       return;
     }
     if (mayBeBehindServers()) {
@@ -119,6 +126,15 @@ final class Leadership {
     prober.round(census());
     links.round(census());
     plan();
+    List<LogPosition> news =
+        prober.takeCommits().stream().filter(runner.commits()::isNews).distinct().toList();
+    if (!news.isEmpty()) {
+      submitOwn(new Command.NoteCommits(news));
+    }
+  }
+
+  List<LogPosition> rolledBack() {
+    return runner.commits().refused();
   }
 
   void plan() {
@@ -129,6 +145,7 @@ final class Leadership {
         planner.plan(census(), prober::isUnreachable, links.cut(), loop.nowNanos());
     if (commands.stream().anyMatch(Command.LayOut.class::isInstance)) {
       vouchers.waive();
+      commands = Stream.concat(commands.stream(), Stream.of(new Command.DatePins())).toList();
     }
     if (!commands.isEmpty()) {
       planning = true;
@@ -156,7 +173,7 @@ final class Leadership {
 
   /** A merge skips ahead, so every node then takes a whole map. That also ends a fork. */
   private void consider(Address from, boolean forked) {
-    if (weighingOffer || runner.map().needsUpgrade() || !(runner.map().laidOut() || awaitsMap())) {
+    if (weighingOffer || needsUpgrade() || !(runner.map().laidOut() || awaitsMap())) {
       return;
     }
     weighingOffer = true;

@@ -1,6 +1,7 @@
 package io.evenkeel.coordinator;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Commits;
 import io.evenkeel.map.MapState;
 import io.evenkeel.map.Outcome;
 import io.microraft.statemachine.StateMachine;
@@ -28,6 +29,10 @@ final class MapReplica implements StateMachine {
     this.loop = loop;
     this.listener = listener;
     state = new MapState(groupSize);
+  }
+
+  Commits commits() {
+    return state.commits();
   }
 
   ClusterMap map() {

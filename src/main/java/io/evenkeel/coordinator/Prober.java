@@ -3,6 +3,7 @@ package io.evenkeel.coordinator;
 import io.evenkeel.map.Bypass;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Probe;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
@@ -10,9 +11,11 @@ import io.evenkeel.runtime.CallException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -21,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds out which servers are down. Servers send no heartbeats here: the leader asks a bounded
  * number each round, first those whose state disagrees with what their groups have decided, and
- * then the next few in turn, which catches a group that died whole.
+ * then the next few in turn, which catches a group that died whole. The answers also tell what the
+ * groups have committed.
  */
 final class Prober {
   private static final int SUSPECTS_PER_ROUND = 200;
@@ -47,6 +51,7 @@ final class Prober {
   private final Map<Replica, Long> silentSinceNanos = new HashMap<>();
   private final Set<Integer> asked = new HashSet<>();
   private final BitSet unreachable = new BitSet();
+  private final List<LogPosition> commits = new ArrayList<>();
   private int suspectCursor;
   private int cursor;
 
@@ -72,6 +77,13 @@ final class Prober {
       cursor = (cursor + 1) % servers;
       probe(map.server(cursor), census);
     }
+  }
+
+  /** The commits that servers have told of since the last call. */
+  List<LogPosition> takeCommits() {
+    List<LogPosition> taken = List.copyOf(commits);
+    commits.clear();
+    return taken;
   }
 
   /** Whether the server's last probe was refused, and did not merely time out. */
@@ -142,6 +154,9 @@ final class Prober {
       ServerInfo server, Probe.@Nullable Reply reply, long askedNanos, long patienceNanos) {
     asked.remove(server.id());
     boolean answers = reply != null && reply.bootId() == server.bootId();
+    if (reply != null && answers) {
+      commits.addAll(reply.commits());
+    }
     if (answers || !server.live()) {
       silentSinceNanos.remove(server.replica());
     }

@@ -3,6 +3,7 @@ package io.evenkeel.coordinator;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Commits;
 import io.evenkeel.map.MapState;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Loop;
@@ -164,6 +165,10 @@ final class RaftRunner implements Transport {
 
   ClusterMap map() {
     return replica.map();
+  }
+
+  Commits commits() {
+    return replica.commits();
   }
 
   Member self() {

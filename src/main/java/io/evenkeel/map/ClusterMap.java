@@ -84,6 +84,18 @@ public record ClusterMap(
         version, servers, groups, indexes, pinnedWords, lineage.upgradedAt(version));
   }
 
+  /** Whether an earlier release made it, and left the pinned words without a date. */
+  public boolean hasUndatedPins() {
+    return laidOut() && lineage.pinnedAt() == 0;
+  }
+
+  /** This map, with such words dated by its own version. */
+  ClusterMap withDatedPins() {
+    return hasUndatedPins()
+        ? new ClusterMap(version, servers, groups, indexes, pinnedWords, lineage.pinnedAt(version))
+        : this;
+  }
+
   public ServerInfo server(int id) {
     return servers.get(id);
   }

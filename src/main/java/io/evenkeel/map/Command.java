@@ -1,6 +1,7 @@
 package io.evenkeel.map;
 
 import io.evenkeel.runtime.Address;
+import io.evenkeel.wire.Since;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,21 @@ public sealed interface Command {
    *
    * @param owners the servers that the log's listings name. A log that is behind names some that
    *     the group has dropped, and they become owners again in the same version
+   * @param end where the log ends. A {@code map.log} before format 8 has none
    */
-  record Recover(int group, long epoch, Replica replica, List<Integer> owners) implements Command {}
+  record Recover(
+      int group,
+      long epoch,
+      Replica replica,
+      List<Integer> owners,
+      @Since(8) @Nullable LogPosition end)
+      implements Command {}
+
+  /** The leading coordinator's word of how far groups have committed. It makes no version. */
+  record NoteCommits(List<LogPosition> commits) implements Command {}
+
+  /** Lets groups restart from these logs, if they are still the ones that were refused. */
+  record AcceptRollback(List<LogPosition> ends) implements Command {}
 
   /** Raises a group's generation, if its epoch is still {@code epoch}. It can wait a second. */
   record PublishGeneration(int group, long epoch, long generation) implements Command {}
@@ -126,6 +140,9 @@ public sealed interface Command {
 
   /** The first command on a map that {@linkplain ClusterMap#needsUpgrade needs} it. */
   record Upgrade() implements Command {}
+
+  /** The first command on a map that {@linkplain ClusterMap#hasUndatedPins needs} it. */
+  record DatePins() implements Command {}
 
   /**
    * Mends a map that may have gone back in time: adds what a server's map has and it lacks, and

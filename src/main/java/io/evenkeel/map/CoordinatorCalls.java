@@ -47,11 +47,17 @@ public final class CoordinatorCalls {
    * @param working whether it votes, is in touch with a leader, and has a map if it leads
    * @param detail its role, or what it is waiting for
    * @param awaited the servers without whose word a leader changes no index and adds no server
+   * @param rolledBack the logs that a leader has {@linkplain Commits#refused refused}
    */
-  public record Standing(String name, boolean working, String detail, List<String> awaited) {
+  public record Standing(
+      String name,
+      boolean working,
+      String detail,
+      List<String> awaited,
+      List<LogPosition> rolledBack) {
 
     static Standing silent(String name) {
-      return new Standing(name, false, "does not answer", List.of());
+      return new Standing(name, false, "does not answer", List.of(), List.of());
     }
   }
 }

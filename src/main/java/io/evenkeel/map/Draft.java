@@ -13,7 +13,7 @@ final class Draft {
   private final TreeMap<Integer, Group> groups = new TreeMap<>();
   List<IndexInfo> indexes;
   List<String> pinnedWords;
-  boolean datesPins;
+  private long pinnedAt;
   private long founding;
 
   Draft(ClusterMap base) {
@@ -58,6 +58,17 @@ final class Draft {
     founding = drawn;
   }
 
+  /** Notes this version as the date of the pinned words, if it changes them. */
+  void dateChangedPins() {
+    pinnedAt = pinnedWords.equals(base.pinnedWords()) ? pinnedAt : version();
+  }
+
+  void datePins() {
+    if (groupCount() > 0 && base.lineage().pinnedAt() == 0 && pinnedAt == 0) {
+      pinnedAt = base.version();
+    }
+  }
+
   void put(ServerInfo server) {
     if (server.id() == serverCount() || !server.equals(server(server.id()))) {
       servers.put(server.id(), server);
@@ -80,7 +91,12 @@ final class Draft {
   @Nullable MapDelta delta() {
     boolean indexChanged = !indexes.equals(base.indexes());
     boolean pinsChanged = !pinnedWords.equals(base.pinnedWords());
-    if (servers.isEmpty() && groups.isEmpty() && !indexChanged && !pinsChanged && founding == 0) {
+    if (servers.isEmpty()
+        && groups.isEmpty()
+        && !indexChanged
+        && !pinsChanged
+        && pinnedAt == 0
+        && founding == 0) {
       return null;
     }
     var changed = new ArrayList<Group>();
@@ -104,7 +120,7 @@ final class Draft {
             .filter(id -> indexes.stream().noneMatch(index -> index.id() == id))
             .toList(),
         pinsChanged ? pinnedWords : null,
-        pinsChanged && datesPins,
+        pinnedAt,
         founding);
   }
 }

@@ -40,7 +40,7 @@ final class GroupRules {
     change(atEpoch(command.group(), command.epoch()), command, false);
   }
 
-  void recover(Command.Recover command) {
+  void recover(Command.Recover command, Commits commits) {
     Group group = atEpoch(command.group(), command.epoch());
     List<Integer> owners =
         Stream.concat(group.owners().stream(), command.owners().stream())
@@ -48,10 +48,19 @@ final class GroupRules {
             .distinct()
             .toList();
     Replica best = command.replica();
+    boolean holdersLost =
+        group.holders().stream().allMatch(id -> draft.server(id).state() == ServerInfo.State.GONE);
+    boolean mayLackWrites = holdersLost || draft.indexes.isEmpty();
+    // A late proposal from a run that has ended says nothing about the disks of today.
+    checkEntering(group, best, holdersLost);
+    if (!mayLackWrites && command.end() != null) {
+      commits.checkRestart(command.end());
+    }
     change(
         group.withOwners(owners),
         new Command.ChangeGroup(group.id(), group.epoch(), best.server(), List.of(best), true),
-        group.holders().stream().allMatch(id -> draft.server(id).state() == ServerInfo.State.GONE));
+        holdersLost);
+    commits.restarted(group.id(), mayLackWrites);
   }
 
   private void change(Group group, Command.ChangeGroup command, boolean anyMayEnter) {

@@ -117,7 +117,7 @@ final class IndexRules {
 
   void changePins(Command.ChangePins command) {
     pin(command.pin(), command.unpin());
-    draft.datesPins = true;
+    draft.dateChangedPins();
   }
 
   void pin(List<String> added, List<String> removed) {

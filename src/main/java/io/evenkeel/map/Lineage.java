@@ -11,8 +11,8 @@ import java.util.stream.Stream;
  * @param founding drawn at random before the groups are laid out, so that two clusters made from
  *     the same settings differ. It is 0 until then, and in a cluster that d0e3946 or 47c6f86 made
  * @param deleted the indexes that were deleted, which a map that merely lacks them does not prove
- * @param pinnedAt the version that last changed the pinned words. It is 0 if none did, or only one
- *     from before format 7 of {@code map.log}
+ * @param pinnedAt a version that had these pinned words, so that of two lists the newer has the
+ *     higher one. It is 0 in a map of an earlier release that did not note it
  */
 public record Lineage(long founding, List<Deleted> deleted, @Since(7) Long pinnedAt) {
   public static final Lineage NONE = new Lineage(0, List.of());

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param advanced a bit for each group, set if its only change is that its generation rose by one
  * @param indexes those that are new or changed
  * @param pinnedWords the new list, or null if it is unchanged
- * @param datesPins whether this version is noted as the last that changed that list
+ * @param pinnedAt the {@linkplain Lineage date} of that list, or 0 if it is unchanged
  * @param founding 0 unless this version draws it
  */
 public record MapDelta(
@@ -24,7 +24,7 @@ public record MapDelta(
     List<IndexInfo> indexes,
     List<Long> deletedIndexes,
     @Nullable List<String> pinnedWords,
-    boolean datesPins,
+    long pinnedAt,
     long founding) {
 
   /** The map of this version, given the one before. */
@@ -43,7 +43,7 @@ public record MapDelta(
 
   private Lineage lineageAfter(ClusterMap before) {
     Lineage founded = founding == 0 ? before.lineage() : before.lineage().founded(founding);
-    Lineage lineage = datesPins ? founded.pinnedAt(version) : founded;
+    Lineage lineage = pinnedAt == 0 ? founded : founded.pinnedAt(pinnedAt);
     return deletedIndexes.isEmpty()
         ? lineage
         : lineage.with(

@@ -75,7 +75,7 @@ public final class MapFollower extends MapHistory {
   public static MapFollower forServer(
       ClusterConfig cluster, ClusterMap kept, Loop loop, Network network) {
     long spreadNanos = STARTING_GAP.toNanos() * (cluster.initialServers() - STARTING_TOGETHER);
-    var follower = new MapFollower(cluster, List.of(), kept, loop, network);
+    var follower = new MapFollower(cluster, List.of(), kept.withDatedPins(), loop, network);
     Runnable begin =
         () -> {
           follower.watch();

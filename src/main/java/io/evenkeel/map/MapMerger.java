@@ -26,11 +26,6 @@ public final class MapMerger {
   private static final Codec<Essentials> ESSENTIALS = Codec.of(Essentials.class);
   private static final Codec<ClusterMap> WHOLE = Codec.of(ClusterMap.class);
 
-  /** Of two undated lists, the newer is the one that an earlier release went on with for longer. */
-  private static final Comparator<Lineage> BY_PINS =
-      Comparator.comparingLong((Lineage each) -> each.pinnedAt())
-          .thenComparingLong(each -> each.upgradedAt());
-
   private MapMerger() {}
 
   /**
@@ -112,7 +107,7 @@ public final class MapMerger {
     }
     ClusterMap later = found.version() > map.version() ? found : map;
     ClusterMap earlier = found.version() > map.version() ? map : found;
-    ClusterMap pinned = BY_PINS.compare(earlier.lineage(), later.lineage()) > 0 ? earlier : later;
+    ClusterMap pinned = earlier.lineage().pinnedAt() > later.lineage().pinnedAt() ? earlier : later;
     Lineage lineage =
         map.lineage()
             .with(found.lineage().deleted())

@@ -1,8 +1,10 @@
 package io.evenkeel.map;
 
+import io.evenkeel.wire.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -22,12 +24,17 @@ public final class MapState {
       ClusterMap map,
       List<Integer> draining,
       Map<Integer, Long> membersChangedAt,
-      List<Long> recentRequests) {
+      List<Long> recentRequests,
+      Commits.@Since(8) Snapshot commits) {
     public static final Snapshot EMPTY = of(ClusterMap.EMPTY);
+
+    public Snapshot {
+      commits = Objects.requireNonNullElse(commits, Commits.Snapshot.NONE);
+    }
 
     /** The state in which nothing but the map is known. */
     public static Snapshot of(ClusterMap map) {
-      return new Snapshot(map, List.of(), Map.of(), List.of());
+      return new Snapshot(map, List.of(), Map.of(), List.of(), Commits.Snapshot.NONE);
     }
   }
 
@@ -42,6 +49,7 @@ public final class MapState {
   private final SortedSet<Integer> draining;
   private final SortedMap<Integer, Long> membersChangedAt;
   private final List<Long> recentRequests;
+  private final Commits commits;
   private ClusterMap map;
 
   public MapState(int groupSize) {
@@ -54,15 +62,24 @@ public final class MapState {
     draining = new TreeSet<>(snapshot.draining());
     membersChangedAt = new TreeMap<>(snapshot.membersChangedAt());
     recentRequests = new ArrayList<>(snapshot.recentRequests());
+    commits = new Commits(snapshot.commits());
   }
 
   public ClusterMap map() {
     return map;
   }
 
+  public Commits commits() {
+    return commits;
+  }
+
   public Snapshot snapshot() {
     return new Snapshot(
-        map, List.copyOf(draining), new TreeMap<>(membersChangedAt), List.copyOf(recentRequests));
+        map,
+        List.copyOf(draining),
+        new TreeMap<>(membersChangedAt),
+        List.copyOf(recentRequests),
+        commits.snapshot());
   }
 
   /**
@@ -114,7 +131,9 @@ public final class MapState {
         case Command.DeclareLost lost -> servers.declareLost(lost);
         case Command.LayOut layOut -> groups.layOut(layOut);
         case Command.ChangeGroup change -> groups.change(change);
-        case Command.Recover recover -> groups.recover(recover);
+        case Command.Recover recover -> groups.recover(recover, commits);
+        case Command.NoteCommits note -> commits.note(note.commits(), draft);
+        case Command.AcceptRollback accept -> commits.accept(accept.ends());
         case Command.PublishGeneration publish -> groups.publish(publish);
         case Command.DropOwner drop -> groups.dropOwner(drop);
         case Command.SetMembers members -> groups.setMembers(members);
@@ -124,6 +143,7 @@ public final class MapState {
         case Command.DeleteIndex delete -> index.delete(delete);
         case Command.ChangePins change -> index.changePins(change);
         case Command.PinWords pin -> index.pin(pin.pin(), pin.unpin());
+        case Command.DatePins _ -> draft.datePins();
         case Command.Found(long founding) -> draft.found(founding);
         case Command.Adopt _, Command.Merge _, Command.Upgrade _ -> {}
         case Command.AsOf(long version, Command.Order order) -> {

@@ -24,6 +24,8 @@ public sealed interface Outcome {
     NOT_FOUND,
     /** An index is in the way of the one to create. */
     EXISTS,
+    /** A group would restart from a log that lacks {@linkplain Commits committed} writes. */
+    ROLLED_BACK,
     /** It would break a rule of the map. */
     INVALID
   }

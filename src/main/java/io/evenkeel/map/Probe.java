@@ -1,6 +1,7 @@
 package io.evenkeel.map;
 
 import io.evenkeel.runtime.Message;
+import java.util.List;
 
 /**
  * The leading coordinator's question to a server: are you running, and which map do you have?
@@ -8,8 +9,8 @@ import io.evenkeel.runtime.Message;
  * @param forwardable true for a routine probe, whose failure only leads to direct ones
  */
 public record Probe(boolean forwardable) implements Bypass.Passable<Probe.Reply> {
-  /** The run that answered, and its version of the map. */
-  public record Reply(long bootId, long mapVersion) {}
+  /** The run that answered, its version of the map, and what its groups have committed. */
+  public record Reply(long bootId, long mapVersion, List<LogPosition> commits) {}
 
   /** Asks a server whether the one of that id answers it. */
   public record Reach(int server) implements Bypass.Passable<Boolean> {}

@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,7 @@ public final class Registration {
    *
    * @param holdsGroups whether the disk has groups. If so the cluster has been laid out, and this
    *     server stays out of a map that has not: a second layout would disown its listings
+   * @param commits how far each group has committed in which this run is in sync
    * @return completes on the loop, once the follower's map names this run
    */
   public static CompletableFuture<Replica> start(
@@ -57,11 +60,13 @@ public final class Registration {
       MapFollower maps,
       CoordinatorClient coordinators,
       Loop loop,
-      Calls calls) {
+      Calls calls,
+      Supplier<List<LogPosition>> commits) {
     calls.serve(
         Probe.class,
         loop,
-        _ -> completedFuture(new Probe.Reply(self.bootId(), maps.known().version())));
+        _ ->
+            completedFuture(new Probe.Reply(self.bootId(), maps.known().version(), commits.get())));
     calls.serve(Probe.Compare.class, loop, ask -> compare(ask, self.name(), maps));
     calls.serve(Probe.Fetch.class, loop, _ -> completedFuture(maps.known()));
     calls.serve(Probe.Reach.class, loop, ask -> reaches(ask.server(), maps.current(), calls));

@@ -6,6 +6,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls.Standing;
 import io.evenkeel.map.CoordinatorClient;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
@@ -157,6 +158,7 @@ public final class Coordination {
     if (stuck) {
       problems.addFirst(STUCK);
     }
+    rollback(map).ifPresent(problems::add);
     problems.addAll(known.problems());
     List<Standing> idle =
         Objects.requireNonNull(lastPoll.get()).standings().stream()
@@ -196,6 +198,29 @@ public final class Coordination {
                 "The coordinators have restarted, and change no index or pin and add no server until they have compared their map with that of %s. Start any that is down, or use declare-lost if its disk is gone for good."
                     .formatted(Health.names(awaited)))
         .findAny();
+  }
+
+  /** Which groups the coordinators keep down, because their disks have gone back in time. */
+  private Optional<String> rollback(ClusterMap map) {
+    List<Group> groups =
+        Objects.requireNonNull(lastPoll.get()).standings().stream()
+            .flatMap(standing -> standing.rolledBack().stream())
+            .filter(end -> map.laidOut() && map.group(end.group()).epoch() == end.groupEpoch())
+            .map(end -> map.group(end.group()))
+            .distinct()
+            .toList();
+    List<String> holders =
+        groups.stream()
+            .flatMap(group -> map.holdersLeft(group).stream())
+            .map(id -> map.server(id).name())
+            .distinct()
+            .sorted()
+            .toList();
+    return groups.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "Every copy of %d of the groups has gone back in time, and lacks committed writes. Start %s on their newest disks, or use accept-rollback to go on without those writes."
+                .formatted(groups.size(), Health.names(holders)));
   }
 
   private static String describe(Standing idle) {

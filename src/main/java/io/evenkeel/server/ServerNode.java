@@ -8,6 +8,7 @@ import io.evenkeel.index.ServerIndexes;
 import io.evenkeel.index.Unsearchable;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.Registration;
 import io.evenkeel.map.RemoteCoordinators;
@@ -33,8 +34,10 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +58,7 @@ public final class ServerNode implements AutoCloseable {
   private final CompletableFuture<Long> joined = new CompletableFuture<>();
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
 
+  private volatile Supplier<List<LogPosition>> commits = List::of;
   private boolean closed;
 
   private ServerNode(ClusterConfig cluster, NodeConfig node) throws IOException {
@@ -99,7 +103,8 @@ public final class ServerNode implements AutoCloseable {
             server.maps,
             server.coordinators,
             server.loop,
-            server.calls)
+            server.calls,
+            () -> server.commits.get())
         .thenAcceptAsync(server::join)
         .exceptionally(ServerNode::fatal);
     return server;
@@ -171,6 +176,7 @@ public final class ServerNode implements AutoCloseable {
             index::position,
             edition -> replication.cutoffs(edition.indexId(), edition.number())));
     replication.failure().thenAccept(failure::complete);
+    commits = replication::commits;
     wiring.start();
     closers.push(() -> replication.stop().completeOnTimeout(null, 2, TimeUnit.SECONDS).join());
     LOG.info("{} has joined the cluster as server {}", node.name(), self.server());

@@ -92,7 +92,7 @@ class LogStoreTest {
   void theRecordsChangeOnlyWithTheFormatNumber() {
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(RecordFile.CODEC.describe()))
         .as(RecordFile.CODEC.describe())
-        .isEqualTo("7:-731774296697645963");
+        .isEqualTo("8:1524135593973042803");
   }
 
   private static LogStore filled(Disk disk) {

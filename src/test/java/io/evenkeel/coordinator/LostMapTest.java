@@ -203,6 +203,21 @@ class LostMapTest {
     assertThat(servers).allMatch(server -> server.maps().current().equals(rig.leadersMap()));
   }
 
+  @Test
+  void soDoPinsThatAnEarlierReleaseLeftUndated() {
+    ClusterMap backup = OlderMaps.withUndatedPins(rig.leadersMap(), List.of("cook"));
+    ClusterMap kept =
+        OlderMaps.withUndatedPins(backup.withVersion(backup.version() + 1), List.of("nurse"));
+    var _ = restore(stores().stream().map(store -> OlderMaps.endingIn(backup, store)).toList());
+    climbPast(kept);
+
+    servers = THREE.stream().map(i -> rig.restart(i, kept)).toList();
+    rig.world.runFor(LONG);
+
+    assertThat(rig.leadersMap().pinnedWords()).containsExactly("nurse");
+    assertThat(servers).allMatch(server -> server.maps().current().equals(rig.leadersMap()));
+  }
+
   private void restartCoordinatorsWithoutTheLastServer(List<Integer> coordinators) {
     servers.getLast().node().crash(false);
     List<byte[]> stores = stores();

@@ -1,8 +1,11 @@
 package io.evenkeel.coordinator;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapState;
+import io.evenkeel.sim.SimDisk;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Turns a stopped coordinator's store into a backup from before its first index was created. */
@@ -17,6 +20,27 @@ public final class OlderMaps {
             .filter(record -> !(record instanceof Stored.Entry))
             .map(record -> record instanceof Stored.Checkpoint saved ? older(saved) : record)
             .toList());
+  }
+
+  static ClusterMap withUndatedPins(ClusterMap map, List<String> words) {
+    var lineage = new Lineage(map.lineage().founding(), map.lineage().deleted());
+    return new ClusterMap(
+        map.version(), map.servers(), map.groups(), map.indexes(), words, lineage);
+  }
+
+  /** The store with one more entry, which replaces its map. */
+  static byte[] endingIn(ClusterMap map, byte[] store) {
+    var disk = new SimDisk();
+    disk.replace(store);
+    var file = new RecordFile(disk);
+    var records = new ArrayList<>(file.read());
+    var last =
+        (Stored.Entry) records.stream().filter(Stored.Entry.class::isInstance).toList().getLast();
+    records.add(
+        new Stored.Entry(
+            last.index() + 1, last.term(), new Operation.Inherit(MapState.Snapshot.of(map))));
+    file.replace(records);
+    return disk.read();
   }
 
   private static Stored older(Stored.Checkpoint saved) {

@@ -87,7 +87,8 @@ final class Rig {
             server.maps(),
             server.coordinators(),
             server.node(),
-            server.node().calls());
+            server.node().calls(),
+            List::of);
     return server;
   }
 

@@ -2,7 +2,6 @@ package io.evenkeel.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -63,10 +62,11 @@ class MapMergerTest {
   }
 
   @Test
-  void soDoesOneThatTheEarlierReleaseMade() {
+  void soDoesOneThatAnEarlierReleaseMadeAndDidNotDate() {
     ClusterMap backup = upgraded(9);
-    ClusterMap kept = after(backup, new Command.PinWords(List.of("nurse"), List.of())).upgraded();
-    ClusterMap restored = backup.withVersion(12);
+    ClusterMap kept =
+        after(backup, new Command.PinWords(List.of("nurse"), List.of())).withDatedPins();
+    ClusterMap restored = after(backup, new Command.DatePins()).withVersion(12);
 
     assertThat(MapMerger.covers(restored, kept)).isFalse();
     assertThat(List.of(MapMerger.merge(restored, kept), MapMerger.merge(kept, restored)))
@@ -74,13 +74,14 @@ class MapMergerTest {
   }
 
   @Test
-  @KnownBug("restored-map-loses-pins")
-  void soDoesOneThatWasMadeUnderFormat5Or6() {
-    ClusterMap backup = upgraded(9);
-    ClusterMap kept = after(backup, new Command.PinWords(List.of("nurse"), List.of()));
+  void aServerThatMissedAnUndatedPinDoesNotUndoIt() {
+    ClusterMap kept = upgraded(9).withDatedPins();
+    ClusterMap pinned = after(upgraded(9), new Command.PinWords(List.of("nurse"), List.of()));
+    ClusterMap map = after(pinned, new Command.DatePins());
 
-    assertThat(MapMerger.merge(backup.withVersion(12), kept).pinnedWords())
-        .containsExactly("nurse");
+    assertThat(List.of(kept, pinned.withDatedPins())).allMatch(each -> MapMerger.covers(map, each));
+    assertThat(MapMerger.merge(map, kept).pinnedWords()).containsExactly("nurse");
+    assertThat(after(map, new Command.DatePins())).isEqualTo(map);
   }
 
   @Test

@@ -40,6 +40,7 @@ class CredentialsIT {
           Request.put("/jobs/_mapping", "{}"),
           Request.post("/_evenkeel/drain/server-0"),
           Request.post("/_evenkeel/lost/server-0"),
+          Request.post("/_evenkeel/accept_rollback"),
           Request.put("/_evenkeel/pinned", "{\"words\":[\"nurse\"]}"));
 
   private static TestCluster cluster;

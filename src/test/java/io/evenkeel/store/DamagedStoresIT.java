@@ -111,6 +111,58 @@ class DamagedStoresIT {
   }
 
   @Test
+  void storesThatAreAllPutBackWaitForTheOperatorAfterAFullStop() throws Exception {
+    List<NodeFolder> servers =
+        IntStream.range(0, 3).mapToObj(i -> local.node("server-" + i)).toList();
+    load("");
+    servers.forEach(NodeFolder::kill);
+    for (NodeFolder server : servers) {
+      Path backup = Files.createDirectory(server.dir().resolve("backup"));
+      for (Path file : new RocksFolder(server.data().resolve("records")).files()) {
+        Files.copy(file, backup.resolve(file.getFileName()));
+      }
+    }
+    local.up();
+    assertThat(cluster.send("POST", "/_evenkeel/accept_rollback", "").status()).isEqualTo(400);
+    load("");
+    Thread.sleep(4_000); // The coordinators ask once a second.
+    local.down();
+    for (NodeFolder server : servers) {
+      IOUtils.rm(server.data().resolve("records"));
+      Files.move(server.dir().resolve("backup"), server.data().resolve("records"));
+    }
+    local.startAll();
+
+    assertThat(
+            Wait.until(
+                LONG,
+                () ->
+                    servers.stream()
+                        .anyMatch(
+                            each -> contentOf(each.log().toFile()).contains("accept-rollback"))))
+        .isTrue();
+    local.awaitHealth("red", LONG);
+    assertThat(
+            Wait.until(
+                LONG,
+                () ->
+                    cluster
+                        .send("GET", "/_cluster/health", "")
+                        .json()
+                        .toString()
+                        .contains("24 of the groups has gone back")))
+        .isTrue();
+    assertThat(cluster.send("GET", "/jobs/_doc/" + BULK, "").status()).isEqualTo(503);
+
+    cluster.send("POST", "/_evenkeel/accept_rollback", "").orThrow();
+    local.awaitHealth("green", LONG);
+    loaded = BULK;
+    assertAllAreFound();
+    assertThat(cluster.send("GET", "/jobs/_count", "").json().path("count").asInt())
+        .isEqualTo(BULK);
+  }
+
+  @Test
   void aServerThatCannotOpenItsStoreAtFirstKeepsTrying() throws IOException {
     NodeFolder server = local.node("server-0");
     load("");

@@ -7,6 +7,7 @@ import io.evenkeel.replication.PeerMessage.LogReport;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.Positions;
 import io.evenkeel.store.Flaw;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.LogPoint;
@@ -118,7 +119,7 @@ public final class Recovery {
         member.fence.outwaitLeasesFrom(holder ? startedNanos : endedNanos);
       }
       String why = "recovering from the log here, which ends at " + member.log().last().position();
-      member.proposer.recover(group, member.log().owners(), why);
+      member.proposer.recover(group, member.log().owners(), Positions.end(member), why);
     }
   }
 

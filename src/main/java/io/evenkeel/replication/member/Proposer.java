@@ -2,6 +2,8 @@ package io.evenkeel.replication.member;
 
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.LogPosition;
+import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.Timing;
 import java.util.List;
@@ -13,11 +15,13 @@ import org.slf4j.LoggerFactory;
 public final class Proposer {
   private static final Logger LOG = LoggerFactory.getLogger(Proposer.class);
   private static final long PATIENCE = 500 * Timing.MILLI;
+  private static final long PATIENCE_WITH_OPERATOR = 5 * Timing.SECOND;
 
   private final Host host;
   private @Nullable Command last;
   private long sentNanos;
   private boolean waiting;
+  private @Nullable Command rolledBack;
 
   public Proposer(Host host) {
     this.host = host;
@@ -29,8 +33,8 @@ public final class Proposer {
   }
 
   /** Proposes that the group go on from the log here, whose listings name those owners. */
-  public void recover(Group group, List<Integer> owners, String why) {
-    propose(group, new Command.Recover(group.id(), group.epoch(), host.self, owners), why);
+  public void recover(Group group, List<Integer> owners, LogPosition end, String why) {
+    propose(group, new Command.Recover(group.id(), group.epoch(), host.self, owners, end), why);
   }
 
   private void propose(Group group, Command command, String why) {
@@ -42,7 +46,8 @@ public final class Proposer {
 
   /** Submits the command, unless the same one is under way or was answered a moment ago. */
   public void submit(Command command) {
-    if (command.equals(last) && (waiting || host.now() - sentNanos < PATIENCE)) {
+    long patience = command.equals(rolledBack) ? PATIENCE_WITH_OPERATOR : PATIENCE;
+    if (command.equals(last) && (waiting || host.now() - sentNanos < patience)) {
       return;
     }
     last = command;
@@ -51,6 +56,20 @@ public final class Proposer {
     host.parts
         .coordinators()
         .submit(command)
-        .thenRunAsync(() -> waiting = waiting && !command.equals(last), host.loop);
+        .thenAcceptAsync(outcome -> answered(command, outcome), host.loop);
+  }
+
+  private void answered(Command command, Outcome outcome) {
+    waiting = waiting && !command.equals(last);
+    if (outcome instanceof Outcome.Rejected rejected
+        && rejected.reason() == Outcome.Reason.ROLLED_BACK
+        && command instanceof Command.Recover recover
+        && !command.equals(rolledBack)) {
+      rolledBack = command;
+      LOG.error(
+          "Group {} is down: every copy lacks writes that it had committed. Start its servers on"
+              + " their newest disks, or use accept-rollback to go on without those writes",
+          recover.group());
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.evenkeel.replication.server;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Probe;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.ClientMessage.AwaitSearchable;
@@ -27,6 +28,7 @@ import io.evenkeel.replication.log.Admissions;
 import io.evenkeel.replication.log.Leader;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.Positions;
 import io.evenkeel.replication.member.ReadAhead;
 import io.evenkeel.replication.member.Standing;
 import io.evenkeel.replication.moves.Moves;
@@ -107,6 +109,11 @@ public final class Replication implements ShareGuard, Mover {
    */
   public CompletableFuture<StoreException> failure() {
     return failure;
+  }
+
+  /** How far each group has committed in which this run is in sync. */
+  public List<LogPosition> commits() {
+    return Positions.committed(members.values());
   }
 
   /** Leaves every group and tells the neighbours, which then need not wait for a lease to end. */

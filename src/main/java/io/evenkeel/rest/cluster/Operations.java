@@ -10,6 +10,7 @@ import io.evenkeel.http.Route;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls.Standing;
+import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.rest.Coordination;
@@ -20,7 +21,9 @@ import io.evenkeel.runtime.Permit;
 import java.util.List;
 import java.util.Set;
 
-/** What an operator can order: draining, giving up on a disk, and pinning words. */
+/**
+ * What an operator can order: draining, giving up on a disk or its last writes, and pinning words.
+ */
 public final class Operations {
   private static final String PINNED = "/_evenkeel/pinned";
 
@@ -37,6 +40,8 @@ public final class Operations {
         Route.blocking("drain", Role.ADMIN, this::drain).on("POST", "/_evenkeel/drain/{server}"),
         Route.blocking("declare_lost", Role.ADMIN, this::declareLost)
             .on("POST", "/_evenkeel/lost/{node}"),
+        Route.blocking("accept_rollback", Role.ADMIN, this::acceptRollback)
+            .on("POST", "/_evenkeel/accept_rollback"),
         Route.blocking("pinned", Role.READ, _ -> pinned(coordination.latest().join()))
             .on("GET", PINNED),
         Route.blocking(
@@ -67,6 +72,20 @@ public final class Operations {
     }
     coordination.apply(new Command.DeclareLost(serverId(node)), request.permit());
     return RestResponse.ok(body);
+  }
+
+  private RestResponse acceptRollback(RestRequest request) {
+    List<Standing> standings = coordinators.standings().join();
+    if (standings.stream().noneMatch(Standing::working)) {
+      throw ApiException.blocked("no majority of the coordinators answered; start them first");
+    }
+    List<LogPosition> ends =
+        standings.stream().flatMap(each -> each.rolledBack().stream()).distinct().toList();
+    if (ends.isEmpty()) {
+      throw ApiException.badRequest("no coordinator that answered has noticed a rollback");
+    }
+    coordination.apply(new Command.AcceptRollback(ends), request.permit());
+    return RestResponse.ok(Json.object().put("acknowledged", true).put("groups", ends.size()));
   }
 
   private int serverId(String name) {

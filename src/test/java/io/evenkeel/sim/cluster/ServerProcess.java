@@ -2,6 +2,7 @@ package io.evenkeel.sim.cluster;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.Registration;
 import io.evenkeel.map.RemoteCoordinators;
@@ -13,6 +14,7 @@ import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.MemoryDisk;
 import io.evenkeel.store.RecordStore;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One simulated server across its restarts. */
@@ -52,7 +54,14 @@ final class ServerProcess {
         new Command.RegisterServer(
             address.host(), address, "machine-" + machine, "zone-" + zone(), bootId);
     var _ =
-        Registration.start(self, cluster.map().laidOut(), maps, coordinators, node, node.calls())
+        Registration.start(
+                self,
+                cluster.map().laidOut(),
+                maps,
+                coordinators,
+                node,
+                node.calls(),
+                this::commits)
             .thenAccept(
                 replica ->
                     booted.execute(
@@ -65,6 +74,10 @@ final class ServerProcess {
                                     maps,
                                     coordinators,
                                     coordinators.bypass())));
+  }
+
+  private List<LogPosition> commits() {
+    return run == null ? List.of() : run.replication().commits();
   }
 
   void startIfDown() {

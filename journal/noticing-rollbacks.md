@@ -1,0 +1,31 @@
+# Noticing that all of a group's disks went back in time
+
+**Problem.** A group restarts from the best of its holders' logs. If all were old, it went on without the later writes, and health was green.
+
+## Options
+
+The figures are worked out for 2,000 servers and 8,000 busy groups, and were not measured.
+
+| Option | Cost | Knows of a write after |
+|---|---|---|
+| Positions in the map | 2,700 changed groups a second, sent to every node | 3 s |
+| Each server reports every 3 s | 670 requests a second at the leader, or a relay's share that grows with the cluster | 3 s |
+| Answers to the leader's probes carry them | No new message. 100 answers a second with 12 positions each, and two log entries | 21 s at most; a group's three members are asked 7 s apart on average |
+
+We chose the probes. Their rate is fixed, a server keeps no note of what it has reported, and coordinators that lose what they knew learn it again unasked. A backup is rarely seconds old.
+
+## No false alarm
+
+| Case | Why it passes |
+|---|---|
+| A restart or a power cut | A position is reported once it is applied, by when every holder has synced it. |
+| A restored `map.log` | It knows earlier positions, which prove less. |
+| Positions used again after a loss was accepted | Logs compare by epoch first, and the group goes on in a new one. The old position is dropped, and a report from an earlier epoch is ignored. |
+| A backup that lacks only moves or new epochs | Each position has a hash of the indexes' sequence numbers, and an equal hash means that no write is missing. That also keeps an idle cluster's log still. |
+
+The check is in the coordinators' state machine, where the restart is decided, so it cannot race with a report.
+
+## Agreeing
+
+`declare-lost` on every holder also ends the wait. But it takes a stop and a start of each server and new copies of its groups, so `accept-rollback` does it in one step.
+That command names the logs that were refused, so a late copy of it accepts no later rollback.

@@ -1,0 +1,18 @@
+package io.evenkeel.map;
+
+/**
+ * How far a copy of a group has come.
+ *
+ * @param groupEpoch the group's epoch when that was said
+ * @param entryEpoch the epoch of the entry at that position
+ * @param writes a hash of how many writes each index has had. Moves and new epochs leave it as it
+ *     is
+ */
+public record LogPosition(int group, long groupEpoch, long entryEpoch, long position, long writes) {
+  /** Whether a log that ends here lacks a write that the other has. */
+  boolean lacksWritesOf(LogPosition other) {
+    boolean earlier =
+        entryEpoch == other.entryEpoch ? position < other.position : entryEpoch < other.entryEpoch;
+    return earlier && writes != other.writes;
+  }
+}

@@ -1,0 +1,151 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.map.LogPosition;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.store.MemoryDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The coordinators notice when all of a group's disks go back in time, and only then. */
+class RollbackTest {
+  private static final List<Integer> THREE = List.of(0, 1, 2);
+  private static final int GROUPS = 4;
+
+  private final Outages run = new Outages(1, 3, 1, GROUPS).settle();
+  private final SimCluster cluster = run.cluster;
+  private final Operator operator = new Operator(cluster);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupsWaitForTheOperatorEachTimeThatWritesAreMissing(boolean coordinatorsRestart) {
+    List<LogPosition> earlier = List.of();
+    for (int time = 0; time < 2; time++) {
+      write();
+      List<MemoryDisk> backup = backUp();
+      write();
+      cluster.servers.forEach(ServerProcess::cutPower);
+      if (coordinatorsRestart) {
+        THREE.forEach(cluster.coordinators::cutPower);
+        THREE.forEach(cluster.coordinators::start);
+      }
+      restartOn(backup);
+      apply(new Command.AcceptRollback(earlier));
+      run.runMillis(10_000);
+
+      assertThat(cluster.map().groups()).allMatch(group -> cluster.map().serving(group).isEmpty());
+      earlier = rolledBack();
+      assertThat(earlier).hasSize(GROUPS);
+      apply(new Command.AcceptRollback(earlier));
+      forgetTheLostWrites();
+      assertItGoesOn();
+    }
+  }
+
+  @Test
+  void oneCurrentDiskEndsTheWait() {
+    List<MemoryDisk> backup = backUp();
+    write();
+    MemoryDisk current = backUp().getLast();
+    restartOn(backup);
+    assertThat(rolledBack()).hasSize(GROUPS);
+
+    restartOn(List.of(backup.get(0), backup.get(1), current));
+
+    assertItGoesOn();
+  }
+
+  @Test
+  void learningOfCommitsMakesNoVersionOfTheMap() {
+    run.runMillis(30_000);
+    long version = cluster.map().version();
+    THREE.forEach(_ -> write());
+
+    assertThat(cluster.map().version()).isEqualTo(version);
+  }
+
+  @Test
+  void aBackupThatLacksOnlyLaterEpochsIsNoLoss() {
+    write();
+    List<MemoryDisk> backup = backUp();
+    restartOn(backUp());
+    restartOn(backup);
+
+    assertItGoesOn();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesThatWereGivenUpAreNotMissedAgainEvenByARestoredMapLog(boolean byDeclareLost) {
+    List<MemoryDisk> backup = backUp();
+    for (int round = 0; round < 20; round++) {
+      write();
+    }
+    List<byte[]> mapLogs = THREE.stream().map(i -> cluster.coordinators.disk(i).read()).toList();
+    var lateReport = new LogPosition(0, cluster.map().group(0).epoch(), 99, 99, 99);
+    restartOn(backup);
+    if (byDeclareLost) {
+      THREE.forEach(server -> apply(new Command.DeclareLost(server)));
+      restartOn(backup);
+    } else {
+      apply(new Command.AcceptRollback(rolledBack()));
+    }
+    forgetTheLostWrites();
+    assertItGoesOn();
+
+    apply(new Command.NoteCommits(List.of(lateReport)));
+    restartOn(backUp());
+    assertItGoesOn();
+
+    cluster.servers.forEach(ServerProcess::cutPower);
+    THREE.forEach(cluster.coordinators::kill);
+    THREE.forEach(i -> cluster.coordinators.disk(i).replace(mapLogs.get(i)));
+    THREE.forEach(cluster.coordinators::start);
+    restartOn(backUp());
+    assertItGoesOn();
+  }
+
+  /** Writes to every group, and gives the coordinators the time that the manual states. */
+  private void write() {
+    assertThat(run.writeStallMillis()).isLessThan(15_000);
+    run.runMillis(2_000);
+  }
+
+  /** The clients' checks would rightly object to them, so the test goes on in another index. */
+  private void forgetTheLostWrites() {
+    operator.createIndex(
+        "after-" + run.ledger.indexId, id -> run.ledger = new Ledger(id, 5 * GROUPS, GROUPS));
+    cluster.await(operator::idle, Duration.ofSeconds(30), () -> "no index");
+  }
+
+  private List<MemoryDisk> backUp() {
+    return cluster.servers.stream().map(server -> server.disk.backup()).toList();
+  }
+
+  private void restartOn(List<MemoryDisk> disks) {
+    cluster.servers.forEach(ServerProcess::kill);
+    THREE.forEach(i -> cluster.servers.get(i).disk = disks.get(i));
+    cluster.servers.forEach(ServerProcess::start);
+    run.runMillis(20_000);
+  }
+
+  private List<LogPosition> rolledBack() {
+    return cluster.coordinators.get(cluster.coordinators.leader()).standing().rolledBack();
+  }
+
+  private void apply(Command command) {
+    operator.order(command, outcome -> assertThat(outcome).isInstanceOf(Outcome.Applied.class));
+    cluster.await(operator::idle, Duration.ofSeconds(30), () -> "no outcome");
+  }
+
+  private void assertItGoesOn() {
+    cluster.awaitRest(Duration.ofMinutes(3));
+    assertThat(rolledBack()).isEmpty();
+    write();
+  }
+}
