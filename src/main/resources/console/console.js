@@ -51,8 +51,11 @@ function showHealth(health, problems) {
 function indexFigures({ index, servers }, balance) {
   const worst = balance?.worst;
   const listings = servers.reduce((sum, server) => sum + (server.listings ?? 0), 0);
+  const silent = servers.filter((server) => server.listings == null).length;
   return [
-    figure("Listings", index ? listings : null, whole, index ? `served from ${index}` : "no index"),
+    index && silent
+      ? figure("Listings", "unknown", String, `no count from ${whole(silent)} of ${whole(servers.length)} servers`)
+      : figure("Listings", index ? listings : null, whole, index ? `served from ${index}` : "no index"),
     figure("Worst word", worst?.ratio, times, worst ? `${worst.word} on ${worst.server}` : "none is tracked"),
     figure("Tracked words", balance?.tracked, whole, "the limit is 1.3x"),
     figure("Listings moved", balance?.moved, whole, "so far"),

@@ -65,14 +65,19 @@ final class StatusCommand implements Runnable {
     }
   }
 
-  private static String index(JsonNode status) {
+  static String index(JsonNode status) {
     if (!status.hasNonNull("index")) {
       return status.path("servers").isEmpty() ? "unknown (this router knows no server)" : "none";
     }
     long served =
         status.path("servers").valueStream().mapToLong(s -> s.path("listings").asLong()).sum();
-    return "%s; the servers that answered serve %,d listings"
-        .formatted(Terminal.plain(status.get("index").asText(), 255), served);
+    long silent =
+        status.path("servers").valueStream().filter(s -> !s.hasNonNull("listings")).count();
+    return Terminal.plain(status.get("index").asText(), 255)
+        + (silent == 0
+            ? "; the servers serve %,d listings".formatted(served)
+            : "; the number of listings is unknown (no count from %,d of %,d servers)"
+                .formatted(silent, status.path("servers").size()));
   }
 
   private static String balance(Response response) {

@@ -50,6 +50,8 @@ class StatusPageIT {
       assertThat(page)
           .contains(
               "1,980 up",
+              "<dt>Listings</dt><dd>unknown</dd>",
+              "no count from 1 of 2,000 servers",
               "1 slow (server-1234)",
               "<code>" + AS_TEXT + "</code>",
               "20 down (server-7, server-107,",
@@ -80,7 +82,7 @@ class StatusPageIT {
           .put("name", "server-" + i)
           .put("state", i % 100 == 7 ? "down" : "up")
           .put("late_ms", i == 1234 ? 180 : 0)
-          .put("listings", 200_000);
+          .put("listings", i == 1234 ? null : 200_000);
     }
     return status;
   }

@@ -1,0 +1,23 @@
+package io.evenkeel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.client.Json;
+import org.junit.jupiter.api.Test;
+
+class StatusCommandTest {
+  @Test
+  void oneLateCountMakesTheTotalUnknown() {
+    ObjectNode status = Json.object().put("index", "jobs");
+    ArrayNode servers = status.putArray("servers");
+    servers.addObject().put("listings", 0);
+    servers.addObject().put("listings", 7);
+    assertThat(StatusCommand.index(status)).endsWith("serve 7 listings");
+
+    servers.addObject().putNull("listings");
+
+    assertThat(StatusCommand.index(status)).endsWith("is unknown (no count from 1 of 3 servers)");
+  }
+}
