@@ -37,9 +37,6 @@ final class Connection extends ByteToMessageDecoder {
   private static final ThreadLocal<byte[]> FRAME =
       ThreadLocal.withInitial(() -> new byte[REUSED_BYTES]);
 
-  /** One of the two connections to a peer. */
-  record Lane(Address peer, boolean bulky) {}
-
   private final NettyNetwork network;
   private final long createdNanos = System.nanoTime();
   private final boolean dialled;
@@ -118,7 +115,7 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (lane != null) {
-      ByteWriter hello = new Hello(network.clusterId(), network.self(), lane.bulky).encode();
+      ByteWriter hello = new Hello(network.clusterId(), network.self(), lane.kind()).encode();
       context.write(Unpooled.copyInt(hello.size()));
       context.write(Unpooled.wrappedBuffer(hello.view()));
     }
@@ -143,10 +140,10 @@ final class Connection extends ByteToMessageDecoder {
       var frame = new ByteReader(bytes, length);
       if (lane == null) {
         Hello hello = Hello.read(frame, network.clusterId());
-        lane = new Lane(hello.sender(), hello.bulky());
-        network.accepted(lane, this);
+        lane = new Lane(hello.sender(), hello.kind());
+        network.accepted(lane, this, context.channel());
       } else {
-        receive(lane.peer, frame);
+        receive(lane.peer(), frame);
       }
     }
   }
@@ -167,7 +164,7 @@ final class Connection extends ByteToMessageDecoder {
 
   /**
    * One idle period makes it quiet, and the second closes it. So whichever end closes first, the
-   * other finds it quiet, reports no failure, and fails no call on the other lane.
+   * other finds it quiet, reports no failure, and fails no call on another lane.
    */
   private void closeWhenIdle(ChannelHandlerContext context) {
     long leftNanos = usedNanos + 2 * network.idlePeriod().toNanos() - System.nanoTime();

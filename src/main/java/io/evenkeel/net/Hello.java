@@ -7,7 +7,7 @@ import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
 
 /** The first frame on a connection. Its version comes first, so any release can read that. */
-record Hello(String clusterId, Address sender, boolean bulky) {
+record Hello(String clusterId, Address sender, Lane.Kind kind) {
   static final int WIRE_VERSION = 15;
 
   private static final int MAGIC = 0x45564b4c; // "EVKL"

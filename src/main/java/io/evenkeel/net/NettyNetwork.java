@@ -1,7 +1,9 @@
 package io.evenkeel.net;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.EventLoop;
+import io.netty.channel.Channel;
 
 import io.evenkeel.config.NodeConfig;
-import io.evenkeel.net.Connection.Lane;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Receivers;
@@ -37,6 +39,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   private final Duration idlePeriod;
   private final @Nullable MutualTls tls;
   private final EventLoopGroup threads = Sockets.threads("network", 1);
+  private final EventLoopGroup liveness = Sockets.threads("liveness", 1);
   private final Map<Lane, Connection> connections = new ConcurrentHashMap<>();
   private final Map<Address, Long> failedAtNanos = new ConcurrentHashMap<>();
 
@@ -96,7 +99,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     if (to.equals(self)) {
       threads.execute(() -> deliver(self, message));
     } else {
-      connections.computeIfAbsent(new Lane(to, message.bulky()), this::dial).send(message);
+      connections.computeIfAbsent(new Lane(to, Lane.Kind.of(message)), this::dial).send(message);
     }
   }
 
@@ -104,22 +107,22 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     var connection = new Connection(this, lane);
     Long failed = failedAtNanos.remove(lane.peer());
     boolean justFailed = failed != null && System.nanoTime() - failed < TimeUnit.SECONDS.toNanos(1);
-    threads.schedule(
-        () -> Thread.startVirtualThread(() -> connect(lane.peer(), connection)),
+    threadOf(lane).schedule(
+        () -> Thread.startVirtualThread(() -> connect(lane, connection)),
         justFailed ? REDIAL_DELAY_MILLIS : 0,
         TimeUnit.MILLISECONDS);
     return connection;
   }
 
-  /** Runs off the network's thread, where a slow name lookup would hold up every heartbeat. */
-  private void connect(Address peer, Connection connection) {
-    var resolved = new InetSocketAddress(peer.host(), peer.port());
+  /** Runs off the network's thread, where a slow name lookup would hold up every message. */
+  private void connect(Lane lane, Connection connection) {
+    var resolved = new InetSocketAddress(lane.peer().host(), lane.peer().port());
     if (resolved.isUnresolved() || threads.isShuttingDown()) {
       connection.forget(true);
       return;
     }
     new Bootstrap()
-        .group(threads)
+        .group(threadOf(lane))
         .channel(Sockets.clientChannel())
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .handler(pipeline(tls == null ? null : tls.dialling(), () -> connection))
@@ -166,11 +169,31 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     return clusterId;
   }
 
+  private EventLoop threadOf(Lane lane) {
+    return (lane.kind() == Lane.Kind.LIVENESS ? liveness : threads).next();
+  }
+
+  /** Only its hello says which thread a connection is for. Nothing is sent until it is there. */
+  void accepted(Lane lane, Connection connection, Channel channel) {
+    EventLoop thread = threadOf(lane);
+    if (thread.inEventLoop()) {
+      use(lane, connection);
+      return;
+    }
+    ChannelFutureListener moved =
+        move -> {
+          if (move.isSuccess() && channel.isActive()) {
+            use(lane, connection);
+          }
+        };
+    channel.deregister().addListener(_ -> thread.register(channel).addListener(moved));
+  }
+
   /**
    * The newest connection wins: a peer that dials again has given up on the one before. When two
    * dials cross, both ends take that of the lower address, and the other falls idle.
    */
-  void accepted(Lane lane, Connection connection) {
+  private void use(Lane lane, Connection connection) {
     boolean lower = self.toString().compareTo(lane.peer().toString()) < 0;
     connections.merge(
         lane, connection, (held, _) -> lower && held.isFreshlyDialled() ? held : connection);
@@ -195,5 +218,6 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    liveness.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

@@ -1,7 +1,7 @@
 /**
  * The real network between nodes: Netty over TCP, with mutual TLS beyond loopback.
  *
- * <p>Two nodes share up to two connections, called <em>lanes</em>: one for small urgent messages
+ * <p>Two nodes share up to three connections, called <em>lanes</em>: one for heartbeats, one for small urgent messages
  * and one for bulky ones. A connection opens with a <em>hello</em> that names the wire version, the
  * cluster and the sender; after that each frame is a length and one message. Public types are
  * thread-safe.

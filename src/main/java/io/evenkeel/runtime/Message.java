@@ -5,7 +5,10 @@ package io.evenkeel.runtime;
  * components are its layout, so a change to either is a change of the wire format.
  */
 public interface Message {
-  /** Whether this can be large, and so must not queue ahead of heartbeats and searches. */
+  /** A small message whose delay gets its sender evicted, and so never waits for any other. */
+  interface SignOfLife extends Message {}
+
+  /** Whether this can be large, and so must not queue ahead of searches. */
   default boolean bulky() {
     return false;
   }

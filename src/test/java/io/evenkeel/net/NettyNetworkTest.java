@@ -1,4 +1,10 @@
 package io.evenkeel.net;
+import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import io.evenkeel.runtime.Message;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -116,6 +122,41 @@ class NettyNetworkTest {
 
     assertThat(Wait.until(PATIENT, () -> asking.connections() + asked.connections() == 0)).isTrue();
     assertThat(reported).isEmpty();
+  }
+
+  @Test
+  void signsOfLifePassBothWaysWhileOtherTrafficHoldsUpBothEnds(@TempDir Path dir) throws Exception {
+    record Beat(int number) implements Message.SignOfLife {}
+    record Work() implements Message {}
+    Authority ours = Authority.create("c");
+    NettyNetwork dialling = secure(dir, ours, ours.issueForNodes());
+    NettyNetwork dialled = secure(dir, ours, ours.issueForNodes());
+    networks.addAll(List.of(dialling, dialled));
+    var echoes = new LinkedBlockingQueue<Beat>();
+    dialled.listen(Beat.class, Runnable::run, dialled::send);
+    dialling.listen(Beat.class, Runnable::run, (_, beat) -> echoes.add(beat));
+    IntStream.range(0, 1000).forEach(number -> dialling.send(dialled.self(), new Beat(number)));
+    assertThat(Wait.until(PATIENT, () -> echoes.size() == 1000)).isTrue();
+    echoes.clear();
+
+    var held = new CountDownLatch(2);
+    var release = new CompletableFuture<Void>();
+    try {
+      for (NettyNetwork end : networks) {
+        end.listen(Work.class, Runnable::run, (_, _) -> {
+          held.countDown();
+          release.join();
+        });
+        end.send(end.self(), new Work());
+      }
+      held.await();
+      for (int number = 0; number < 100; number++) {
+        dialling.send(dialled.self(), new Beat(number));
+        assertThat(echoes.poll(PATIENT.toSeconds(), TimeUnit.SECONDS)).isEqualTo(new Beat(number));
+      }
+    } finally {
+      release.complete(null);
+    }
   }
 
   @Test
