@@ -60,7 +60,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Asking each server for few hits](few-hits-per-server.md)
 - [Hedging on and off](hedging.md)
 - [Servers that are alive but cannot keep up](slow-servers.md)
-- [Shedding searches](overload.md)
+- [Admission by credit from the servers](admission-by-credit.md), and [a limit for each router](overload.md) before it
 - [Relays or flat fan-out](relays.md)
 
 ## Indexing
@@ -78,6 +78,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [The run on 2,000 servers](two-thousand-servers.md)
 - [Twelve and forty-eight machines](forty-eight-machines.md)
 - [Forty-eight machines again](forty-eight-machines-again.md)
+- [288 servers and 50 routers](two-hundred-and-eighty-eight-servers.md)
 - [A forecast for 2,000 servers](forecast.md)
 - [What the benchmark is made of](bench-corpus.md)
 
@@ -89,6 +90,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [What one request may cost](request-costs.md)
 - [A router's CPU, and its first seconds](router-cpu.md)
 - [Finding the slow server and the slow search](vitals.md)
+- [Running tests side by side](tests-side-by-side.md)
 - [JVM options](jvm-options.md)
 - [A server's memory](server-memory.md)
 - [Restarting, and the first 30 seconds](restarting.md)

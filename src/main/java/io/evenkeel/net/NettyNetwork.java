@@ -1,7 +1,4 @@
 package io.evenkeel.net;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.EventLoop;
-import io.netty.channel.Channel;
 
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.runtime.Address;
@@ -9,8 +6,11 @@ import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Receivers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -107,10 +107,11 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     var connection = new Connection(this, lane);
     Long failed = failedAtNanos.remove(lane.peer());
     boolean justFailed = failed != null && System.nanoTime() - failed < TimeUnit.SECONDS.toNanos(1);
-    threadOf(lane).schedule(
-        () -> Thread.startVirtualThread(() -> connect(lane, connection)),
-        justFailed ? REDIAL_DELAY_MILLIS : 0,
-        TimeUnit.MILLISECONDS);
+    threadOf(lane)
+        .schedule(
+            () -> Thread.startVirtualThread(() -> connect(lane, connection)),
+            justFailed ? REDIAL_DELAY_MILLIS : 0,
+            TimeUnit.MILLISECONDS);
     return connection;
   }
 

@@ -32,7 +32,7 @@ public sealed interface PeerMessage extends Message {
       boolean wantsAnswer,
       Health health,
       float headroom)
-      implements PeerMessage {}
+      implements PeerMessage, SignOfLife {}
 
   /**
    * A request for a lease, which is granted by echoing it.

@@ -1,10 +1,4 @@
 package io.evenkeel.net;
-import java.util.stream.IntStream;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.LinkedBlockingQueue;
-import io.evenkeel.runtime.Message;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +12,7 @@ import io.evenkeel.local.Wait;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Request;
 import io.evenkeel.runtime.ThreadLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -33,7 +28,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -143,10 +143,13 @@ class NettyNetworkTest {
     var release = new CompletableFuture<Void>();
     try {
       for (NettyNetwork end : networks) {
-        end.listen(Work.class, Runnable::run, (_, _) -> {
-          held.countDown();
-          release.join();
-        });
+        end.listen(
+            Work.class,
+            Runnable::run,
+            (_, _) -> {
+              held.countDown();
+              release.join();
+            });
         end.send(end.self(), new Work());
       }
       held.await();

@@ -1,0 +1,56 @@
+# Admission by credit from the servers
+
+**Problem.** [On 288 servers](two-hundred-and-eighty-eight-servers.md), 50 routers that were offered 16,000 searches a second answered 1,822.
+[Each router's limit](overload.md) knew nothing of the others, so together they admitted 48,750 searches. A request that was 750 ms late was always made again, and in that queue all were.
+
+One machine shows it with 8 servers, 8 routers and relays forced on. Searches take each server about 4 ms, and five times the peak is offered for 20 s.
+The figure is good answers for each second of the search threads' CPU, over the same at the peak. Each row is one run on seven busy cores.
+
+| Build | Figure | Median answer |
+|---|---|---|
+| `ed300521`, three earlier runs | 0.05, 0.06, 0.05 | |
+| Credit alone | 0.36 | 0.1 s |
+| The rules for hedges alone | 0.34 | 4.9 s |
+| Both | 1.02 | 0.1 s |
+
+## Options
+
+| Way to limit | Why not, or why |
+|---|---|
+| A small fixed limit for each router | Sixteen gave 0.77 here, but held 288 simulated servers to 4,127 a second. |
+| Each router's own answers of the last 100 ms, with no floor | The parts add up, but an idle router has none, and the limit ratchets to nothing once a search takes over 100 ms for any reason. Not built. |
+| One pool: servers report all searches in hand, and routers admit while it has room | All routers see the same room for one round trip, which is herding. Not built. |
+| Every router drops the same fraction, steered by the queue | A controller needs many round trips to follow a fivefold step. Not built. |
+| **Servers report capacity and demand; a router's part of the one is its part of the other** | Chosen. It is right after one round trip, and adds no message. |
+
+Capacity is searches answered over the time for which the search threads had a frame. That is time by the clock, so a collector, a relay's duty or a neighbour on the same core lowers it.
+Routers take the slowest server that cannot be covered. The slowest of all would let any one pause among 2,000 shed searches.
+
+## Each part
+
+These use the real admission and fan-out over 12 simulated servers of one core (`LoadRig`), at five times the peak. Goodput is against 5,000 a second, which leaves nothing for frames.
+
+| Change | Case | Goodput before | After |
+|---|---|---|---|
+| Credit | 1; 8 routers | | 0.99; 0.94, with p99 under 120 ms |
+| Frames further apart as servers fill and askers multiply | 50 routers, direct | 0.64 | 0.80 |
+| That, and hedges only out of earnings while servers are saturated, weighed by owners and work | 8; 50 routers, through relays | 0.75; 0.73 | 0.94; 0.97 |
+
+Fifty routers that ask directly still lose a fifth to framing. Only gathering their frames can remove that.
+
+## What failed
+
+- **Demand as a count in each frame.** Servers kept one moving average and nothing for each asker, which was neat. But in an overload frames wait at the relay, and leave a second apart,
+  so the average had faded by the time of the reply. The real cluster gave 0.42. Frames now state a rate, which stands while its asker has a frame at the server.
+- **Parts in strict proportion.** A router that wakes from a freeze with seconds of requests would take nearly all the credit from a healthy one. We saw that by reasoning, not in a run. No part is now below an equal one.
+- **One budget for asking twice.** With ranges weighed by their owners, searches overdrew it, and a read waited for a cut-off server (the fault simulator's seed 387). Reads and each lane now have their own.
+- **Relays in `LoadRig` with slow searches** still collapse, at 0.2 to 0.5. Its servers have one thread, so a relay and its pings wait behind frames of a second. Real processes did not show it, but a
+  machine that starved its network thread for seconds might.
+
+## What it costs
+
+- A burst of over 375 ms of the whole cluster's work, less what it is already doing, now counts as an overload at once. Waiting for the queue to fill would put the first half second of every overload past 250 ms.
+- A queue that stands under 500 ms and sheds nothing is no longer cut. It is a pool of waiting clients, which gain nothing from a 429.
+- Until routers shed, they take 256 searches in all. With 4 ms searches, the first second of an overload is therefore slow.
+- A search with no `timeout` still lives for 30 s. A default of 1 s would turn a pause into failed searches, and admission already keeps queues under that.
+- The loser of a hedge is not cancelled.
