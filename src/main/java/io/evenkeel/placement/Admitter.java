@@ -2,31 +2,32 @@ package io.evenkeel.placement;
 
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.placement.claims.Desk;
-import io.evenkeel.placement.limits.Claim;
+import io.evenkeel.placement.Intent.Unplaced;
 import io.evenkeel.placement.moves.KnownListings;
 import io.evenkeel.placement.moves.MoveDriver;
-import io.evenkeel.placement.rule.Choice;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report.Progress;
 import io.evenkeel.placement.rule.WordChange;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.WriteOp;
+import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Owner;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Places each write that this server sequences, and lets it be logged once its server has granted
  * the room. The first write of a request waits while the room is claimed for it and for those that
- * follow. Those that are refused are passed over, and hold up no other.
+ * follow. Those that no server has room for are passed over, and hold up no other.
  *
  * <p>It runs on the replication loop, which also sends heartbeats, so it does not analyse a
  * listing: if the words of the one that a write replaces are not known, the write waits while
@@ -35,26 +36,27 @@ import org.jspecify.annotations.Nullable;
 final class Admitter implements Placer {
   private static final long[] NO_WORDS = {};
 
+  /** A move is usually logged within this time of its plan. */
+  private static final Duration HOLD = Duration.ofMillis(25);
+
+  private final Loop loop;
   private final MapSource maps;
   private final Loads loads;
-  private final Choice choice;
   private final MoveDriver moves;
-  private final Desk desk;
+  private final Placing placing;
   private final Intents intents;
-  private final Set<Long> learning = ConcurrentHashMap.newKeySet();
 
-  Admitter(MapSource maps, Loads loads, MoveDriver moves, Desk desk, Intents intents) {
+  /** By the hash of the listing's id. */
+  private final Map<Long, CompletableFuture<?>> learning = new ConcurrentHashMap<>();
+
+  Admitter(
+      Loop loop, MapSource maps, Loads loads, MoveDriver moves, Placing placing, Intents intents) {
+    this.loop = loop;
     this.maps = maps;
     this.loads = loads;
     this.moves = moves;
-    this.desk = desk;
+    this.placing = placing;
     this.intents = intents;
-    choice = new Choice(loads);
-  }
-
-  @Override
-  public void onRoom(Runnable task) {
-    intents.onRoom(task);
   }
 
   @Override
@@ -66,25 +68,33 @@ final class Admitter implements Placer {
     }
     Listing before = write.step().before();
     if (before != null && moves.holds(write.group(), before)) {
+      loop.schedule(
+          HOLD,
+          () -> {
+            var _ = write.waiter().wake();
+          });
       return WAIT;
     }
-    if (loads.isPromised() && intents.isAsking(write.step())) {
+    if (loads.isPromised() && intents.awaitsAnswer(write.step(), write.waiter())) {
       return WAIT;
     }
-    if (intents.takeRefusal(write.step())) {
-      return PASS_OVER;
-    }
+
     KnownListings known = moves.known(write.group());
     Intent intent = intents.takeGranted(write.step(), write.candidates());
     if (intent == null) {
 
-      intent = intend(write, write.step(), known);
-      if (intent == null) {
+      Unplaced unplaced = unplaced(write, write.step(), known);
+      if (unplaced == null) {
         learn(write, index);
         return WAIT;
       }
+      intent = placing.place(unplaced);
+      if (intent == null) {
+        placing.park(unplaced, write.waiter());
+        return PASS_OVER;
+      }
       if (!intent.claims().isEmpty()) {
-        intents.ask(write.group(), withFollowing(intent, write, known));
+        intents.ask(withFollowing(intent, write, known), write.waiter());
         return WAIT;
       }
     }
@@ -101,31 +111,26 @@ final class Admitter implements Placer {
 
   private List<Intent> withFollowing(Intent first, Write write, KnownListings known) {
     var all = new ArrayList<>(List.of(first));
-    for (Step step : write.preview().apply(intents.window(write.group()) - 1)) {
-      Intent next = intents.has(step) ? null : intend(write, step, known);
-      if (next == null) {
+    for (Step step : write.preview().get()) {
+      if (intents.has(step)) {
+        continue;
+      }
+      Unplaced unplaced = unplaced(write, step, known);
+      if (unplaced == null) {
         break;
       }
-      all.add(next);
+      Intent next = placing.place(unplaced);
+      if (next != null) {
+        all.add(next);
+      }
     }
     return all;
   }
 
   /** Returns null if the words of the listing that it replaces are not known. */
-  private @Nullable Intent intend(Write write, Step step, KnownListings known) {
+  private static @Nullable Unplaced unplaced(Write write, Step step, KnownListings known) {
     WordChange change = changeOf(step, known);
-    if (change == null) {
-      return null;
-    }
-    Owner kept = step.kept();
-    Owner owner = kept == null ? step.ownerOn(choice.best(write.candidates(), change)) : kept;
-    Map<Integer, Claim> claims =
-        change.claims(owner, desk.hasPassed(write.group(), owner.generation()));
-    claims.keySet().removeIf(server -> !loads.binds(server));
-    // A write that keeps being refused looks like a burst, which hastens the moves for its words.
-    loads.note(change);
-    return new Intent(
-        step, owner.server(), claims, loads.charge(write.group(), owner.server(), change));
+    return change == null ? null : new Unplaced(write.group(), write.candidates(), step, change);
   }
 
   private static @Nullable WordChange changeOf(Step step, KnownListings known) {
@@ -148,17 +153,19 @@ final class Admitter implements Placer {
   }
 
   private void learn(Write write, IndexInfo index) {
-    Listing before = write.step().before();
-    if (before != null && learning.add(before.hash())) {
-      List<String> following = write.following().stream().map(WriteOp::id).toList();
-      var _ =
-          moves
-              .learn(write.group(), index, before, following)
-              .whenComplete(
-                  (_, _) -> {
-                    learning.remove(before.hash());
-                    intents.roomMayHaveCome();
-                  });
-    }
+    Listing before = Objects.requireNonNull(write.step().before());
+    CompletableFuture<?> learnt =
+        learning.computeIfAbsent(
+            before.hash(),
+            _ ->
+                moves.learn(
+                    write.group(),
+                    index,
+                    before,
+                    write.following().stream().map(WriteOp::id).toList()));
+    var _ =
+        learnt
+            .whenComplete((_, _) -> learning.remove(before.hash(), learnt))
+            .thenCompose(_ -> write.waiter().wake());
   }
 }

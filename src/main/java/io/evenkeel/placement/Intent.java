@@ -2,6 +2,7 @@ package io.evenkeel.placement;
 
 import io.evenkeel.placement.limits.Claim;
 import io.evenkeel.placement.rule.Charge;
+import io.evenkeel.placement.rule.WordChange;
 import io.evenkeel.replication.Placer;
 import java.util.Map;
 
@@ -11,4 +12,11 @@ import java.util.Map;
  * @param claims the room that it needs, by server
  * @param charge its entry among the leader's changes in flight
  */
-record Intent(Placer.Step step, int server, Map<Integer, Claim> claims, Charge charge) {}
+record Intent(Unplaced write, int server, Map<Integer, Claim> claims, Charge charge) {
+  /** A write, with all that placing it takes. */
+  record Unplaced(int group, int[] candidates, Placer.Step step, WordChange change) {}
+
+  Placer.Step step() {
+    return write.step;
+  }
+}

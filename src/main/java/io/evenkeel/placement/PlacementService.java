@@ -8,8 +8,11 @@ import io.evenkeel.map.OwnGroups;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.census.Answers;
+import io.evenkeel.placement.census.CensusRequests;
 import io.evenkeel.placement.census.CensusTaker;
 import io.evenkeel.placement.claims.Desk;
+import io.evenkeel.placement.claims.Protocol.Room;
+import io.evenkeel.placement.claims.Shortages;
 import io.evenkeel.placement.claims.Tickets;
 import io.evenkeel.placement.counts.Inflow;
 import io.evenkeel.placement.counts.Reporter;
@@ -69,7 +72,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final ShareCounter counter;
   private final Desk desk;
   private final Inflow inflow;
-  private final Intents intents;
+  private final Shortages shortages;
+  private final CensusRequests requests;
   private final Reporter reporter;
   private final Watcher watcher;
   private final MoveDriver moves;
@@ -105,11 +109,14 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
             host.holdings(),
             scratch,
             () -> loads.means().words());
+    shortages = new Shortages(planning);
+    requests = new CensusRequests(counting, host.tree(), host.maps(), host.network());
     var tickets =
-        new Tickets(host.calls(), host.network(), host.maps(), planning.random().nextLong());
+        new Tickets(
+            host.calls(), host.network(), host.maps(), shortages, planning.random().nextLong());
     reporter = new Reporter(host.server(), counting, host.network(), counter, loads::means);
-    watcher = new Watcher(planning, host.network(), loads, this::promised);
-    waits = new Waits(counting, this::writesWait);
+    watcher = new Watcher(planning, loads, this::promised);
+    waits = new Waits(counting, requests::ask);
     moves =
         new MoveDriver(
             host.maps(),
@@ -118,10 +125,18 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     census =
         new CensusTaker(
             counting, host.tree(), host.maps(), host.coordinators(), host.network(), steers);
-    desk = new Desk(counting, counter.ledger(), () -> counter.exact().isDone(), census::hurry);
+    desk =
+        new Desk(
+            host.server(),
+            counting,
+            host.network(),
+            counter.ledger(),
+            () -> counter.exact().isDone(),
+            requests::ask);
     inflow = new Inflow(counter, desk::landed);
-    intents = new Intents(planning, tickets, loads, waits);
-    admitter = new Admitter(host.maps(), loads, moves, desk, intents);
+    var placing = new Placing(loads, desk, shortages, waits);
+    var intents = new Intents(planning, tickets, loads, waits, placing);
+    admitter = new Admitter(planning, host.maps(), loads, moves, placing, intents);
   }
 
   public static PlacementService start(ClusterConfig cluster, Host host) {
@@ -131,14 +146,17 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   private void begin() {
-    var leading = new Answers.Leading(moves::moved, waits::count, waits::takeStuckWords);
+    var leading = new Answers.Leading(moves::moved, waits::count, waits::take, requests);
     new Answers(host.server(), counting, host.maps(), loads, counter, desk, leading, this::steered)
         .registerWith(host.tree());
     census.start();
     if (steers) {
       reporter.start();
       host.network().listen(Reporter.Update.class, planning, (_, update) -> reported(update));
-      desk.serve(host.calls(), host.network());
+      host.network()
+          .listen(
+              Room.class, Runnable::run, (_, room) -> shortages.met(room.server(), room.needs()));
+      desk.serve(host.calls());
       counting.every(WAITS_LOGGED_EVERY, () -> waits.log(counter.counts()::nameOrHash));
     }
     host.maps().subscribe(counting, this::mapChanged);
@@ -167,11 +185,6 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   @Override
-  public void onRoom(Runnable task) {
-    admitter.onRoom(task);
-  }
-
-  @Override
   public void applied(int group, LogPoint point, List<Change> changes) {
     moves.applied(group, changes);
     List<Change> served = changes.stream().filter(counter::concerns).toList();
@@ -188,19 +201,12 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     counting.execute(() -> counter.recount(group));
   }
 
-  /** The server that lacks room asks for a census too, but may have no link to the root. */
-  private void writesWait() {
-    watcher.hurry();
-    census.hurry();
-  }
-
   private void promised() {
     counting.execute(desk::startAfresh);
   }
 
   private void reported(Reporter.Update update) {
-    boolean recounted = watcher.receive(update);
-    if (recounted || update.pressed()) {
+    if (watcher.receive(update)) {
       moves.hurry();
     }
     reconsider();
@@ -209,12 +215,14 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private void steered(boolean newList) {
     if (steers && newList) {
       reporter.sendSoon();
+    } else if (steers) {
+      reporter.sendChanges();
     }
     planning.execute(
         () -> {
           watcher.takeAll();
           if (loads.means().aims().values().stream().anyMatch(Aim::forcesMoves)) {
-            watcher.hurry();
+
             moves.hurry();
           }
           reconsider();
@@ -254,9 +262,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     }
     planning.execute(
         () -> {
-          watcher.mapChanged(map, watch);
+          watcher.mapChanged(watch);
           moves.lead(own.stream().filter(group -> group.leader() == host.server()).toList());
-          intents.roomMayHaveCome();
         });
   }
 

@@ -181,7 +181,8 @@ public final class TreeBalanceClient implements BalanceClient {
   /** Counts these words. {@code unheard} are the servers that had no say in which they are. */
   private CompletableFuture<Survey> survey(
       Description about, SteeredWords words, List<Integer> unheard) {
-    var count = new Count(Revision.between(SteeredWords.NONE, words), maps.current().version(), 0);
+    var count =
+        new Count(Revision.between(SteeredWords.NONE, words), maps.current().version(), null);
     return tree.gather(count, TIMEOUT)
         .thenApply(
             gathered -> {

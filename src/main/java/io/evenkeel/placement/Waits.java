@@ -1,5 +1,7 @@
 package io.evenkeel.placement;
 
+import io.evenkeel.placement.census.Questions.Waiting;
+import io.evenkeel.placement.limits.Needs;
 import io.evenkeel.runtime.Clock;
 import java.time.Duration;
 import java.util.HashSet;
@@ -7,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,46 +31,59 @@ final class Waits {
   // By the id's hash, in order of the last attempt.
   private final LinkedHashMap<Long, Wait> waiting = new LinkedHashMap<>();
   private final Set<Long> stuckWords = new HashSet<>();
+  private long progressNanos;
   private long count;
   private long countLogged;
   private long longestNanos;
 
   private Set<Long> lastObstacles = Set.of();
 
-  /** It runs {@code hurry} whenever a write has had to wait. */
+  /** It runs {@code hurry} whenever a write begins to wait. */
   Waits(Clock clock, Runnable hurry) {
     this.clock = clock;
     this.hurry = hurry;
   }
 
   /** Notes that a write was held back, again or for the first time. */
-  synchronized void held(long idHash, Set<Long> obstacles) {
+  synchronized void held(long idHash, Set<Long> needs) {
     long now = clock.nowNanos();
+    forgetAbandoned(now);
+    Wait earlier = waiting.remove(idHash);
+    long first = earlier == null ? now : earlier.firstNanos;
+    waiting.put(idHash, new Wait(first, now));
+
+    longestNanos = Math.max(longestNanos, now - first);
+    lastObstacles = needs;
+    if (now - first >= STUCK_NANOS) {
+      wordsOf(needs).forEach(stuckWords::add);
+    }
+    if (earlier == null) {
+      count++;
+      progressNanos = now;
+      hurry.run();
+    }
+  }
+
+  private void forgetAbandoned(long now) {
     while (!waiting.isEmpty()
         && now - waiting.firstEntry().getValue().lastNanos > ABANDONED_NANOS) {
       waiting.pollFirstEntry();
     }
-    Wait earlier = waiting.remove(idHash);
-    long first = earlier == null ? now : earlier.firstNanos;
-    waiting.put(idHash, new Wait(first, now));
-    count += earlier == null ? 1 : 0;
-    longestNanos = Math.max(longestNanos, now - first);
-    lastObstacles = obstacles;
-    if (now - first >= STUCK_NANOS) {
-      stuckWords.addAll(obstacles);
-    }
-    hurry.run();
   }
 
-  /** Notes words that keep listings from leaving a server. */
-  synchronized void stuck(Set<Long> words) {
-    stuckWords.addAll(words);
+  private static Stream<Long> wordsOf(Set<Long> needs) {
+    return needs.stream().filter(need -> need != Needs.ANY).map(Needs::wordOf);
+  }
+
+  /** Notes needs that keep listings from leaving a server. */
+  synchronized void stuck(Set<Long> needs) {
+    wordsOf(needs).forEach(stuckWords::add);
     hurry.run();
   }
 
   synchronized void admitted(long idHash) {
-    if (!waiting.isEmpty()) {
-      waiting.remove(idHash);
+    if (!waiting.isEmpty() && waiting.remove(idHash) != null) {
+      progressNanos = clock.nowNanos();
     }
   }
 
@@ -76,11 +92,16 @@ final class Waits {
     return count;
   }
 
-  /** The words that have held a write for long since the last call. */
-  synchronized List<Long> takeStuckWords() {
-    List<Long> words = List.copyOf(stuckWords);
+  /** What waits here, with the words that have held a write for long since the last call. */
+  synchronized Waiting take() {
+    long now = clock.nowNanos();
+    forgetAbandoned(now);
+    var found =
+        new Waiting(
+            waiting.isEmpty() ? Waiting.NONE.stillNanos() : now - progressNanos,
+            List.copyOf(stuckWords));
     stuckWords.clear();
-    return words;
+    return found;
   }
 
   /** Logs the waits since the last call, if there were any. */
@@ -90,7 +111,7 @@ final class Waits {
           "{} writes waited for balance. The longest wait was {} ms, and the words in the way included {}",
           count - countLogged,
           Duration.ofNanos(longestNanos).toMillis(),
-          lastObstacles.stream().limit(5).map(nameOf::apply).toList());
+          wordsOf(lastObstacles).limit(5).map(nameOf::apply).toList());
       countLogged = count;
       longestNanos = 0;
       lastObstacles = Set.of();

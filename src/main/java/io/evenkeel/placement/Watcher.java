@@ -1,22 +1,16 @@
 package io.evenkeel.placement;
 
-import io.evenkeel.map.ClusterMap;
-import io.evenkeel.placement.counts.Reporter.Hurry;
 import io.evenkeel.placement.counts.Reporter.Update;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.rule.Watch;
 import io.evenkeel.placement.steering.SteeredWords;
-import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.runtime.Network;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,9 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Watcher {
   private static final Logger LOG = LoggerFactory.getLogger(Watcher.class);
-
-  /** Each request makes a server report at once. */
-  private static final long ASK_GAP_NANOS = Duration.ofMillis(40).toNanos();
 
   /** Writes wait this long for a server that is in sync to count its words. */
   private static final Duration RECOUNT_PATIENCE = Duration.ofSeconds(3);
@@ -44,11 +35,10 @@ final class Watcher {
   private final Loop loop;
   private final Runnable onPromised;
   private final Set<Integer> seenFull = new HashSet<>();
-  private final Network network;
+
   private final Loads loads;
   private final Map<Integer, Update> latest = new HashMap<>();
-  private final AtomicLong askedAtNanos;
-  private volatile List<Address> watched = List.of();
+
   private @Nullable Watch watch;
 
   private boolean promised;
@@ -56,21 +46,20 @@ final class Watcher {
   private boolean outOfPatience;
 
   /** It runs {@code onPromised} whenever changes begin to claim their room again. */
-  Watcher(Loop loop, Network network, Loads loads, Runnable onPromised) {
+  Watcher(Loop loop, Loads loads, Runnable onPromised) {
     this.loop = loop;
     this.onPromised = onPromised;
-    this.network = network;
+
     this.loads = loads;
-    askedAtNanos = new AtomicLong(loop.nowNanos() - ASK_GAP_NANOS);
   }
 
-  void mapChanged(ClusterMap map, Watch next) {
+  void mapChanged(Watch next) {
     if (next.equals(watch)) {
       return;
     }
     watch = next;
     next.watched().stream().filter(id -> !next.filling().contains(id)).forEach(seenFull::add);
-    watched = next.watched().stream().map(id -> map.server(id).address()).toList();
+
     updateWatch();
     takeAll();
   }
@@ -87,15 +76,6 @@ final class Watcher {
   /** Takes the reports that came before the list or the map that they go with. */
   void takeAll() {
     latest.values().forEach(this::take);
-  }
-
-  /** Asks the watched servers to report at once and often. Any thread may call it. */
-  void hurry() {
-    long now = loop.nowNanos();
-    long last = askedAtNanos.get();
-    if (now - last >= ASK_GAP_NANOS && askedAtNanos.compareAndSet(last, now)) {
-      watched.forEach(server -> network.send(server, new Hurry()));
-    }
   }
 
   private void take(Update update) {

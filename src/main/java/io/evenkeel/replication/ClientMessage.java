@@ -23,6 +23,8 @@ public sealed interface ClientMessage extends Message {
   /**
    * The writes of one request to one group. Its receipt may cover only the first of them.
    *
+   * @param numbers one for each write, which its router gives to no other
+   * @param ops the writes. On the wire it may leave out the first, if the leader has kept them
    * @param settled in a part with no writes, the ids whose earlier writes it settles
    * @param settler the arrival of the request that settles them, if it has one
    * @param bulk whether the whole request has many writes
@@ -31,6 +33,7 @@ public sealed interface ClientMessage extends Message {
       RequestId request,
       int group,
       long indexId,
+      long[] numbers,
       List<WriteOp> ops,
       List<String> settled,
       WriteOp.@Nullable Arrival settler,
@@ -38,7 +41,7 @@ public sealed interface ClientMessage extends Message {
       Stage stage) {
     /** A part that names no id settles every id of the group, in every index. */
     public boolean settlesAll() {
-      return ops.isEmpty() && settled.isEmpty() && stage != Stage.WITHDRAWN;
+      return numbers.length == 0 && settled.isEmpty() && stage != Stage.WITHDRAWN;
     }
 
     /** Whether it logs nothing: it settles all ids, or some for a request that was refused. */
@@ -48,8 +51,13 @@ public sealed interface ClientMessage extends Message {
 
     public Part at(Stage next) {
       return next == Stage.WITHDRAWN
-          ? new Part(request, group, indexId, List.of(), List.of(), null, bulk, next)
-          : new Part(request, group, indexId, ops, settled, settler, bulk, next);
+          ? new Part(request, group, indexId, new long[0], List.of(), List.of(), null, bulk, next)
+          : new Part(request, group, indexId, numbers, ops, settled, settler, bulk, next);
+    }
+
+    /** The same part, with these as the last of its writes. */
+    public Part carrying(List<WriteOp> last) {
+      return new Part(request, group, indexId, numbers, last, settled, settler, bulk, stage);
     }
   }
 
@@ -82,6 +90,20 @@ public sealed interface ClientMessage extends Message {
       long mapVersion,
       List<Part> parts)
       implements ClientMessage {
+    /** What is needed to decline it. */
+    public WriteAttempt withoutWrites() {
+      return with(parts.stream().map(part -> part.carrying(List.of())).toList());
+    }
+
+    /** What one part needs while it waits, so that it keeps no other in memory. */
+    public WriteAttempt withoutParts() {
+      return with(List.of());
+    }
+
+    private WriteAttempt with(List<Part> others) {
+      return new WriteAttempt(attempt, boot, expiresNanos, sentNanos, mapVersion, others);
+    }
+
     /** A reading that the server's clock had reached when this was sent. */
     public long sentAfterNanos() {
       return expiresNanos - Timing.ADMISSION + Timing.drift(Timing.ADMISSION);
@@ -122,6 +144,8 @@ public sealed interface ClientMessage extends Message {
     OVERLOADED,
     /** Its first write could take a word past the promise, and moves have yet to make room. */
     UNEVEN,
+    /** It leaves out a write that the leader has not kept. */
+    INCOMPLETE,
     NO_INDEX,
     OLD_MAPPING,
     /**

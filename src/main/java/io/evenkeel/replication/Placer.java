@@ -3,7 +3,8 @@ package io.evenkeel.replication;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,8 @@ public interface Placer {
    * @param seqNo the number that it would get
    * @param candidates one or more servers, in rising order. The array must not be changed
    * @param following the writes that come after it in the same request
-   * @param preview reads up to so many of the steps that those would be, as things stand
+   * @param preview reads the steps that the first of those would be, as things stand
+   * @param waiter its part, which the placer must wake if it logs none of its writes
    */
   record Write(
       int group,
@@ -64,7 +66,29 @@ public interface Placer {
       int[] candidates,
       Step step,
       List<WriteOp> following,
-      IntFunction<List<Step>> preview) {}
+      Supplier<List<Step>> preview,
+      Waiter waiter) {}
+
+  /** A part's place among those that wait: small requests go first, and then older ones. */
+  record Rank(boolean bulk, long arrivedNanos) implements Comparable<Rank> {
+    @Override
+    public int compareTo(Rank other) {
+      return bulk != other.bulk
+          ? Boolean.compare(bulk, other.bulk)
+          : Long.signum(arrivedNanos - other.arrivedNanos);
+    }
+  }
+
+  /** One try at a part, for as long as the part waits after it. Thread-safe. */
+  interface Waiter {
+    Rank rank();
+
+    /** Whether the part has been tried again since, or waits no more. */
+    boolean isOver();
+
+    /** Tries the part again on the loop, unless this is over, and then completes. */
+    CompletableFuture<Void> wake();
+  }
 
   /** Returns the write's server, {@link #WAIT} or {@link #PASS_OVER}. */
   int admit(Write write);
@@ -76,9 +100,6 @@ public interface Placer {
 
   /** Hears, off the loop, of a live listing that a write is about to replace. */
   default void foresee(int group, Listing replaced) {}
-
-  /** Takes a task to run, from any thread, whenever a write that had to wait may be admitted. */
-  default void onRoom(Runnable task) {}
 
   static int byHash(long idHash, int[] candidates) {
     return candidates[Math.floorMod(idHash, candidates.length)];

@@ -87,10 +87,12 @@ public final class Timing {
   /** How often a leader tells a router that its write is waiting for an index. */
   public static final long REASSURANCE = 400 * MILLI;
 
-  /** How long a write that waits for balance stays at its leader, before its router is told. */
+  /**
+   * How long an attempt waits for balance. Its router then renews it, if the client still waits.
+   */
   public static final long LONGEST_PARKING = 800 * MILLI;
 
-  /** How long a write may wait for moves to make room for it. */
+  /** How long after its request's arrival a write may wait for room. */
   public static final long BALANCE_WAIT = 10 * SECOND;
 
   /** How long a router retries a write that no leader has admitted. */

@@ -29,7 +29,7 @@ public final class WriteErrors {
   /** Its permit has ended. */
   public static WriteResult.Failed unwanted() {
     return unavailable(
-        "its client or its task was given up, or this router was cut off; the write was not applied");
+        "its client or its task was given up, or this router was cut off or is stopping; the write was not applied");
   }
 
   public static WriteResult.Failed refused(int group, Obstacle obstacle) {
@@ -39,7 +39,7 @@ public final class WriteErrors {
           unavailable("the leader of group " + group + " cannot be reached" + suffix);
       case TOO_FEW_REPLICAS ->
           unavailable("group " + group + " is in sync on fewer than two machines" + suffix);
-      case OVERLOADED, EXPIRED, OVERTAKEN, VAGUE ->
+      case OVERLOADED, INCOMPLETE, EXPIRED, OVERTAKEN, VAGUE ->
           new WriteResult.Failed(
               429, "rejected_execution_exception", "too many writes are waiting" + suffix);
       case UNEVEN ->

@@ -75,6 +75,15 @@ public record WriteOp(
     return new Chain(indexId, id, arrival == null ? 0 : arrival.nanos());
   }
 
+  /** About what it takes in a message, or in memory. */
+  public long bytes() {
+    return 64
+        + id.length()
+        + 8L * words.length
+        + analysis.length
+        + (source == null ? 0 : source.length);
+  }
+
   public WriteOp arrived(Arrival when) {
     return new WriteOp(
         kind,

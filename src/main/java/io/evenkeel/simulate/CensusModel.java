@@ -3,6 +3,7 @@ package io.evenkeel.simulate;
 import io.evenkeel.placement.limits.Deal;
 import io.evenkeel.placement.limits.Dealer;
 import io.evenkeel.placement.limits.Ledger;
+import io.evenkeel.placement.limits.Round;
 import io.evenkeel.placement.limits.Stake;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.steering.Means;
@@ -29,7 +30,7 @@ final class CensusModel {
   private Means means = Means.NONE;
   private int[] ranks = {Texts.EVERY};
   private int[] otherRanks = IntStream.range(0, Texts.EVERY).toArray();
-  private long round;
+  private long rounds;
 
   CensusModel(Counts counts) {
     this.counts = counts;
@@ -97,7 +98,7 @@ final class CensusModel {
   /** Takes the stakes of the servers that are up, and deals by the list of the last census. */
   void deal(List<Ledger> ledgers, int[] up, long[] passed) {
     SteeredWords words = means.words();
-    round++;
+    var round = new Round(0, ++rounds);
     Stake[] stakes = new Stake[ledgers.size()];
     Arrays.parallelSetAll(
         stakes, id -> ledgers.get(id).stake(round, id, words, group -> passed[group]));

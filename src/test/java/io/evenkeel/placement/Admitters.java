@@ -2,6 +2,7 @@ package io.evenkeel.placement;
 
 import io.evenkeel.map.MapSource;
 import io.evenkeel.placement.claims.Desk;
+import io.evenkeel.placement.claims.Shortages;
 import io.evenkeel.placement.moves.MoveDriver;
 import io.evenkeel.replication.Placer;
 
@@ -11,7 +12,8 @@ public final class Admitters {
 
   public static Placer beside(MoveDriver moves, MoveDriver.Tools tools, MapSource maps, Desk desk) {
     var waits = new Waits(tools.loop(), () -> {});
-    var intents = new Intents(tools.loop(), tools.tickets(), tools.loads(), waits);
-    return new Admitter(maps, tools.loads(), moves, desk, intents);
+    var placing = new Placing(tools.loads(), desk, new Shortages(tools.loop()), waits);
+    var intents = new Intents(tools.loop(), tools.tickets(), tools.loads(), waits, placing);
+    return new Admitter(tools.loop(), maps, tools.loads(), moves, placing, intents);
   }
 }

@@ -2,8 +2,6 @@ package io.evenkeel.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.Layout;
 import io.evenkeel.placement.counts.Reporter.Update;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report;
@@ -19,13 +17,12 @@ import org.junit.jupiter.api.Test;
 
 class WatcherTest {
   private static final List<Integer> SERVERS = List.of(0, 1, 2);
-  private static final ClusterMap MAP = Layout.example(SERVERS.size(), 24, 3, 1);
 
   private final SimWorld world = new SimWorld(1);
   private final SimNode node = world.boot(new Address("leader", 1));
   private final Loads loads = new Loads(0);
   private int freshStarts;
-  private final Watcher watcher = new Watcher(node, node, loads, () -> freshStarts++);
+  private final Watcher watcher = new Watcher(node, loads, () -> freshStarts++);
 
   @Test
   void nothingIsClaimedWhileAServerIsAwayAndAllIsFromItsReturn() {
@@ -51,7 +48,7 @@ class WatcherTest {
 
   @Test
   void allIsClaimedAtOnceIfAServerHasItsGroupsAndLacksOnlyAFewListings() {
-    watcher.mapChanged(MAP, new Watch(SERVERS, SERVERS, SERVERS, 3, List.of(2), true, true));
+    watcher.mapChanged(new Watch(SERVERS, SERVERS, SERVERS, 3, List.of(2), true, true));
 
     report(1_000, 1_000, 500);
     assertThat(loads.binds(0)).isTrue();
@@ -63,7 +60,7 @@ class WatcherTest {
   @Test
   void writesWaitForABriefRecountButNotForALongOne() {
     watch(true);
-    watcher.receive(new Update(2, null, false));
+    watcher.receive(new Update(2, null));
     world.runFor(Duration.ofSeconds(2));
     assertThat(loads.binds(0)).isTrue();
     world.runFor(Duration.ofSeconds(2));
@@ -74,15 +71,14 @@ class WatcherTest {
   }
 
   private void watch(boolean inSync, Integer... filling) {
-    watcher.mapChanged(
-        MAP, new Watch(SERVERS, SERVERS, SERVERS, 3, List.of(filling), inSync, false));
+    watcher.mapChanged(new Watch(SERVERS, SERVERS, SERVERS, 3, List.of(filling), inSync, false));
   }
 
   private void report(int... totals) {
     for (int server : SERVERS) {
       int[] counts = {totals[server]};
       var report = new Report(server, SteeredWords.NONE.id(), counts, Map.of(), SERVERS);
-      watcher.receive(new Update(server, report, false));
+      watcher.receive(new Update(server, report));
     }
   }
 }

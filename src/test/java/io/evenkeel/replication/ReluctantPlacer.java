@@ -25,6 +25,9 @@ final class ReluctantPlacer implements Placer {
       return (before.owner().server() + 1) % write.candidates().length;
     }
     boolean waits = id.startsWith("held") || (id.startsWith("reluctant") && attempts++ % 3 == 0);
+    if (waits && !id.startsWith("held")) {
+      var _ = write.waiter().wake();
+    }
     return waits ? (attempts % 2 == 0 ? PASS_OVER : WAIT) : BY_HASH.admit(write);
   }
 }

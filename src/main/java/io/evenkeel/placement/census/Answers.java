@@ -18,10 +18,12 @@ import io.evenkeel.placement.census.Questions.Names;
 import io.evenkeel.placement.census.Questions.Poll;
 import io.evenkeel.placement.census.Questions.Polled;
 import io.evenkeel.placement.census.Questions.Steer;
+import io.evenkeel.placement.census.Questions.Waiting;
 import io.evenkeel.placement.claims.Desk;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.placement.counts.WordCounts;
 import io.evenkeel.placement.limits.Deal;
+import io.evenkeel.placement.limits.Round;
 import io.evenkeel.placement.limits.Stake;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.steering.Floors;
@@ -52,9 +54,14 @@ public final class Answers {
    *
    * @param moved the listings moved so far in its groups
    * @param waited the writes that have waited for balance
-   * @param stuck takes the words that have held up a write for long
+   * @param waiting takes what is known of those that wait now
+   * @param requests asks for censuses on their behalf
    */
-  public record Leading(LongSupplier moved, LongSupplier waited, Supplier<List<Long>> stuck) {}
+  public record Leading(
+      LongSupplier moved,
+      LongSupplier waited,
+      Supplier<Waiting> waiting,
+      CensusRequests requests) {}
 
   /** Hears that new means have come. */
   @FunctionalInterface
@@ -141,7 +148,7 @@ public final class Answers {
   private CompletableFuture<Counted> countOnceMapHasCome(Count count) {
     // All indexes' writes may be waiting for a census, so it does not wait for a slow index.
     Supplier<CompletableFuture<Void>> caughtUp =
-        count.round() == 0 ? counter::caughtUp : counter::nearlyCaughtUp;
+        count.round() == null ? counter::caughtUp : counter::nearlyCaughtUp;
     return maps.atLeast(count.mapVersion())
         .thenComposeAsync(_ -> whenExact(caughtUp, _ -> count(count)), loop);
   }
@@ -151,10 +158,11 @@ public final class Answers {
     boolean otherList = poll.listId() != means.words().id();
     // A server that has just started has no list, and would name every common word.
     LongToIntFunction commonFrom = otherList ? _ -> Integer.MAX_VALUE : means.floors()::steeredFrom;
-    return new Polled(counter.takeNews(commonFrom), otherList, leading.stuck().get());
+    return new Polled(counter.takeNews(commonFrom), otherList, desk.isShort());
   }
 
   private boolean steer(Steer steer) {
+    leading.requests().expect(steer.continues());
     SteeredWords before = loads.means().words();
     SteeredWords words = steer.words().applyTo(before);
     if (words == null) {
@@ -201,19 +209,28 @@ public final class Answers {
     counter.mapChanged(map);
     var _ = exactCounts();
     Stake stake = Stake.NONE;
-    if (count.round() != 0) {
+    Round round = count.round();
+    if (round != null) {
       if (asOf == null) {
         throw new IllegalStateException("the census's map is out of date");
       }
+      stake = desk.stake(round, words, asOf).without(words, counter.departedBy(asOf));
       loads.censusTaken();
-      stake = desk.stake(count.round(), self, words, asOf).without(words, counter.departedBy(asOf));
+      leading.requests().counted();
     }
     boolean up = self < map.servers().size() && map.server(self).state() == ServerInfo.State.UP;
-    if (!up && count.round() != 0) {
+    if (!up && round != null) {
       counter.ledger().revoke(); // The deal will be made without this stake.
     }
     int[] counts = desk.countsAsOf(words, asOf == null ? map : asOf);
     Floors floors = loads.means().floors();
+    // A server that has just started has no list, and would name every common word.
+    boolean namesCommon = round != null && count.words().fromListId() == loads.means().words().id();
+    LongToIntFunction overFrom = word -> Deal.capAt(floors.trackedFrom(word)) + 1;
+    List<Long> outside =
+        up
+            ? counter.counts().unsteered(words, namesCommon ? floors::steeredFrom : overFrom)
+            : List.of();
     return new Counted(
         up ? Tally.of(self, counts) : Tally.NONE,
         up ? stake : Stake.NONE,
@@ -221,9 +238,9 @@ public final class Answers {
         leading.waited().getAsLong(),
         up && map.server(self).filling() ? Map.of(self, counts[SteeredWords.TOTAL]) : Map.of(),
         map.indexes().stream().map(index -> Schema.parse(index.definition()).wordSpace()).toList(),
-        up
-            ? counter.counts().unsteered(words, word -> Deal.capAt(floors.trackedFrom(word)) + 1)
-            : List.of());
+        outside.stream().filter(word -> counter.count(word) >= overFrom.applyAsInt(word)).toList(),
+        namesCommon ? outside : List.of(),
+        round == null ? Waiting.NONE : leading.waiting().get());
   }
 
   private CountsBy countHere(WordCounts counts, long[] words) {

@@ -21,8 +21,11 @@ import io.evenkeel.placement.census.Questions.Revision;
 import io.evenkeel.placement.census.Questions.Steer;
 import io.evenkeel.placement.census.StuckWords.Census;
 import io.evenkeel.placement.limits.Dealer;
+import io.evenkeel.placement.limits.Round;
 import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.Means;
+import io.evenkeel.placement.steering.News;
+import io.evenkeel.placement.steering.Sketch;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.placement.steering.WordList;
@@ -35,7 +38,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -46,15 +48,18 @@ import org.slf4j.LoggerFactory;
 /**
  * The root's duty. Every second it polls the servers for news, which costs them little. When enough
  * has changed it counts the words, spreads the revised list, its means and a new deal, and ends
- * fillings. While claims are waiting for room, one census follows another.
+ * fillings. While writes wait for room, one census follows another, less often the longer that
+ * helps none of them.
  */
 public final class CensusTaker {
   private static final Logger LOG = LoggerFactory.getLogger(CensusTaker.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
-  /** A poll brings sketches and changes the list, which costs more than a count. */
-  private static final long POLL_GAP_NANOS = Duration.ofMillis(100).toNanos();
+  /** The pause after a census is as long as the census took, within these bounds. */
+  private static final long LEAST_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
+
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
 
   /** The words are counted once one listing in this many has changed, and this often anyway. */
   private static final int CHANGED_ONE_IN = 200;
@@ -72,18 +77,29 @@ public final class CensusTaker {
   private final Network network;
   private final Fills fills = new Fills();
   private final StuckWords stuck;
-  private final AtomicLong askedAtNanos;
+
   private @Nullable WordList list;
 
   /** The next poll, or null while one is under way. */
   private Loop.@Nullable Timer next;
 
   private boolean hurried;
+
+  /** The earliest that the next census may begin. */
+  private long restedAtNanos;
+
+  /** How long the writes that the last census found waiting can do without another. */
+  private long patienceNanos = Long.MAX_VALUE;
+
+  /** The words that it found missing from the list. */
+  private List<Long> common = List.of();
+
   private long changes;
   private long listings;
   private long countedAtNanos;
   private long polledAtNanos;
-  private long round;
+  private long rootInVersion;
+  private long rounds;
   private long inquiredAtNanos;
   private long coordinatedAtNanos;
   private List<IndexInfo> indexes = List.of();
@@ -111,7 +127,6 @@ public final class CensusTaker {
     stuck = new StuckWords(tree, loop, TIMEOUT, this::isCoordinated);
     inquiredAtNanos = loop.nowNanos() - PERIOD.toNanos();
     coordinatedAtNanos = inquiredAtNanos - TIMEOUT.toNanos();
-    askedAtNanos = new AtomicLong(loop.nowNanos() - PERIOD.toNanos());
   }
 
   /** The keys of the pinned words, in every index. */
@@ -132,29 +147,13 @@ public final class CensusTaker {
                 () -> searched = map.version() > searched.version() ? map : searched));
     loop.execute(
         () -> {
-          round = loop.random().nextLong(1, 1L << 62);
+          rounds = loop.random().nextLong(1, 1L << 62);
           take();
         });
   }
 
-  /** Asks the root for a census soon, because claims are waiting. Any thread may call it. */
-  public void hurry() {
-    long now = loop.nowNanos();
-    long last = askedAtNanos.get();
-    if (now - last >= leastGap().toNanos() && askedAtNanos.compareAndSet(last, now)) {
-      ServerInfo root = tree.root();
-      if (root != null) {
-        network.send(root.address(), new HurryCensus());
-      }
-    }
-  }
-
-  private Duration leastGap() {
-    return Publications.gap(maps.current().servers().size());
-  }
-
   private Duration untilGapEnds() {
-    return Duration.ofNanos(Math.max(0, countedAtNanos + leastGap().toNanos() - loop.nowNanos()));
+    return Duration.ofNanos(Math.max(0, restedAtNanos - loop.nowNanos()));
   }
 
   private void hurried() {
@@ -167,13 +166,16 @@ public final class CensusTaker {
 
   private void take() {
     next = null;
-    boolean writesWait = hurried;
+    long began = loop.nowNanos();
+    boolean writesWait = hurried || patienceNanos < PERIOD.toNanos();
     hurried = false;
+    patienceNanos = Long.MAX_VALUE;
+    rootInVersion = maps.current().version();
     list = tree.isRoot() ? list : null;
     WordList current = list;
     CompletableFuture<?> done;
-    if (current != null && writesWait && loop.nowNanos() - polledAtNanos < POLL_GAP_NANOS) {
-      done = count(current, Polled.NOTHING);
+    if (current != null && writesWait && loop.nowNanos() - polledAtNanos < PERIOD.toNanos()) {
+      done = count(current, new News(0, 0, Sketch.EMPTY, common), false);
     } else if (current != null) {
       polledAtNanos = loop.nowNanos();
       done = ask(new Poll(current.words().id()), polled -> countIfDue(current, polled, writesWait));
@@ -186,7 +188,11 @@ public final class CensusTaker {
               if (failure != null) {
                 LOG.warn("A census failed", failure);
               }
-              next = loop.schedule(hurried ? untilGapEnds() : PERIOD, this::take);
+              long now = loop.nowNanos();
+              long pause = Math.clamp(now - began, LEAST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
+              restedAtNanos = now + pause;
+              long delay = hurried ? pause : Math.clamp(patienceNanos, pause, PERIOD.toNanos());
+              next = loop.schedule(Duration.ofNanos(delay), this::take);
             },
             loop);
   }
@@ -195,8 +201,14 @@ public final class CensusTaker {
   private CompletableFuture<Void> inherit(Description newest) {
     list = new WordList(new SteeredWords(newest.words()));
     countedAtNanos = loop.nowNanos() - COUNT_EVERY_NANOS;
+    pollNext();
     hurried = true;
     return completedFuture(null);
+  }
+
+  /** Only a poll finds a server that has another list. */
+  private void pollNext() {
+    polledAtNanos = loop.nowNanos() - PERIOD.toNanos();
   }
 
   private CompletableFuture<Void> countIfDue(WordList current, Polled polled, boolean writesWait) {
@@ -213,22 +225,23 @@ public final class CensusTaker {
         && changes * CHANGED_ONE_IN <= listings
         && loop.nowNanos() - countedAtNanos < COUNT_EVERY_NANOS
         && !polled.otherList()
-        && polled.stuck().isEmpty()
+        && !polled.lacksRoom()
         && stuck.isEmpty()
         && map.servers().stream().noneMatch(ServerInfo::fillsNow)) {
       return completedFuture(null);
     }
-    return count(current, polled);
+    return count(current, polled.news(), polled.otherList());
   }
 
-  private CompletableFuture<Void> count(WordList current, Polled polled) {
+  private CompletableFuture<Void> count(WordList current, News news, boolean otherList) {
     changes = 0;
     countedAtNanos = loop.nowNanos();
     ClusterMap map = maps.current();
-    SteeredWords shared = polled.otherList() ? SteeredWords.NONE : current.words();
-    SteeredWords counted = current.withNewcomers(polled.news(), pinnedIn(map));
+    SteeredWords shared = otherList ? SteeredWords.NONE : current.words();
+    SteeredWords counted = current.withNewcomers(news, pinnedIn(map));
     long version = (searched.laidOut() ? searched : map).version();
-    return tree.gather(new Count(Revision.between(shared, counted), version, ++round), TIMEOUT)
+    var round = new Round(rootInVersion, ++rounds);
+    return tree.gather(new Count(Revision.between(shared, counted), version, round), TIMEOUT)
         .thenComposeAsync(
             gathered -> {
               Counted answer = gathered.answer();
@@ -239,17 +252,21 @@ public final class CensusTaker {
               Means means = current.update(counted, answer.tally(), pinnedIn(now));
               var census = new Census(counted, answer.tally(), means, gathered.missing(), now);
               countsDue = census.isWhole() ? Math.max(0, countsDue - 1) : COUNTS_AFTER_A_CHANGE;
-              stuck.hold(polled.stuck());
+              if (!census.isWhole()) {
+                pollNext();
+              }
+              common = answer.common();
+              patienceNanos = answer.waiting().stillNanos() / 4;
+              stuck.hold(answer.waiting().stuck());
               CompletableFuture<Void> reviewed =
                   steers ? stuck.review(census) : completedFuture(null);
-              return reviewed.thenCompose(
-                  _ -> steer(shared, census, answer, !polled.stuck().isEmpty()));
+              return reviewed.thenCompose(_ -> steer(shared, census, answer, round));
             },
             loop);
   }
 
   private CompletableFuture<Void> steer(
-      SteeredWords shared, Census census, Counted answer, boolean writesAreStuck) {
+      SteeredWords shared, Census census, Counted answer, Round round) {
     SteeredWords counted = census.counted();
     Means means = census.means().withAims(stuck.aims());
     Tally tally = answer.tally();
@@ -262,7 +279,7 @@ public final class CensusTaker {
           answer, answer.overlooked().isEmpty() ? listed : Math.max(listed, tally.servers()));
     }
     var dealer = new Dealer(answer.stake(), counted, means, round);
-    if (writesAreStuck) {
+    if (!answer.waiting().stuck().isEmpty()) {
       stuck.hold(dealer.floorHolders());
     }
     var steer =
@@ -273,7 +290,8 @@ public final class CensusTaker {
             means.aims(),
             stuck.unlevelable(),
             worst,
-            answer.moved());
+            answer.moved(),
+            hurried || patienceNanos <= LEAST_PAUSE_NANOS);
     return ask(steer, _ -> completedFuture(null));
   }
 

@@ -1,6 +1,7 @@
 package io.evenkeel.placement.census;
 
 import io.evenkeel.placement.limits.Deal;
+import io.evenkeel.placement.limits.Round;
 import io.evenkeel.placement.limits.Stake;
 import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.News;
@@ -45,15 +46,27 @@ public final class Questions {
    * The answer to a {@link Poll}.
    *
    * @param otherList whether some server has another list than the root
-   * @param stuck the words that have held up a write for long
+   * @param lacksRoom whether some server has had to refuse a claim
    */
-  record Polled(News news, boolean otherList, List<Long> stuck) {
-    static final Polled NOTHING = new Polled(News.NONE, false, List.of());
-
+  record Polled(News news, boolean otherList, boolean lacksRoom) {
     Polled merge(Polled other) {
       return new Polled(
-          news.merge(other.news),
-          otherList || other.otherList,
+          news.merge(other.news), otherList || other.otherList, lacksRoom || other.lacksRoom);
+    }
+  }
+
+  /**
+   * The writes that wait for room.
+   *
+   * @param stillNanos for how long none has begun or ceased to wait
+   * @param stuck the words that have held one up for long
+   */
+  public record Waiting(long stillNanos, List<Long> stuck) {
+    public static final Waiting NONE = new Waiting(Long.MAX_VALUE, List.of());
+
+    Waiting merge(Waiting other) {
+      return new Waiting(
+          Math.min(stillNanos, other.stillNanos),
           Stream.concat(stuck.stream(), other.stuck.stream()).distinct().toList());
     }
   }
@@ -61,9 +74,10 @@ public final class Questions {
   /**
    * Counts words, as a search that names that map version finds them.
    *
-   * @param round the census's number, or 0 if no new means or deal will follow
+   * @param round null if no new means or deal will follow
    */
-  public record Count(Revision words, long mapVersion, long round) implements Question<Counted> {
+  public record Count(Revision words, long mapVersion, @Nullable Round round)
+      implements Question<Counted> {
     @Override
     public boolean bulky() {
       return true;
@@ -78,6 +92,7 @@ public final class Questions {
    * @param spaces the word spaces of the indexes that every server has
    * @param overlooked words that were not asked for, and of which a server has so much that they
    *     may be over their limits. Only writes that claimed no room, or a redefinition, leave any
+   * @param common in a census, the words that were not asked for and should be in the next
    */
   public record Counted(
       Tally tally,
@@ -86,7 +101,9 @@ public final class Questions {
       long waited,
       Map<Integer, Integer> filling,
       List<Integer> spaces,
-      List<Long> overlooked) {
+      List<Long> overlooked,
+      List<Long> common,
+      Waiting waiting) {
     /**
      * The positions of the tracked words, less those of an index that some server has deleted
      * already.
@@ -105,7 +122,9 @@ public final class Questions {
           waited + other.waited,
           union(filling, other.filling),
           spaces.stream().filter(other.spaces::contains).toList(),
-          News.inTurn(List.of(overlooked, other.overlooked)));
+          News.inTurn(List.of(overlooked, other.overlooked)),
+          News.inTurn(List.of(common, other.common)),
+          waiting.merge(other.waiting));
     }
   }
 
@@ -113,6 +132,7 @@ public final class Questions {
    * Spreads the list, its means and the deal.
    *
    * @param unlevelable the text of each word that no move can level, by its hash
+   * @param continues whether the next census follows at once
    */
   record Steer(
       Revision words,
@@ -121,7 +141,8 @@ public final class Questions {
       Map<Long, Aim> aims,
       Map<Long, String> unlevelable,
       float worstRatio,
-      long moved)
+      long moved,
+      boolean continues)
       implements Question<Boolean> {
     @Override
     public boolean bulky() {

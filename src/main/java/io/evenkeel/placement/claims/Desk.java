@@ -8,9 +8,13 @@ import io.evenkeel.placement.claims.Protocol.Ask;
 import io.evenkeel.placement.claims.Protocol.Cancel;
 import io.evenkeel.placement.claims.Protocol.Item;
 import io.evenkeel.placement.claims.Protocol.Obstacle;
+import io.evenkeel.placement.claims.Protocol.Room;
 import io.evenkeel.placement.claims.Protocol.Subject;
+import io.evenkeel.placement.limits.Claim;
 import io.evenkeel.placement.limits.Deal;
 import io.evenkeel.placement.limits.Ledger;
+import io.evenkeel.placement.limits.Needs;
+import io.evenkeel.placement.limits.Round;
 import io.evenkeel.placement.limits.Stake;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.runtime.Calls;
@@ -30,8 +34,6 @@ import java.util.function.IntToLongFunction;
 
 /** Answers the leaders' claims on this server. Confined to the loop that counts its words. */
 public final class Desk {
-  /** If most of its claims do not fit, a request waits here for the next deal, or for this long. */
-  private static final Duration LONGEST_WAIT = Duration.ofMillis(250);
 
   /**
    * By then a claim's ticket has long been void, and a change that was logged with it has landed,
@@ -41,7 +43,9 @@ public final class Desk {
 
   private record Granted(Item item, long atNanos) {}
 
+  private final int self;
   private final Loop loop;
+  private final Network network;
   private final Ledger ledger;
   private final BooleanSupplier countsAreExact;
   private final Runnable askForDeal;
@@ -49,19 +53,28 @@ public final class Desk {
   // By ticket, oldest first.
   private final LinkedHashMap<Long, Granted> granted = new LinkedHashMap<>();
   private final Map<Subject, List<Long>> ticketsOf = new HashMap<>();
-  private final List<Runnable> awaitingDeal = new ArrayList<>();
+  private final Refusals refusals;
 
   private volatile IntToLongFunction passed = _ -> 0;
 
-  public Desk(Loop loop, Ledger ledger, BooleanSupplier countsAreExact, Runnable askForDeal) {
+  public Desk(
+      int self,
+      Loop loop,
+      Network network,
+      Ledger ledger,
+      BooleanSupplier countsAreExact,
+      Runnable askForDeal) {
+    this.self = self;
+    this.network = network;
+    refusals = new Refusals(loop);
     this.loop = loop;
     this.ledger = ledger;
     this.countsAreExact = countsAreExact;
     this.askForDeal = askForDeal;
   }
 
-  public void serve(Calls calls, Network network) {
-    calls.serve(Ask.class, loop, this::answer);
+  public void serve(Calls calls) {
+    calls.serve(Ask.class, loop, ask -> completedFuture(answer(ask)));
     network.listen(Cancel.class, loop, (_, cancel) -> cancel.tickets().forEach(this::cancel));
   }
 
@@ -82,18 +95,40 @@ public final class Desk {
   }
 
   /** Answers a census that names that map. */
-  public Stake stake(long round, int server, SteeredWords words, ClusterMap map) {
+  public Stake stake(Round round, SteeredWords words, ClusterMap map) {
     while (!granted.isEmpty()
         && loop.nowNanos() - granted.firstEntry().getValue().atNanos > FORGOTTEN_NANOS) {
       cancel(granted.firstEntry().getKey());
     }
+    refusals.current().forEach(ledger::want);
+    Stake stake = ledger.stake(round, self, words, generationsIn(map));
     passed = generationsIn(map);
-    return ledger.stake(round, server, words, passed);
+    return stake;
+  }
+
+  /** Whether a claim was refused lately, and there is still no room for it. */
+  public boolean isShort() {
+    return !refusals.current().isEmpty();
   }
 
   public void take(Deal deal, SteeredWords words) {
     ledger.take(deal, words);
-    List.copyOf(awaitingDeal).forEach(Runnable::run);
+    announce(refusals.current());
+  }
+
+  /** Tells the leaders that wait of those of these needs that can be met now. */
+  private void announce(List<Long> needs) {
+    if (countsAreExact.getAsBoolean()) {
+      refusals
+          .end(needs.stream().filter(ledger::meets).toList())
+          .forEach((leader, met) -> network.send(leader, new Room(self, met)));
+    }
+  }
+
+  private void announce(Claim freed) {
+    if (!refusals.isEmpty()) {
+      announce(freed.needs(refusals::has));
+    }
   }
 
   /**
@@ -112,72 +147,52 @@ public final class Desk {
         Granted ended = granted.remove(ticket);
         if (ended != null) {
           long generation = now.owner().generation();
-          var _ = counted.thenRun(() -> ledger.landed(ended.item.claim(), group, generation));
+          Claim claim = ended.item.claim();
+          var _ =
+              counted.thenRun(
+                  () -> {
+                    ledger.landed(claim, group, generation);
+                    announce(Claim.gaining(claim.lost()));
+                  });
         }
       }
     }
   }
 
-  private CompletableFuture<Answer> answer(Ask ask) {
+  private Answer answer(Ask ask) {
     var tickets = new ArrayList<Long>();
     var obstacles = new ArrayList<Obstacle>();
-    List<Item> left = grant(ask.items(), tickets, obstacles);
-    if (!left.isEmpty()) {
-      askForDeal.run();
-    }
-    if (left.size() <= tickets.size()) {
-      return completedFuture(new Answer(tickets, obstacles));
-    }
-    var answer = new CompletableFuture<Answer>();
-    Runnable again =
-        () -> {
-          if (!answer.isDone()) {
-            grant(left, tickets, obstacles);
-            answer.complete(new Answer(tickets, obstacles));
-          }
-        };
-    awaitingDeal.add(again);
-    Loop.Timer timer = loop.schedule(LONGEST_WAIT, again);
-    return answer.whenComplete(
-        (_, _) -> {
-          timer.cancel();
-          awaitingDeal.remove(again);
-        });
-  }
-
-  /** Adds to the tickets and the obstacles, and returns the items that it did not grant. */
-  private List<Item> grant(List<Item> items, List<Long> tickets, List<Obstacle> obstacles) {
-    var left = new ArrayList<Item>();
-    for (Item item : items) {
-
-      if (countsAreExact.getAsBoolean() && grant(item, obstacles)) {
+    for (Item item : ask.items()) {
+      List<Long> unmet = granted.containsKey(item.ticket()) ? List.of() : grant(item);
+      if (unmet.isEmpty()) {
         tickets.add(item.ticket());
       } else {
-        left.add(item);
+        obstacles.add(new Obstacle(item.ticket(), unmet));
+        refusals.add(unmet, ask.leader());
       }
     }
-    return left;
+    return new Answer(tickets, obstacles);
   }
 
-  private boolean grant(Item item, List<Obstacle> obstacles) {
-    if (granted.containsKey(item.ticket())) {
-      return true;
+  /** Returns the needs that cannot be met, if it does not. */
+  private List<Long> grant(Item item) {
+    if (!countsAreExact.getAsBoolean()) {
+      return List.of(Needs.ANY);
     }
-    List<Long> words =
+    List<Long> unmet =
         item.subject().move() ? ledger.claimForMove(item.claim()) : ledger.claim(item.claim());
-    if (!words.isEmpty()) {
-      obstacles.add(new Obstacle(item.ticket(), words));
-      return false;
+    if (unmet.isEmpty()) {
+      granted.put(item.ticket(), new Granted(item, loop.nowNanos()));
+      ticketsOf.computeIfAbsent(item.subject(), _ -> new ArrayList<>(1)).add(item.ticket());
     }
-    granted.put(item.ticket(), new Granted(item, loop.nowNanos()));
-    ticketsOf.computeIfAbsent(item.subject(), _ -> new ArrayList<>(1)).add(item.ticket());
-    return true;
+    return unmet;
   }
 
   private void cancel(Long ticket) {
     Granted ended = granted.remove(ticket);
     if (ended != null) {
       ledger.cancel(ended.item.claim());
+      announce(ended.item.claim());
       ticketsOf.computeIfPresent(
           ended.item.subject(),
           (_, tickets) -> tickets.remove(ticket) && tickets.isEmpty() ? null : tickets);

@@ -1,6 +1,7 @@
 package io.evenkeel.placement.claims;
 
 import io.evenkeel.placement.limits.Claim;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Request;
 import java.util.List;
@@ -20,21 +21,32 @@ public final class Protocol {
   public record Item(long ticket, Subject subject, Claim claim) {}
 
   /** Asks for room. Earlier items have the first call on it. */
-  public record Ask(List<Item> items) implements Request<Answer> {
+  public record Ask(Address leader, List<Item> items) implements Request<Answer> {
     @Override
     public boolean bulky() {
       return true;
     }
   }
 
-  /** The words for which a claim had to wait. */
-  public record Obstacle(long ticket, List<Long> words) {}
+  /** The {@linkplain io.evenkeel.placement.limits.Needs needs} for which a claim was refused. */
+  public record Obstacle(long ticket, List<Long> needs) {}
 
-  /** The tickets that were granted, and what was in the way at first. */
+  /** The tickets that were granted, and what was in the way of the others. */
   public record Answer(List<Long> granted, List<Obstacle> obstacles) {}
 
   /** Gives back claims, unless their changes have landed. It follows the ask on its connection. */
   public record Cancel(List<Long> tickets) implements Message {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  /**
+   * Tells a leader that needs which it was refused can be met. It follows the refusal on its
+   * connection.
+   */
+  public record Room(int server, List<Long> needs) implements Message {
     @Override
     public boolean bulky() {
       return true;

@@ -7,6 +7,7 @@ import io.evenkeel.placement.claims.Protocol.Cancel;
 import io.evenkeel.placement.claims.Protocol.Item;
 import io.evenkeel.placement.claims.Protocol.Subject;
 import io.evenkeel.placement.limits.Claim;
+import io.evenkeel.placement.limits.Needs;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Network;
@@ -43,7 +44,7 @@ public final class Tickets {
       return !obstacles.containsKey(ticket.number) || ticket.claims.size() > 1;
     }
 
-    /** The words for which it had to wait, whether or not it was granted in the end. */
+    /** The needs for which it was refused. */
     public Set<Long> obstacles(Ticket ticket) {
       return obstacles.getOrDefault(ticket.number, Set.of());
     }
@@ -52,7 +53,7 @@ public final class Tickets {
       for (Answer answer : answers) {
         answer.granted().forEach(ticket -> grants.merge(ticket, 1, Integer::sum));
         for (Protocol.Obstacle each : answer.obstacles()) {
-          obstacles.computeIfAbsent(each.ticket(), _ -> new HashSet<>()).addAll(each.words());
+          obstacles.computeIfAbsent(each.ticket(), _ -> new HashSet<>()).addAll(each.needs());
         }
       }
     }
@@ -61,10 +62,13 @@ public final class Tickets {
   private final Calls calls;
   private final Network network;
   private final MapSource maps;
+  private final Shortages shortages;
   private final AtomicLong numbers;
 
   /** The first number must be random, so that no two leaders or boots use the same. */
-  public Tickets(Calls calls, Network network, MapSource maps, long firstNumber) {
+  public Tickets(
+      Calls calls, Network network, MapSource maps, Shortages shortages, long firstNumber) {
+    this.shortages = shortages;
     this.calls = calls;
     this.network = network;
     this.maps = maps;
@@ -78,14 +82,23 @@ public final class Tickets {
   /** Asks all their servers at once. It never fails. */
   public CompletableFuture<Answers> ask(List<Ticket> tickets) {
     var replies = new ArrayList<CompletableFuture<Answer>>();
-    forEachServer(
-        tickets,
-        (server, items) ->
-            replies.add(
-                calls
-                    .call(maps.current().server(server).address(), new Ask(items), TIMEOUT)
-                    .exceptionally(_ -> new Answer(List.of(), List.of()))));
+    forEachServer(tickets, (server, items) -> replies.add(ask(server, items)));
     return Futures.all(replies).thenApply(Answers::new);
+  }
+
+  private CompletableFuture<Answer> ask(int server, List<Item> items) {
+    shortages.asked(server, items.size());
+    return calls
+        .call(maps.current().server(server).address(), new Ask(calls.self(), items), TIMEOUT)
+        .handle(
+            (answer, _) -> {
+              List<Long> unmet =
+                  answer == null
+                      ? List.of(Needs.ANY)
+                      : answer.obstacles().stream().flatMap(each -> each.needs().stream()).toList();
+              shortages.answered(server, items.size(), unmet);
+              return answer == null ? new Answer(List.of(), List.of()) : answer;
+            });
   }
 
   /** Gives back whatever was granted for these, unless its change has landed. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reports this server's counts to the leaders that watch it, as often as they change enough to
- * matter. While writes are waiting for reports, that is after every change.
+ * matter. Smaller changes go out after each census.
  */
 public final class Reporter {
   /** A report goes out once one listing in this many has changed. */
@@ -26,7 +26,7 @@ public final class Reporter {
 
   private static final long LEAST_GAP_NANOS = Duration.ofMillis(10).toNanos();
   private static final long USUAL_GAP_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long PRESSED_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long CENSUS_GAP_NANOS = Duration.ofMillis(40).toNanos();
 
   /** Writes had better wait for a recount that takes less than this. */
   private static final long BRIEF_RECOUNT_NANOS = Duration.ofMillis(500).toNanos();
@@ -34,16 +34,12 @@ public final class Reporter {
   /** A report goes out this often anyway, for smaller changes and in case one was lost. */
   private static final Duration PERIOD = Duration.ofSeconds(5);
 
-  /** Asks for a report now and after each change, because writes are waiting. */
-  public record Hurry() implements Message {}
-
   /**
    * A report on its way.
    *
    * @param report null while the server is counting its words again
-   * @param pressed whether some leader's writes are waiting
    */
-  public record Update(int server, @Nullable Report report, boolean pressed) implements Message {
+  public record Update(int server, @Nullable Report report) implements Message {
     @Override
     public boolean bulky() {
       return true;
@@ -59,7 +55,7 @@ public final class Reporter {
   private List<Integer> leaders = List.of();
   private List<Address> watchers = List.of();
   private long sentAtNanos;
-  private long pressedAtNanos;
+
   private long changesSent;
   private boolean sentCounts;
   private volatile boolean canWait;
@@ -75,19 +71,11 @@ public final class Reporter {
     this.network = network;
     this.counter = counter;
     this.means = means;
-    sentAtNanos = loop.nowNanos() - PRESSED_NANOS;
-    pressedAtNanos = sentAtNanos;
+    sentAtNanos = loop.nowNanos() - USUAL_GAP_NANOS;
   }
 
   public void start() {
-    network.listen(
-        Hurry.class,
-        loop,
-        (_, _) -> {
-          pressedAtNanos = loop.nowNanos();
-          canWait = false;
-          sendSoon();
-        });
+
     counter.onChange(this::countsChanged);
   }
 
@@ -105,6 +93,13 @@ public final class Reporter {
     sendAfter(LEAST_GAP_NANOS);
   }
 
+  /** Sends a report if anything has changed, so that it goes with a census's new means. */
+  public void sendChanges() {
+    if (counter.changes() != changesSent) {
+      sendAfter(CENSUS_GAP_NANOS);
+    }
+  }
+
   /** Whether a few more changes would not bring a report forward. Any thread may ask. */
   public boolean canWait() {
     return canWait;
@@ -112,19 +107,15 @@ public final class Reporter {
 
   private void countsChanged() {
     long enough = counter.counts().count(SteeredWords.EVERY_LISTING) / CHANGED_ONE_IN;
-    canWait = !isPressed() && counter.changes() - changesSent + FEW_CHANGES < enough;
+    canWait = counter.changes() - changesSent + FEW_CHANGES < enough;
     if (!counter.exact().isDone()) {
       return;
     }
-    if (isPressed() || !sentCounts) {
+    if (!sentCounts) {
       sendSoon();
     } else if (counter.changes() - changesSent > enough) {
       sendAfter(USUAL_GAP_NANOS);
     }
-  }
-
-  private boolean isPressed() {
-    return loop.nowNanos() - pressedAtNanos < PRESSED_NANOS;
   }
 
   /** Has the next report follow the last by that gap, unless it is due sooner. */
@@ -148,7 +139,7 @@ public final class Reporter {
       return;
     }
     sentCounts = counter.exact().isDone();
-    var update = new Update(self, sentCounts ? report() : null, isPressed());
+    var update = new Update(self, sentCounts ? report() : null);
     watchers.forEach(watcher -> network.send(watcher, update));
     sentAtNanos = loop.nowNanos();
     changesSent = counter.changes();

@@ -1,5 +1,9 @@
 package io.evenkeel.placement.limits;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+
 /**
  * The room that one change needs on one server. The arrays must not be changed.
  *
@@ -21,5 +25,21 @@ public record Claim(long[] gained, long[] lost) {
 
   public boolean isEmpty() {
     return gained.length + lost.length == 0;
+  }
+
+  /** Those of its {@linkplain Needs needs} that pass the test. */
+  public List<Long> needs(LongPredicate which) {
+    var needs = new ArrayList<Long>();
+    for (long word : gained) {
+      if (which.test(word)) {
+        needs.add(word);
+      }
+    }
+    for (long word : lost) {
+      if (which.test(Needs.toLose(word))) {
+        needs.add(Needs.toLose(word));
+      }
+    }
+    return needs;
   }
 }

@@ -8,22 +8,22 @@ import java.util.List;
  * @param round that of the stakes which it adds to
  * @param caps the most that a server may have
  * @param unlistedCaps the same for the words that have no slot, by word space
- * @param credit how many more listings all servers together may lose, or {@link #FREE}
+ * @param grants how much more credit all servers together get, or {@link #FREE}
+ * @param allowances how much they may keep in all. Whoever has more than its part gives that up
  * @param closed the untracked words that are over their caps, as they can be after a failure. No
  *     write may add one, since that could make it tracked before moves have levelled it
- * @param tight the words that have an aim. A server keeps none of their room in its next stake
  * @param starved the servers that lacked credit, in the order in which they share a small one
  * @param losers how many claims wanted to take words away, on all those servers
  * @param absent the servers whose stakes did not reach the census. The means are not over them, so
  *     none may take the deal
  */
 public record Deal(
-    long round,
+    Round round,
     int[] caps,
     int[] unlistedCaps,
-    int[] credit,
+    int[] grants,
+    int[] allowances,
     List<Long> closed,
-    List<Long> tight,
     List<Integer> starved,
     int servers,
     long losers,
@@ -46,17 +46,24 @@ public record Deal(
   }
 
   /**
-   * One server's part of a word's credit. Each gets one listing if all can, and the rest goes where
-   * the deletes are. Less than that goes to the servers that asked, in one order for all words,
-   * since a delete needs credit for all of its words on one server.
+   * A server's credit for a word after this deal.
    *
    * @param place the server's in {@link #starved}, or -1
    */
-  int creditFor(int slot, long ownLosers, int place) {
-    int all = credit[slot];
-    if (all == FREE) {
+  int creditAfter(int slot, int before, long ownLosers, int place) {
+    if (grants[slot] == FREE) {
       return FREE;
     }
+    int allowed = partOf(allowances[slot], ownLosers, place);
+    return Math.min(before + partOf(grants[slot], ownLosers, place), allowed);
+  }
+
+  /**
+   * One server's part of some credit. Each gets one listing if all can, and the rest goes where the
+   * deletes are. Less than that goes to the servers that asked, in one order for all words, since a
+   * delete needs credit for all of its words on one server.
+   */
+  private int partOf(int all, long ownLosers, int place) {
     if (all < servers) {
       return place < 0 ? 0 : (all + starved.size() - 1 - place) / starved.size();
     }

@@ -1,14 +1,13 @@
 package io.evenkeel.placement.limits;
 
+import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.WordKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
 
@@ -21,13 +20,10 @@ import java.util.function.IntToLongFunction;
  * one. So the bounds hold for every map that a search may name.
  */
 public final class Ledger {
-  /** In a stake, a server keeps this part of its room, so that few writes wait for the deal. */
-  private static final int KEPT_ONE_IN = 4;
+  /** Of a word that it may lose freely, a server keeps credit for at least this part. */
+  private static final double LEAST_KEPT = 1 / 40.0;
 
-  /** It keeps no more than this part of a count, because what it keeps no other server can use. */
-  private static final int KEPT_OF_COUNT_ONE_IN = 40;
-
-  /** No deal has a lower cap, so there is no need to give that up. */
+  /** No deal has a lower cap. */
   private static final int LEAST_CAP = Deal.capAt(Means.FLOOR);
 
   /** The server's counts, with every move that its own map has. */
@@ -48,7 +44,7 @@ public final class Ledger {
   private final LongIntHashMap claimedGains = new LongIntHashMap();
   private final LongIntHashMap claimedLosses = new LongIntHashMap();
   private final List<Passing> passing = new ArrayList<>();
-  private final Set<Long> capped = new HashSet<>();
+
   private IntToLongFunction passed = _ -> 0;
 
   // Until its first deal, a server may gain nothing.
@@ -59,20 +55,29 @@ public final class Ledger {
 
   private Set<Long> closed = Set.of();
 
-  private Set<Long> tight = Set.of();
-  private boolean starved;
-  private int stakedAs;
+  private boolean dealt;
+
+  // The needs that stopped claims since the last stake, and in the round before.
+  private LongHashSet unmet = new LongHashSet();
+  private LongHashSet unmetBefore = new LongHashSet();
+
+  // Claims, each of which counts half as much with every stake.
   private long gainers;
   private long losers;
+
+  private Round staked = Round.NONE;
+  private boolean awaitsDeal;
+  private int stakedAs;
   private long stakedLosers;
-  private OptionalLong stakedRound = OptionalLong.empty();
 
   public Ledger(Counts counts) {
     this.counts = counts;
   }
 
-  /** Grants a write's claim, or returns all the words for which there is no room. */
+  /** Grants a write's claim, or returns all its {@linkplain Needs needs} that cannot be met. */
   public List<Long> claim(Claim claim) {
+    gainers += claim.gained().length > 0 ? 1 : 0;
+    losers += claim.lost().length > 0 ? 1 : 0;
     return claim(claim, closed);
   }
 
@@ -82,31 +87,36 @@ public final class Ledger {
   }
 
   private List<Long> claim(Claim claim, Set<Long> barred) {
-    gainers += claim.gained().length > 0 ? 1 : 0;
-    losers += claim.lost().length > 0 ? 1 : 0;
-    var obstacles = new ArrayList<Long>();
-    for (long word : claim.gained()) {
-      int slot = list.slotOf(word);
-      if (counts.count(word) + claimedGains.get(word)
-          >= (slot < 0 ? unlistedCap(word) : caps[slot])) {
-        capped.add(word);
-        obstacles.add(word);
-      } else if (!barred.isEmpty() && barred.contains(word)) {
-        obstacles.add(word);
-      }
+    if (!dealt) {
+      return List.of(Needs.ANY);
     }
-    for (long word : claim.lost()) {
-      int slot = list.slotOf(word);
-      if (slot >= 0 && credit[slot] <= 0) {
-        starved = true;
-        obstacles.add(word);
-      }
-    }
+    List<Long> obstacles = claim.needs(need -> !meets(need, barred));
     if (obstacles.isEmpty()) {
       hold(claim, 1);
       addCredit(claim, -1);
     }
+    obstacles.forEach(this::want);
     return obstacles;
+  }
+
+  /** Whether a write with that need alone would be granted. */
+  public boolean meets(long need) {
+    return dealt && (need == Needs.ANY || meets(need, closed));
+  }
+
+  /** Has the next stakes say that writes wait for this. */
+  public void want(long need) {
+    unmet.add(need);
+  }
+
+  private boolean meets(long need, Set<Long> barred) {
+    long word = Needs.wordOf(need);
+    int slot = list.slotOf(word);
+    if (Needs.isCredit(need)) {
+      return slot < 0 || credit[slot] > 0;
+    }
+    return counts.count(word) + claimedGains.get(word) < (slot < 0 ? unlistedCap(word) : caps[slot])
+        && (barred.isEmpty() || !barred.contains(word));
   }
 
   /** Takes back a granted claim whose change will never be made. */
@@ -150,21 +160,26 @@ public final class Ledger {
   }
 
   /**
-   * Gives up most of the room, and returns the bounds that are left.
+   * Returns the bounds that this server will keep until it takes the deal of that round. It gives
+   * up no cap and no credit that it was dealt, so writes go on meanwhile.
    *
    * @param server this one
    * @param generations by group, those of the census's map
+   * @throws IllegalStateException if it has answered a later round
    */
-  public Stake stake(long round, int server, SteeredWords words, IntToLongFunction generations) {
+  public Stake stake(Round round, int server, SteeredWords words, IntToLongFunction generations) {
+    if (round.isBefore(staked)) {
+      throw new IllegalStateException("a later census has been answered");
+    }
     pass(generations);
     relist(words);
     int[] least = countsAsOf(words, generations);
-    int[] most = counts.counts(words);
+    int[] busiest = counts.counts(words);
     int[] mostUnlisted = counts.mostOutside(words);
     for (var claimed : claimedGains) {
       int slot = words.slotOf(claimed.key);
       if (slot >= 0) {
-        most[slot] += claimed.value;
+        busiest[slot] += claimed.value;
       } else {
         int space = WordKeys.spaceOf(claimed.key);
         mostUnlisted[space] =
@@ -177,60 +192,83 @@ public final class Ledger {
         least[slot] -= claimed.value;
       }
     }
+    // Unlimited credit would prove nothing, and a word that grows needs a sum for its next cap.
+    double kept = Math.clamp(2.0 * (losers + 1) / (gainers + losers + 2), LEAST_KEPT, 1);
+
     long[] leastLeft = new long[least.length];
+    long[] held = new long[least.length];
+    int[] most = new int[least.length];
     for (int slot = 1; slot < least.length; slot++) {
-      long word = words.hashes()[slot];
-      boolean keeps = !tight.contains(word);
-      caps[slot] = keptCap(caps[slot], most[slot], keeps);
-      most[slot] = Math.max(most[slot], caps[slot]);
       int left = Math.max(0, least[slot]);
-      credit[slot] = keeps ? keptCredit(word, credit[slot], left) : 0;
-      leastLeft[slot] = (long) left - credit[slot];
+      credit[slot] = credit[slot] > Deal.FREE / 2 ? (int) (kept * left) : credit[slot];
+      held[slot] = credit[slot];
+      leastLeft[slot] = (long) least[slot] - credit[slot];
+
+      most[slot] = Math.max(busiest[slot], caps[slot]);
     }
-    for (int space = 0; space < mostUnlisted.length; space++) {
-      unlistedCaps[space] = keptCap(unlistedCaps[space], mostUnlisted[space], true);
-      mostUnlisted[space] = Math.max(mostUnlisted[space], unlistedCaps[space]);
+    Arrays.setAll(mostUnlisted, space -> Math.max(mostUnlisted[space], unlistedCaps[space]));
+    byte[] shortages = new byte[least.length];
+    List<Integer> starved = takeShortages(shortages) ? List.of(server) : List.of();
+    if (!round.equals(staked)) { // The network may repeat a question, but a deal counts once.
+      staked = round;
+      awaitsDeal = true;
+      stakedAs = server;
+      stakedLosers = losers;
     }
     var stake =
         new Stake(
             1,
             leastLeft,
+            held,
             most,
+            busiest,
+            shortages,
             mostUnlisted,
             gainers,
-            losers,
-            List.copyOf(capped),
-            starved ? List.of(server) : List.of());
-    stakedAs = server;
-    starved = false;
-    stakedRound = OptionalLong.of(round);
-    stakedLosers = losers;
-    gainers = 0;
-    losers = 0;
-    capped.clear();
+            stakedLosers,
+            starved);
+    gainers /= 2;
+    losers /= 2;
     return stake;
+  }
+
+  /** Marks the slots of the needs that were not met, and says whether any is for credit. */
+  private boolean takeShortages(byte[] bySlot) {
+    boolean starved = false;
+    unmetBefore.addAll(unmet);
+    for (var need : unmetBefore) {
+      int slot = list.slotOf(Needs.wordOf(need.value));
+      if (slot > SteeredWords.TOTAL) {
+        bySlot[slot] |= Needs.isCredit(need.value) ? Stake.STARVED : Stake.CAPPED;
+        starved |= Needs.isCredit(need.value);
+      }
+    }
+    unmetBefore = unmet;
+    unmet = new LongHashSet();
+    return starved;
   }
 
   /** Takes a deal by that list, if it was made from the last stake and is not taken yet. */
   public void take(Deal deal, SteeredWords words) {
-    if (!stakedRound.equals(OptionalLong.of(deal.round())) || deal.absent().contains(stakedAs)) {
+    if (!awaitsDeal || !staked.equals(deal.round()) || deal.absent().contains(stakedAs)) {
       return;
     }
-    stakedRound = OptionalLong.empty();
+    awaitsDeal = false;
     relist(words);
     unlistedCaps = deal.unlistedCaps().clone();
     closed = Set.copyOf(deal.closed());
-    tight = Set.copyOf(deal.tight());
+    dealt = true;
     int place = deal.starved().indexOf(stakedAs);
     for (int slot = 0; slot < caps.length; slot++) {
       caps[slot] = deal.caps()[slot];
-      credit[slot] = Math.min(Deal.FREE, credit[slot] + deal.creditFor(slot, stakedLosers, place));
+      credit[slot] = deal.creditAfter(slot, credit[slot], stakedLosers, place);
     }
   }
 
   /** Gives up all room until the next deal, because changes have been made without claims. */
   public void revoke() {
-    stakedRound = OptionalLong.empty();
+    awaitsDeal = false;
+    dealt = false;
     Arrays.fill(caps, 0);
     Arrays.fill(unlistedCaps, 0);
     Arrays.fill(credit, 0);
@@ -238,7 +276,7 @@ public final class Ledger {
 
   /** Leaves a word space the room of an empty index, because its index has been deleted. */
   public void clearSpace(int space) {
-    stakedRound = OptionalLong.empty();
+    awaitsDeal = false;
     unlistedCaps[space] = Math.min(unlistedCaps[space], LEAST_CAP);
     long[] words =
         Arrays.stream(list.hashes())
@@ -250,18 +288,6 @@ public final class Ledger {
 
   private int unlistedCap(long word) {
     return unlistedCaps[WordKeys.spaceOf(word)];
-  }
-
-  private static int keptCap(int cap, int count, boolean keeps) {
-    int kept = Math.min((cap - count) / KEPT_ONE_IN, 1 + count / KEPT_OF_COUNT_ONE_IN);
-    return Math.min(cap, Math.max(LEAST_CAP, count + (keeps ? kept : 0)));
-  }
-
-  /** Nothing is gained by holding back a word that is nowhere near the floor. */
-  private int keptCredit(long word, int credit, int count) {
-    return credit > Deal.FREE / 2 && count <= Math.max(LEAST_CAP, unlistedCap(word)) / 3
-        ? count
-        : Math.min(credit / KEPT_ONE_IN, count / KEPT_OF_COUNT_ONE_IN);
   }
 
   private void pass(IntToLongFunction generations) {
@@ -281,10 +307,11 @@ public final class Ledger {
       int[] oldSlots = next.slotsIn(list);
       int[] nextCaps = new int[oldSlots.length];
       int[] nextCredit = new int[oldSlots.length];
+      int unlistedCredit = dealt ? Deal.FREE : 0;
       for (int slot = 0; slot < oldSlots.length; slot++) {
         nextCaps[slot] =
             oldSlots[slot] < 0 ? unlistedCap(next.hashes()[slot]) : caps[oldSlots[slot]];
-        nextCredit[slot] = oldSlots[slot] < 0 ? Deal.FREE : credit[oldSlots[slot]];
+        nextCredit[slot] = oldSlots[slot] < 0 ? unlistedCredit : credit[oldSlots[slot]];
       }
       list = next;
       caps = nextCaps;

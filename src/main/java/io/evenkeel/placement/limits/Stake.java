@@ -7,46 +7,67 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The bounds that some servers will keep until their next deal, and what was asked of them since
- * their last. The arrays are by slot, and must not be changed.
+ * The bounds that some servers will keep until their next deal, and what their claims have been
+ * asking for. The arrays are by slot, and must not be changed.
  *
- * @param leastSums the least that their counts can add up to
- * @param most the most that any of them can have
- * @param mostUnlisted the same for the words that have no slot, by word space
- * @param gainers how many claims wanted to add words
+ * @param leastSums what their counts add up to if they spend all their credit
+ * @param credit how much that is
+ * @param most the most that any of them can have: its cap, or its count if that is more
+ * @param busiest the most that any of them has or has granted
+ * @param shortages {@link #CAPPED} and {@link #STARVED}, as bits
+ * @param mostUnlisted as {@code most}, for the words that have no slot, by word space
+ * @param gainers how many recent claims wanted to add words
  * @param losers how many wanted to take words away
- * @param capped the words whose caps stopped a claim
  * @param starved the servers on which a lack of credit stopped one
  */
 public record Stake(
     int servers,
     long[] leastSums,
+    long[] credit,
     int[] most,
+    int[] busiest,
+    byte[] shortages,
     int[] mostUnlisted,
     long gainers,
     long losers,
-    List<Long> capped,
     List<Integer> starved) {
+  /** The word's cap has stopped a claim. */
+  static final byte CAPPED = 1;
+
+  /** A lack of credit for it has. */
+  static final byte STARVED = 2;
+
   public static final Stake NONE =
-      new Stake(0, new long[0], new int[0], new int[0], 0, 0, List.of(), List.of());
+      new Stake(
+          0,
+          new long[0],
+          new long[0],
+          new int[0],
+          new int[0],
+          new byte[0],
+          new int[0],
+          0,
+          0,
+          List.of());
 
   public Stake merge(Stake other) {
     if (servers == 0 || other.servers == 0) {
       return servers == 0 ? other : this;
     }
-    long[] sums = new long[most.length];
-
-    for (int slot = 0; slot < sums.length; slot++) {
-      sums[slot] = leastSums[slot] + other.leastSums[slot];
+    byte[] either = shortages.clone();
+    for (int slot = 0; slot < either.length; slot++) {
+      either[slot] |= other.shortages[slot];
     }
     return new Stake(
         servers + other.servers,
-        sums,
+        sum(leastSums, other.leastSums),
+        sum(credit, other.credit),
         higher(most, other.most),
+        higher(busiest, other.busiest),
+        either,
         higher(mostUnlisted, other.mostUnlisted),
         gainers + other.gainers,
         losers + other.losers,
-        Stream.concat(capped.stream(), other.capped.stream()).distinct().toList(),
         Stream.concat(starved.stream(), other.starved.stream()).toList());
   }
 
@@ -55,14 +76,25 @@ public record Stake(
     long[] sums = leastSums.clone();
     for (int slot = 1; slot < sums.length; slot++) {
       int gone = listingsBySpace[WordKeys.spaceOf(words.hashes()[slot])];
-      sums[slot] = Math.max(0, sums[slot] - gone);
+      sums[slot] = Math.max(-credit[slot], sums[slot] - gone);
     }
-    return new Stake(servers, sums, most, mostUnlisted, gainers, losers, capped, starved);
+    return new Stake(
+        servers, sums, credit, most, busiest, shortages, mostUnlisted, gainers, losers, starved);
+  }
+
+  private static long[] sum(long[] first, long[] second) {
+    long[] both = new long[first.length];
+    for (int i = 0; i < both.length; i++) {
+      both[i] = first[i] + second[i];
+    }
+    return both;
   }
 
   private static int[] higher(int[] first, int[] second) {
     int[] both = new int[first.length];
-    Arrays.setAll(both, i -> Math.max(first[i], second[i]));
+    for (int i = 0; i < both.length; i++) {
+      both[i] = Math.max(first[i], second[i]);
+    }
     return both;
   }
 
@@ -77,14 +109,20 @@ public record Stake(
       int space = WordKeys.spaceOf(word);
       unlisted[space] = Math.max(unlisted[space], most[all.slotOf(word)]);
     }
+    byte[] keptShortages = new byte[slots.length];
+    for (int slot = 0; slot < slots.length; slot++) {
+      keptShortages[slot] = shortages[slots[slot]];
+    }
     return new Stake(
         servers,
         Arrays.stream(slots).mapToLong(slot -> leastSums[slot]).toArray(),
+        Arrays.stream(slots).mapToLong(slot -> credit[slot]).toArray(),
         Arrays.stream(slots).map(slot -> most[slot]).toArray(),
+        Arrays.stream(slots).map(slot -> busiest[slot]).toArray(),
+        keptShortages,
         unlisted,
         gainers,
         losers,
-        capped,
         starved);
   }
 }

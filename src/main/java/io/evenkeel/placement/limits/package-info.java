@@ -8,9 +8,11 @@
  * <b>claims</b> the room for it from the server that it changes, whose <b>ledger</b> has every
  * leader's claims. So the promise holds in whatever order the granted changes land.
  *
- * <p>To answer a census, a server gives up most of its room, and states the bounds within which it
- * will stay until the next deal: its <b>stake</b>. A deal only adds to the stakes. So the promise
- * also holds while some servers have a deal that others have yet to get.
+ * <p>A server answers a census with its <b>stake</b>: the bounds that it holds, which it goes on
+ * using. A deal can lower them at any time, but gives out only the room that the stakes show to be
+ * unused. So the promise also holds while some servers have a deal that others have yet to get. The
+ * root remembers nothing from one round to the next, and neither do leaders hold any bounds, so
+ * either can change at any time.
  *
  * <p>Nothing here knows a network, a disk or a clock, so the simulator runs it unchanged.
  */

@@ -28,6 +28,9 @@ final class Levels {
 
   private static final float WARM = 1.12f;
 
+  /** A little under the least tracked mean, so that a word is level before it is tracked. */
+  private static final float LEAST_FLOOR = 0.95f * Means.FLOOR;
+
   final float[] mean;
 
   /** The least mean that the word's limit is taken from. */
@@ -111,7 +114,7 @@ final class Levels {
     }
     perListing = 1 / Math.max(1, mean[TOTAL]);
     setUsualFloors(census);
-    setFloor(census, census.pinned(), Dealer.FLOOR_PART * Means.FLOOR);
+    setFloor(census, census.pinned(), LEAST_FLOOR);
     for (int slot = 0; slot < mean.length; slot++) {
       float scale = Math.max(mean[slot], Means.FLOOR);
       float distance = Math.min(Math.max(floor[slot] - mean[slot], 0), scale);
@@ -135,7 +138,7 @@ final class Levels {
   /** An index's least tracked mean falls as the index shrinks, before a census says so. */
   private void setUsualFloors(Means census) {
     long[] words = census.words().hashes();
-    usualFloor = Dealer.FLOOR_PART * Means.FLOOR;
+    usualFloor = LEAST_FLOOR;
     Arrays.fill(spaceFloors, usualFloor);
     for (int from = 1, to; from < words.length; from = to) {
       to = SteeredWords.endOfSpace(words, from);
@@ -146,7 +149,7 @@ final class Levels {
         counted += census.bySlot()[slot];
       }
       float least = Math.min(1, now / counted) * census.floors().trackedFrom(words[from]);
-      float value = Dealer.FLOOR_PART * Math.max(Means.FLOOR, least);
+      float value = Math.max(LEAST_FLOOR, Dealer.FLOOR_PART * least);
       Arrays.fill(floor, from, to, value);
       spaceFloors[WordKeys.spaceOf(words[from])] = value;
       usualFloor = Math.max(usualFloor, value);

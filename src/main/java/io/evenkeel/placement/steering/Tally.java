@@ -45,6 +45,15 @@ public record Tally(int servers, long[] sums, int[] max, int[] busiest) {
     return max[position] / mean(position);
   }
 
+  /** The 5,000th largest of these values, or 0 if there are fewer. It reorders them. */
+  public static long ofRarestTracked(long[] values) {
+    if (values.length < TRACKED_WORDS) {
+      return 0;
+    }
+    Arrays.sort(values);
+    return values[values.length - TRACKED_WORDS];
+  }
+
   /** The positions of each index's commonest words, in list order. The total is not a word. */
   private IntStream commonest(long[] words) {
     return IntStream.iterate(
@@ -58,8 +67,7 @@ public record Tally(int servers, long[] sums, int[] max, int[] busiest) {
     }
     // The position in the low bits breaks ties the same way everywhere.
     long[] keys = IntStream.range(from, to).mapToLong(i -> sums[i] << 20 | i).toArray();
-    Arrays.sort(keys);
-    long least = keys[keys.length - TRACKED_WORDS];
+    long least = ofRarestTracked(keys);
     return IntStream.range(from, to).filter(i -> (sums[i] << 20 | i) >= least);
   }
 

@@ -2,16 +2,19 @@ package io.evenkeel.replication.client;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +36,12 @@ final class Bulk {
   private final List<WriteOp> ops;
   private final Permit permit;
   private final WriteResult[] results;
+  private final long firstNumber;
+  private final long roomByNanos;
+
+  // Which writes have been in a part, and when each first was.
+  private final BitSet sent = new BitSet();
+  private final long[] sentNanos;
 
   /** A client that sends a late write again must not put it after its next to that id. */
   private final Set<WriteOp.Chain> late = new HashSet<>();
@@ -51,6 +60,18 @@ final class Bulk {
     this.done = done;
     results = new WriteResult[ops.size()];
     unanswered = ops.size();
+    firstNumber = sender.takeNumbers(ops.size());
+    sentNanos = new long[ops.size()];
+    // A request that does not yield can run for hours, so each of its calls has its own time.
+    roomByNanos =
+        Timing.BALANCE_WAIT
+            + ops.stream()
+                .map(WriteOp::arrival)
+                .filter(Objects::nonNull)
+                .filter(WriteOp.Arrival::yields)
+                .mapToLong(WriteOp.Arrival::nanos)
+                .max()
+                .orElse(sender.nowNanos());
   }
 
   /** The positions of each group's writes. It needs no loop, so callers do the hashing. */
@@ -104,14 +125,28 @@ final class Bulk {
     long bytes = 0;
     for (int slot : slots.subList(0, Math.min(most, slots.size()))) {
       WriteOp op = ops.get(slot);
-      if (op.indexId() != indexId || (!taken.isEmpty() && bytes + bytes(op) > PART_BYTES)) {
+      if (op.indexId() != indexId || (!taken.isEmpty() && bytes + op.bytes() > PART_BYTES)) {
         break;
       }
       taken.add(op);
-      bytes += bytes(op);
+      bytes += op.bytes();
     }
+    long now = sender.nowNanos();
+    long[] numbers = new long[taken.size()];
+    int sentBefore = 0;
+    for (int i = 0; i < numbers.length; i++) {
+      int slot = slots.get(i);
+      numbers[i] = firstNumber + slot;
+      if (sent.get(slot)) {
+        sentBefore++;
+      } else {
+        sent.set(slot);
+        sentNanos[slot] = now;
+      }
+    }
+    var history = new PendingPart.History(sentBefore, roomByNanos);
     sender
-        .send(queue.group, indexId, taken, bytes, ops.size() > FEW_WRITES, permit)
+        .send(queue.group, numbers, taken, ops.size() > FEW_WRITES, permit, history)
         .thenAccept(some -> answered(queue, slots, some));
   }
 
@@ -130,9 +165,20 @@ final class Bulk {
           rest,
           failed.isUnknown() ? WriteErrors.refused(queue.group, Obstacle.NOT_LEADER) : failed);
       queue.over.complete(true);
+    } else if (some.contains(WriteErrors.DEFERRED) && isOverdue(rest.getFirst())) {
+      refuse(rest, WriteErrors.refused(queue.group, Obstacle.UNEVEN));
+      queue.over.complete(true);
     } else {
       sendNext(queue, rest, Math.max(LEAST_WRITES, 4 * some.size()));
     }
+  }
+
+  /** A write whose turn came only after the deadline may still wait for as long as one attempt. */
+  private boolean isOverdue(int slot) {
+    long now = sender.nowNanos();
+    return permit.state() == Permit.State.HOLDS
+        && now - roomByNanos > 0
+        && now - sentNanos[slot] > Timing.LONGEST_PARKING;
   }
 
   private void refuse(List<Integer> slots, WriteResult why) {
@@ -161,14 +207,5 @@ final class Bulk {
       done.complete(List.of(results));
     }
     return rest;
-  }
-
-  private static long bytes(WriteOp op) {
-    byte[] source = op.source();
-    return 64
-        + op.id().length()
-        + 8L * op.words().length
-        + op.analysis().length
-        + (source == null ? 0 : source.length);
   }
 }

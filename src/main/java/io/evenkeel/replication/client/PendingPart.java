@@ -24,6 +24,14 @@ final class PendingPart {
   /** Over a slow link every date is vague, so there is no use in trying for ever. */
   private static final int MOST_REDATINGS = 3;
 
+  /**
+   * What a part has from the earlier ones of its request.
+   *
+   * @param sent how many of its first writes their leader has been sent
+   * @param roomByNanos until when it may wait for room
+   */
+  record History(int sent, long roomByNanos) {}
+
   final Part part;
   final long bytes;
   final long createdNanos;
@@ -36,6 +44,11 @@ final class PendingPart {
   /** The attempts that were not declined, and so may have been admitted. */
   private final Set<Long> open = new HashSet<>();
 
+  private final long roomByNanos;
+
+  /** How many of the first writes the leader should have kept. */
+  private int kept;
+
   private long lastExpiryNanos;
   private long startedNanos;
   private long heardNanos;
@@ -47,7 +60,9 @@ final class PendingPart {
   private int redatings;
   private Obstacle obstacle = Obstacle.NOT_LEADER;
 
-  PendingPart(Part part, long bytes, Permit permit, long nowNanos) {
+  PendingPart(Part part, long bytes, Permit permit, History history, long nowNanos) {
+    kept = history.sent;
+    roomByNanos = history.roomByNanos;
     this.permit = permit;
     this.part = part;
     this.bytes = bytes;
@@ -67,7 +82,9 @@ final class PendingPart {
       return null;
     }
     return switch (permit.state()) {
-      case HOLDS -> redatings < MOST_REDATINGS ? part : part.at(Stage.REDATED);
+      case HOLDS ->
+          part.at(redatings < MOST_REDATINGS ? Stage.FRESH : Stage.REDATED)
+              .carrying(part.ops().subList(kept, part.ops().size()));
       case IN_DOUBT -> null;
       case ENDED -> othersWait() && !open.isEmpty() ? part.at(Stage.WITHDRAWN) : null;
     };
@@ -95,11 +112,19 @@ final class PendingPart {
     return nowNanos - heardNanos;
   }
 
+  /** The same, but for the time spent waiting for a busy leader, which is no part of a failover. */
+  long leaderlessFor(long nowNanos) {
+    return Math.min(unheardFor(nowNanos), nowNanos - busyNanos);
+  }
+
   /** Returns the pause before the next attempt. */
   long declined(long attempt, Obstacle why, long nowNanos) {
     open.remove(attempt);
     if (attempt == lastAttempt) {
       obstacle = why;
+      if (why == Obstacle.UNEVEN || why == Obstacle.INCOMPLETE) {
+        kept = why == Obstacle.UNEVEN ? part.ops().size() : 0;
+      }
       redatings += why == Obstacle.VAGUE ? 1 : 0;
       busyNanos = isBusy() ? nowNanos : busyNanos;
       pauseNanos =
@@ -117,6 +142,7 @@ final class PendingPart {
   private boolean isBusy() {
     return obstacle == Obstacle.OVERLOADED
         || obstacle == Obstacle.UNEVEN
+        || obstacle == Obstacle.INCOMPLETE
         || obstacle == Obstacle.OVERTAKEN
         || obstacle == Obstacle.VAGUE
         || obstacle == Obstacle.EXPIRED;
@@ -125,13 +151,10 @@ final class PendingPart {
   private boolean overdue(long nowNanos) {
     boolean declinedLast = !open.contains(lastAttempt);
     boolean hopeless = open.isEmpty() || (declinedLast && obstacle == Obstacle.TOO_FEW_REPLICAS);
-    // Time spent waiting for a busy leader is no part of a failover.
-    long leaderless = Math.min(unheardFor(nowNanos), nowNanos - busyNanos);
+
     return obstacle.isIndexChange()
-        || (obstacle == Obstacle.UNEVEN
-            && declinedLast
-            && nowNanos - startedNanos > Timing.BALANCE_WAIT)
-        || (hopeless && !isBusy() && leaderless > Timing.REFUSAL)
+        || (obstacle == Obstacle.UNEVEN && declinedLast && nowNanos - roomByNanos > 0)
+        || (hopeless && !isBusy() && leaderlessFor(nowNanos) > Timing.REFUSAL)
         || unheardFor(nowNanos) > Timing.WRITE_DEADLINE
         || nowNanos - startedNanos > Timing.LONGEST_WRITE;
   }

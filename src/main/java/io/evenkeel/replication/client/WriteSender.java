@@ -16,6 +16,7 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.replication.client.PendingPart.History;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
@@ -80,14 +81,22 @@ final class WriteSender {
     maps.subscribe(loop, _ -> review());
   }
 
+  long nowNanos() {
+    return loop.nowNanos();
+  }
+
+  /** Returns the first of so many numbers in a row, which nothing else of this router's has. */
+  long takeNumbers(int count) {
+    nextNumber += count;
+    return nextNumber - count;
+  }
+
   CompletableFuture<List<WriteResult>> send(
-      int group, long indexId, List<WriteOp> ops, long bytes, boolean bulk, Permit permit) {
+      int group, long[] numbers, List<WriteOp> ops, boolean bulk, Permit permit, History history) {
     var request = new RequestId(router, nextNumber++);
-    return send(
-            new Part(request, group, indexId, ops, List.of(), null, bulk, Stage.FRESH),
-            bytes,
-            permit)
-        .results;
+    long indexId = ops.getFirst().indexId();
+    var part = new Part(request, group, indexId, numbers, ops, List.of(), null, bulk, Stage.FRESH);
+    return send(part, ops.stream().mapToLong(WriteOp::bytes).sum(), permit, history).results;
   }
 
   /** What became of a part with no writes. */
@@ -100,9 +109,11 @@ final class WriteSender {
     long bytes = ids.stream().mapToLong(String::length).sum();
     PendingPart pending =
         send(
-            new Part(request, group, indexId, List.of(), ids, arrival, false, Stage.FRESH),
+            new Part(
+                request, group, indexId, new long[0], List.of(), ids, arrival, false, Stage.FRESH),
             bytes,
-            permit);
+            permit,
+            new History(0, loop.nowNanos()));
     return pending.results.thenApply(
         results -> {
           if (results.isEmpty() || !(results.getFirst() instanceof WriteResult.Failed failed)) {
@@ -114,8 +125,8 @@ final class WriteSender {
         });
   }
 
-  private PendingPart send(Part part, long bytes, Permit permit) {
-    var pending = new PendingPart(part, bytes, permit, loop.nowNanos());
+  private PendingPart send(Part part, long bytes, Permit permit, History history) {
+    var pending = new PendingPart(part, bytes, permit, history, loop.nowNanos());
     Window window = windows.computeIfAbsent(new Lane(part.group(), part.bulk()), _ -> new Window());
     window.waiting.add(pending);
     fill(window);
@@ -291,7 +302,7 @@ final class WriteSender {
     if (pending.due(now, group.epoch()) != null) {
       sendSoon(pending);
     }
-    if (pending.unheardFor(now) > Timing.SECOND) {
+    if (pending.leaderlessFor(now) > Timing.SECOND) {
       clocks.forgetIfOlder(group.leader(), Timing.SECOND);
       // Its peers would know first if the leader was replaced, and may reach it if it was not.
       for (int member : group.members()) {

@@ -7,6 +7,7 @@ import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
+import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.member.Host;
@@ -17,9 +18,9 @@ import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -29,27 +30,50 @@ public final class Admissions {
 
   private static final long GROUP_BACKLOG_BYTES = 16 << 20;
 
+  /** Of the attempts that wait for a reading thread, or then for the loop. */
+  private static final long MOST_UNREAD_BYTES = 16 << 20;
+
   /** The thread that reads for so few writes can do the rest too, and keep no search waiting. */
   private static final int FEW_WRITES = 8;
 
   private final Host host;
   private final IntFunction<@Nullable Leader> leaders;
   private final Parked parked;
+  private final KeptWrites kept = new KeptWrites();
+  private final AtomicLong unreadBytes = new AtomicLong();
   private final LinkedHashMap<RequestId, Long> expiries = new LinkedHashMap<>();
 
   public Admissions(Host host, IntFunction<@Nullable Leader> leaders) {
     this.host = host;
     this.leaders = leaders;
     parked = new Parked(host.loop);
-    host.parts.placer().onRoom(parked::wake);
   }
 
   /** Any thread may call. */
   public void receive(Address from, WriteAttempt attempt) {
+    long bytes =
+        attempt.parts().stream()
+            .flatMap(part -> part.ops().stream())
+            .mapToLong(WriteOp::bytes)
+            .sum();
+    if (bytes > 0 && unreadBytes.get() > MOST_UNREAD_BYTES) {
+      WriteAttempt bare = attempt.withoutWrites();
+      host.loop.execute(() -> consider(from, bare, false));
+      return;
+    }
+    unreadBytes.addAndGet(bytes);
     boolean few =
-        attempt.parts().stream().mapToInt(part -> part.ops().size() + part.settled().size()).sum()
+        attempt.parts().stream()
+                .mapToInt(part -> part.numbers().length + part.settled().size())
+                .sum()
             <= FEW_WRITES;
-    host.offLoop(() -> readAhead(attempt, few), read -> consider(from, read), few);
+    host.offLoop(
+        () -> readAhead(attempt, few),
+        read -> {
+          unreadBytes.addAndGet(-bytes);
+          consider(from, read, true);
+        },
+        few);
   }
 
   private WriteAttempt readAhead(WriteAttempt attempt, boolean few) {
@@ -70,7 +94,7 @@ public final class Admissions {
     return attempt;
   }
 
-  private void consider(Address from, WriteAttempt attempt) {
+  private void consider(Address from, WriteAttempt attempt, boolean hasRoom) {
     host.parts.maps().heard(from, attempt.mapVersion());
     boolean remembered =
         attempt.boot() == host.self.bootId()
@@ -78,23 +102,31 @@ public final class Admissions {
     if (attempt.parts().isEmpty() || !remembered) {
       reply(from, attempt.attempt(), List.of());
     } else if (expiries.putIfAbsent(attempt.attempt(), attempt.expiresNanos()) == null) {
-      var declined = new ArrayList<Verdict>();
-      parked.listen();
-      for (Part part : attempt.parts()) {
-        Obstacle obstacle = admit(from, attempt, part);
-        if (obstacle == Obstacle.UNEVEN) {
-          parked.add(new Waiting(from, attempt, part));
-        } else if (obstacle != null) {
-          declined.add(new Verdict.Declined(part.request(), obstacle));
+      for (Part sent : attempt.parts()) {
+        Part part = kept.restore(sent);
+        if (!hasRoom || !kept.hasRoomFor(sent)) {
+          decline(from, attempt.attempt(), sent, Obstacle.OVERLOADED);
+        } else if (part == null) {
+          decline(from, attempt.attempt(), sent, Obstacle.INCOMPLETE);
+        } else {
+          parked.offer(new Offer(from, attempt.withoutParts(), part), rank(attempt, part));
         }
-      }
-      if (!declined.isEmpty()) {
-        reply(from, attempt.attempt(), declined);
       }
     }
   }
 
-  private @Nullable Obstacle admit(Address from, WriteAttempt attempt, Part part) {
+  private Placer.Rank rank(WriteAttempt attempt, Part part) {
+    WriteOp.Arrival arrival = part.ops().isEmpty() ? null : part.ops().getFirst().arrival();
+    return new Placer.Rank(
+        part.bulk(), host.now() - (arrival == null ? 0 : attempt.sentNanos() - arrival.nanos()));
+  }
+
+  private void decline(Address from, RequestId attempt, Part part, Obstacle obstacle) {
+    reply(from, attempt, List.of(new Verdict.Declined(part.request(), obstacle)));
+  }
+
+  private @Nullable Obstacle admit(
+      Address from, WriteAttempt attempt, Part part, Placer.Waiter waiter) {
     Leader leader = leaders.apply(part.group());
     if (leader == null) {
       return Obstacle.NOT_LEADER;
@@ -106,7 +138,7 @@ public final class Admissions {
     Consumer<Verdict> router = verdict -> reply(from, number, List.of(verdict));
     Receipt receipt = leader.member.log().receipt(part.request());
     if (receipt == null && part.stage() != Stage.WITHDRAWN) {
-      return admitNew(leader, attempt, part, router);
+      return admitNew(leader, attempt, part, waiter, router);
     }
     if (receipt == null ? !leader.admits() : !leader.writable()) {
       return Obstacle.TOO_FEW_REPLICAS;
@@ -120,7 +152,11 @@ public final class Admissions {
   }
 
   private @Nullable Obstacle admitNew(
-      Leader leader, WriteAttempt attempt, Part part, Consumer<Verdict> router) {
+      Leader leader,
+      WriteAttempt attempt,
+      Part part,
+      Placer.Waiter waiter,
+      Consumer<Verdict> router) {
     int[] candidates = leader.moves().candidates();
     Obstacle obstacle =
         candidates.length == 0 ? Obstacle.TOO_FEW_REPLICAS : obstacle(leader, attempt, part);
@@ -133,7 +169,7 @@ public final class Admissions {
     } else if (part.isBarrier()) {
       obstacle = raiseBarrier(leader, part, dates, router);
     } else {
-      obstacle = log(leader, new Sequencer(leader, candidates, part, dates), router);
+      obstacle = log(leader, part, new Sequencer(leader, candidates, part, dates, waiter), router);
     }
     if (obstacle == Obstacle.OVERTAKEN || (obstacle == Obstacle.VAGUE && !part.isBarrier())) {
       leader.retries.keep(part, host.now());
@@ -143,9 +179,10 @@ public final class Admissions {
     return obstacle;
   }
 
-  private static @Nullable Obstacle log(
-      Leader leader, Sequencer sequencer, Consumer<Verdict> router) {
+  private @Nullable Obstacle log(
+      Leader leader, Part part, Sequencer sequencer, Consumer<Verdict> router) {
     Receipt receipt = sequencer.log();
+    kept.keepUndecided(part, receipt == null ? List.of() : receipt.items(), host.now());
     if (receipt == null) {
       return sequencer.obstacle();
     }
@@ -214,44 +251,32 @@ public final class Admissions {
         .send(to, new WriteReply(attempt, host.self, host.now(), host.map.version(), verdicts));
   }
 
-  /** A part that waits for its placer. Each try checks everything again, its expiry included. */
-  private final class Waiting implements Parked.Waiter {
+  /** Each try at a part checks everything again, its expiry included. */
+  private final class Offer implements Parked.Attempt {
     private final Address from;
     private final WriteAttempt attempt;
     private final Part part;
 
-    Waiting(Address from, WriteAttempt attempt, Part part) {
+    Offer(Address from, WriteAttempt attempt, Part part) {
       this.from = from;
       this.attempt = attempt;
       this.part = part;
     }
 
     @Override
-    public boolean bulk() {
-      return part.bulk();
+    public @Nullable Obstacle admit(Placer.Waiter waiter) {
+      return Admissions.this.admit(from, attempt, part, waiter);
     }
 
     @Override
-    public boolean tryAgain() {
-      Obstacle obstacle = admit(from, attempt, part);
-      if (obstacle != null && obstacle != Obstacle.UNEVEN) {
-        decline(obstacle);
-      }
-      return obstacle != Obstacle.UNEVEN;
-    }
-
-    @Override
-    public void giveUp() {
-      decline(Obstacle.UNEVEN);
-    }
-
-    private void decline(Obstacle obstacle) {
-      reply(from, attempt.attempt(), List.of(new Verdict.Declined(part.request(), obstacle)));
+    public void decline(Obstacle obstacle) {
+      Admissions.this.decline(from, attempt.attempt(), part, obstacle);
     }
   }
 
   public void tick() {
-    parked.retry();
+    parked.expire();
+    kept.forgetOld(host.now());
     while (!expiries.isEmpty()
         && host.now() - expiries.firstEntry().getValue() > Timing.ATTEMPT_MEMORY) {
       expiries.pollFirstEntry();

@@ -1,75 +1,104 @@
 package io.evenkeel.replication.log;
 
+import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.Loop;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The parts whose first write the placer has told to wait. They stay at the leader and are tried
- * again the moment that there may be room, which is far sooner than their routers could.
+ * The parts that the placer has told to wait. They stay at the leader, and cost nothing until the
+ * placer wakes one or its attempt runs out.
  */
 final class Parked {
-
   /** One attempt at one part. */
-  interface Waiter {
-    /** Whether its request has many writes. Small requests are tried first. */
-    boolean bulk();
+  interface Attempt {
+    /** Returns null if it is admitted, and {@link Obstacle#UNEVEN} if it is to wait. */
+    @Nullable Obstacle admit(Placer.Waiter waiter);
 
-    /** Returns false if it must still wait. */
-    boolean tryAgain();
-
-    void giveUp();
+    void decline(Obstacle obstacle);
   }
 
-  private record Entry(Waiter waiter, long sinceNanos) {}
-
   private final Loop loop;
-  private final List<Entry> entries = new ArrayList<>();
 
-  /** Whether there are parts, and no retry is on its way to the loop. */
-  private final AtomicBoolean wakeable = new AtomicBoolean();
+  /** Oldest first. */
+  private final SequencedSet<Entry> entries = new LinkedHashSet<>();
 
   Parked(Loop loop) {
     this.loop = loop;
   }
 
-  /** Call it on the loop before a part is tried, so that a wake during the try is not lost. */
-  void listen() {
-    wakeable.set(true);
+  /** Admits, declines or parks it. */
+  void offer(Attempt attempt, Placer.Rank rank) {
+    new Entry(attempt, rank).tryNow();
   }
 
-  void add(Waiter waiter) {
-    entries.add(new Entry(waiter, loop.nowNanos()));
-  }
-
-  /** Tries parts again. Any thread may call it. */
-  void wake() {
-    if (wakeable.compareAndSet(true, false)) {
-      loop.execute(this::retry);
+  /**
+   * Declines those that have waited too long for their routers to be sure that clients still do.
+   */
+  void expire() {
+    while (!entries.isEmpty()
+        && loop.nowNanos() - entries.getFirst().sinceNanos >= Timing.LONGEST_PARKING) {
+      entries.getFirst().end(Obstacle.UNEVEN);
     }
   }
 
-  /** Call it at each tick too, to notice overdue parts and whatever else has changed for them. */
-  void retry() {
-    if (entries.isEmpty()) {
-      return;
-    }
-    listen();
-    entries.sort(Comparator.comparing(entry -> entry.waiter.bulk()));
-    entries.removeIf(this::ends);
-  }
+  private final class Entry {
+    final long sinceNanos = loop.nowNanos();
+    private final Attempt attempt;
+    private final Placer.Rank rank;
+    private volatile @Nullable Try current;
 
-  private boolean ends(Entry entry) {
-    if (entry.waiter.tryAgain()) {
-      return true;
+    Entry(Attempt attempt, Placer.Rank rank) {
+      this.attempt = attempt;
+      this.rank = rank;
     }
-    boolean overdue = loop.nowNanos() - entry.sinceNanos >= Timing.LONGEST_PARKING;
-    if (overdue) {
-      entry.waiter.giveUp();
+
+    void tryNow() {
+      var next = new Try();
+      current = next;
+      Obstacle obstacle = attempt.admit(next);
+      if (obstacle == Obstacle.UNEVEN) {
+        entries.add(this);
+      } else {
+        end(obstacle);
+      }
     }
-    return overdue;
+
+    void end(@Nullable Obstacle obstacle) {
+      current = null;
+      entries.remove(this);
+      if (obstacle != null) {
+        attempt.decline(obstacle);
+      }
+    }
+
+    private final class Try implements Placer.Waiter {
+      @Override
+      public Placer.Rank rank() {
+        return rank;
+      }
+
+      @Override
+      public boolean isOver() {
+        return !equals(current);
+      }
+
+      @Override
+      public CompletableFuture<Void> wake() {
+        var tried = new CompletableFuture<Void>();
+        loop.execute(
+            () -> {
+              if (!isOver()) {
+                tryNow();
+              }
+              tried.complete(null);
+            });
+        return tried;
+      }
+    }
   }
 }

@@ -29,11 +29,14 @@ final class Sequencer {
   /** Reading the listings that are replaced must not hold up the heartbeats. */
   static final int MOST_REPLACED_BYTES = 512 << 10;
 
+  private static final int MOST_PREVIEWED = 512;
+
   private final Member member;
   private final Leader leader;
   private final int[] candidates;
   private final Part part;
   private final Dates dates;
+  private final Placer.Waiter waiter;
   private final Map<String, Listing> written = new HashMap<>();
   private final List<Edit> edits = new ArrayList<>();
   private final List<byte[]> analyses = new ArrayList<>();
@@ -47,7 +50,8 @@ final class Sequencer {
   private long replacedBytes;
   private Marks marks;
 
-  Sequencer(Leader leader, int[] candidates, Part part, Dates dates) {
+  Sequencer(Leader leader, int[] candidates, Part part, Dates dates, Placer.Waiter waiter) {
+    this.waiter = waiter;
     this.part = part;
     this.dates = dates;
     member = leader.member;
@@ -177,12 +181,12 @@ final class Sequencer {
   }
 
   /** It stops at an id that comes a second time, since what that replaces is not stored yet. */
-  private List<Placer.Step> preview(WriteOp first, List<WriteOp> following, int most) {
+  private List<Placer.Step> preview(WriteOp first, List<WriteOp> following) {
     var steps = new ArrayList<Placer.Step>();
     var ids = new HashSet<>(List.of(first.id()));
     long bytes = 0;
     for (WriteOp op : following) {
-      if (steps.size() >= most
+      if (steps.size() >= MOST_PREVIEWED
           || passedOver.contains(op.id())
           || late.contains(op.chain())
           || bytes >= MOST_REPLACED_BYTES
@@ -223,7 +227,8 @@ final class Sequencer {
                 candidates,
                 step,
                 following,
-                most -> preview(op, following, most)));
+                () -> preview(op, following),
+                waiter));
     if (server == Placer.PASS_OVER) {
       passedOver.add(op.id());
     }

@@ -6,10 +6,12 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.placement.claims.Protocol.Ask;
 import io.evenkeel.placement.claims.Protocol.Cancel;
 import io.evenkeel.placement.claims.Protocol.Item;
+import io.evenkeel.placement.claims.Protocol.Room;
 import io.evenkeel.placement.claims.Protocol.Subject;
 import io.evenkeel.placement.limits.Claim;
 import io.evenkeel.placement.limits.Dealer;
 import io.evenkeel.placement.limits.Ledger;
+import io.evenkeel.placement.limits.Round;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.runtime.Address;
@@ -21,6 +23,7 @@ import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,16 +35,32 @@ class DeskTest {
   private final SimNode node = world.boot(new Address("server", 1));
   private final Calls calls = node.calls();
   private int count = 39;
-  private long round;
+  private long rounds;
+  private final List<List<Long>> announced = new ArrayList<>();
   private final Desk desk =
-      new Desk(node, new Ledger(new OneWord()), () -> true, () -> node.execute(this::census));
+      new Desk(
+          0, node, node, new Ledger(new OneWord()), () -> true, () -> node.execute(this::census));
 
   DeskTest() {
-    desk.serve(calls, node);
+    desk.serve(calls);
+    node.listen(Room.class, node, (_, room) -> announced.add(room.needs()));
+    desk.startAfresh();
   }
 
   @Test
-  void claimsWaitForADealAndShareOneRoomWhoeverAsks() {
+  void aLeaderThatWasRefusedIsToldOnceAndOnlyWhenThereIsRoom() {
+    granted(1, 2, 3, 4);
+    census();
+    world.runFor(Duration.ofMillis(100));
+    assertThat(announced).isEmpty();
+
+    node.send(node.self(), new Cancel(List.of(1L, 2L)));
+    world.runFor(Duration.ofMillis(100));
+    assertThat(announced).containsExactly(List.of(7L));
+  }
+
+  @Test
+  void claimsShareOneRoomWhoeverAsks() {
     assertThat(granted(1)).containsExactly(1L);
     assertThat(granted(2, 3)).containsExactly(2L);
   }
@@ -60,6 +79,7 @@ class DeskTest {
     assertThat(granted(3, 4)).containsExactly(3L);
 
     world.runFor(Duration.ofSeconds(11));
+    census();
     assertThat(granted(5, 6)).containsExactly(5L, 6L);
   }
 
@@ -82,6 +102,7 @@ class DeskTest {
     desk.landed(0, List.of(new Change(null, listing)), counted);
     node.send(node.self(), new Cancel(List.of(1L)));
     world.runFor(Duration.ofSeconds(11));
+    census();
     assertThat(granted(2, 3)).containsExactly(2L);
 
     counted.complete(null);
@@ -95,14 +116,15 @@ class DeskTest {
         Arrays.stream(tickets)
             .mapToObj(n -> new Item(n, new Subject(1, n, -1, false), Claim.gaining(new long[] {7})))
             .toList();
-    var answer = calls.call(node.self(), new Ask(items), Duration.ofSeconds(1));
+    var answer = calls.call(node.self(), new Ask(node.self(), items), Duration.ofSeconds(1));
     world.runFor(Duration.ofSeconds(1));
     return answer.join().granted();
   }
 
   private void census() {
     SteeredWords list = SteeredWords.NONE;
-    var stake = desk.stake(++round, 0, list, ClusterMap.EMPTY);
+    var round = new Round(0, ++rounds);
+    var stake = desk.stake(round, list, ClusterMap.EMPTY);
     desk.take(new Dealer(stake, list, Means.NONE, round).deal(List.of()), list);
   }
 

@@ -16,8 +16,10 @@ import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Replica;
 import io.evenkeel.placement.census.Answers;
+import io.evenkeel.placement.census.CensusRequests;
 import io.evenkeel.placement.census.Questions;
 import io.evenkeel.placement.claims.Desk;
+import io.evenkeel.placement.limits.Round;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.steering.Means;
@@ -327,8 +329,13 @@ class ShareCounterTest {
                     CompletableFuture.<Questions.Counted>failedFuture(
                         new IllegalStateException("no counts here")),
                 (first, _) -> first));
-    var desk = new Desk(loop, counter.ledger(), () -> counter.exact().isDone(), () -> {});
-    var leading = new Answers.Leading(() -> 0, () -> 0, List::of);
+    var desk = new Desk(0, loop, loop, counter.ledger(), () -> counter.exact().isDone(), () -> {});
+    var leading =
+        new Answers.Leading(
+            () -> 0,
+            () -> 0,
+            () -> Questions.Waiting.NONE,
+            new CensusRequests(loop, trees.get(self), maps, loop));
     new Answers(self, loop, maps, new Loads(self), counter, desk, leading, _ -> {})
         .registerWith(trees.get(self));
     return trees.get(self);
@@ -342,7 +349,9 @@ class ShareCounterTest {
     var words = Questions.Revision.between(SteeredWords.NONE, SteeredWords.NONE);
     var gathered =
         tree.gather(
-            new Questions.Count(words, maps.current().version(), round), Duration.ofSeconds(3));
+            new Questions.Count(
+                words, maps.current().version(), round == 0 ? null : new Round(0, round)),
+            Duration.ofSeconds(3));
     assertThat(world.runUntil(gathered::isDone, Duration.ofSeconds(30))).isTrue();
     return gathered.join();
   }

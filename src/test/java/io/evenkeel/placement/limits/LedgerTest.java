@@ -1,6 +1,7 @@
 package io.evenkeel.placement.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -8,6 +9,7 @@ import io.evenkeel.schema.WordKeys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {
@@ -48,7 +50,16 @@ class LedgerTest {
     var words = new SteeredWords(new long[] {SteeredWords.EVERY_LISTING, 1, 2, WordKeys.of(1, 1)});
     var stake =
         new Stake(
-            1, new long[] {90, 50, 2, 40}, new int[4], new int[0], 0, 0, List.of(), List.of());
+            1,
+            new long[] {90, 50, 2, 40},
+            new long[4],
+            new int[4],
+            new int[4],
+            new byte[4],
+            new int[0],
+            0,
+            0,
+            List.of());
 
     assertThat(stake.without(words, new int[] {3, 0}).leastSums()).containsExactly(90, 47, 0, 40);
   }
@@ -110,7 +121,7 @@ class LedgerTest {
     servers.census(0); // The first left it some of the credit that it had before it was listed.
 
     assertThat(servers.ledgers.get(0).claim(GAIN)).containsExactly(1L);
-    assertThat(servers.ledgers.get(1).claim(LOSS)).containsExactly(1L);
+    assertThat(servers.ledgers.get(1).claim(LOSS)).containsExactly(Needs.toLose(1));
     assertThat(servers.claimAll(1, GAIN)).isPositive();
   }
 
@@ -161,15 +172,48 @@ class LedgerTest {
   }
 
   @Test
-  void noServerKeepsRoomForAWordThatHasAnAim() {
+  void censusesWhoseDealsNeverComeTakeNoRoomAway() {
     Servers servers = withCounts(700, 700, 700);
     servers.aims = Map.of(1L, new Aim(Aim.NOBODY, 903, false));
     servers.census(0);
+    for (int missed = 0; missed < 10; missed++) {
+      servers.round++;
+      servers.stake(0, 0);
+    }
 
-    Stake stake = servers.stake(0, 0);
+    assertThat(servers.claimAll(0, GAIN)).isEqualTo(servers.claimAll(1, GAIN)).isGreaterThan(50);
+    assertThat(servers.claimAll(0, LOSS)).isEqualTo(servers.claimAll(1, LOSS)).isGreaterThan(50);
+  }
 
-    assertThat(stake.leastSums()[1]).isEqualTo(700);
-    assertThat(stake.most()[1]).isEqualTo(700);
+  @Test
+  void onALevelClusterEveryWordHasRoomAndCreditWhateverItsRank() {
+    int[] counts = IntStream.range(0, 7_000).map(rank -> 2_300_000 / (rank + 50)).toArray();
+    var servers = new Servers(counts, counts, counts);
+    for (int round = 0; round < 3; round++) {
+      servers.census(0);
+    }
+
+    for (long word = 4_000; word < counts.length; word++) {
+      assertThat(servers.claimAll(0, Claim.gaining(new long[] {word})))
+          .as("room for %d", word)
+          .isGreaterThan(25);
+      assertThat(servers.claimAll(0, Claim.losing(new long[] {word})))
+          .as("credit for %d", word)
+          .isGreaterThan(25);
+    }
+  }
+
+  @Test
+  void aReplacedRootIsNeitherAnsweredNorObeyed() {
+    Servers servers = withCounts(100);
+    Ledger ledger = servers.ledgers.getFirst();
+    Deal old = servers.deal(servers.stake(0, 0));
+    ledger.stake(new Round(1, -5), 0, servers.list, _ -> 0);
+    servers.round++;
+
+    assertThatIllegalStateException().isThrownBy(() -> servers.stake(0, 0));
+    ledger.take(old, servers.list);
+    assertThat(servers.claimAll(0, GAIN)).isZero();
   }
 
   @Test
@@ -207,7 +251,7 @@ class LedgerTest {
     Ledger ledger = servers.ledgers.getFirst();
     ledger.take(deal, servers.list);
     assertThat(servers.claimAll(0, LOSS)).isPositive();
-
+    servers.stake(0, 0);
     ledger.take(deal, servers.list);
     assertThat(servers.claimAll(0, LOSS)).isZero();
   }

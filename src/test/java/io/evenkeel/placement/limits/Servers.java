@@ -33,12 +33,12 @@ final class Servers {
   }
 
   Stake stake(int server, long passed) {
-    return ledgers.get(server).stake(round, server, list, _ -> passed);
+    return ledgers.get(server).stake(new Round(0, round), server, list, _ -> passed);
   }
 
   Deal deal(Stake stakes, Integer... absent) {
     Means means = Means.of(list, new float[list.size()], Set.of()).withAims(aims);
-    return new Dealer(stakes, list, means, round).deal(List.of(absent));
+    return new Dealer(stakes, list, means, new Round(0, round)).deal(List.of(absent));
   }
 
   /** Takes a whole census, in which moves up to that generation have passed. */

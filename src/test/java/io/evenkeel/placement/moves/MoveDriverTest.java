@@ -9,11 +9,13 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.placement.Admitters;
+import io.evenkeel.placement.FakeWaiter;
 import io.evenkeel.placement.claims.Desk;
 import io.evenkeel.placement.claims.Protocol.Answer;
 import io.evenkeel.placement.claims.Protocol.Ask;
 import io.evenkeel.placement.claims.Protocol.Item;
 import io.evenkeel.placement.claims.Protocol.Subject;
+import io.evenkeel.placement.claims.Shortages;
 import io.evenkeel.placement.claims.Tickets;
 import io.evenkeel.placement.limits.Ledger;
 import io.evenkeel.placement.moves.KnownListings.Known;
@@ -61,7 +63,7 @@ class MoveDriverTest {
           analyses::add,
           new Records(),
           new Leaders(counts(9_000, 1), counts(5_000, 1), counts(5_000, 1)).loads,
-          new Tickets(loop.calls(), loop, maps, 1),
+          new Tickets(loop.calls(), loop, maps, new Shortages(loop), 1),
           _ -> {},
           true);
 
@@ -164,7 +166,7 @@ class MoveDriverTest {
   @Test
   void aWriteThatNeedsNoRoomWaitsWhileItsListingIsHeld() {
     MoveDriver driver = evacuating(new Leader(), true);
-    var desk = new Desk(loop, new Ledger(new NoWords()), () -> true, () -> {});
+    var desk = new Desk(0, loop, loop, new Ledger(new NoWords()), () -> true, () -> {});
     Placer placer = Admitters.beside(driver, tools, maps, desk);
     var same =
         new WriteOp(
@@ -179,7 +181,9 @@ class MoveDriverTest {
             false,
             null);
     var step = new Placer.Step(same, 0, version(0, "a", 7, Owner.of(0)), Owner.of(0), 0);
-    var write = new Placer.Write(0, 8, 8, new int[] {1, 2}, step, List.of(), _ -> List.of());
+    var write =
+        new Placer.Write(
+            0, 8, 8, new int[] {1, 2}, step, List.of(), List::of, new FakeWaiter(0, () -> {}));
 
     assertThat(placer.admit(write)).isEqualTo(Placer.WAIT);
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.ClientMessage.Stage;
+import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.RequestId;
@@ -15,9 +16,19 @@ import org.junit.jupiter.api.Test;
 class PendingPartTest {
   private final PendingPart pending =
       new PendingPart(
-          new Part(new RequestId(1, 1), 0, 1, List.of(), List.of(), null, true, Stage.FRESH),
+          new Part(
+              new RequestId(1, 1),
+              0,
+              1,
+              new long[0],
+              List.of(),
+              List.of(),
+              null,
+              true,
+              Stage.FRESH),
           0,
           Permit.ALWAYS,
+          new PendingPart.History(0, Timing.BALANCE_WAIT),
           0);
 
   @Test

@@ -1,0 +1,96 @@
+package io.evenkeel.placement;
+
+import io.evenkeel.placement.Intent.Unplaced;
+import io.evenkeel.placement.claims.Desk;
+import io.evenkeel.placement.claims.Shortages;
+import io.evenkeel.placement.limits.Claim;
+import io.evenkeel.placement.rule.Choice;
+import io.evenkeel.placement.rule.Loads;
+import io.evenkeel.replication.Placer.Waiter;
+import io.evenkeel.store.Owner;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a write the best server that is not known to lack room for it, or parks it. Thread-safe.
+ */
+final class Placing {
+  /** The needs that one server cannot meet. */
+  private record Obstacle(int server, List<Long> needs) {}
+
+  private final Loads loads;
+  private final Choice choice;
+  private final Desk desk;
+  private final Shortages shortages;
+  private final Waits waits;
+
+  Placing(Loads loads, Desk desk, Shortages shortages, Waits waits) {
+    this.loads = loads;
+    this.desk = desk;
+    this.shortages = shortages;
+    this.waits = waits;
+    choice = new Choice(loads);
+  }
+
+  /** Returns null if there is no such server. */
+  @Nullable Intent place(Unplaced write) {
+    int[] open = serversFor(write);
+    int size = 0;
+    for (int server : open) {
+      if (obstacleOn(server, write) == null) {
+        open[size++] = server;
+      }
+    }
+    if (size == 0) {
+      return null;
+    }
+    int server = size == 1 ? open[0] : choice.best(Arrays.copyOf(open, size), write.change());
+    loads.note(write.change());
+    return new Intent(
+        write,
+        server,
+        claimsOn(server, write),
+        loads.charge(write.group(), server, write.change()));
+  }
+
+  /** Has the write wait under one need for each server that it could go to. */
+  void park(Unplaced write, Waiter waiter) {
+    var needs = new LinkedHashSet<Long>();
+    for (int server : serversFor(write)) {
+      Obstacle obstacle = obstacleOn(server, write);
+      if (obstacle == null) {
+        var _ = waiter.wake();
+        return;
+      }
+      shortages.await(obstacle.server, obstacle.needs.getFirst(), waiter);
+      needs.addAll(obstacle.needs);
+    }
+    waits.held(write.step().idHash(), needs);
+  }
+
+  private static int[] serversFor(Unplaced write) {
+    Owner kept = write.step().kept();
+    return kept == null ? write.candidates().clone() : new int[] {kept.server()};
+  }
+
+  private @Nullable Obstacle obstacleOn(int server, Unplaced write) {
+    for (var claim : claimsOn(server, write).entrySet()) {
+      List<Long> unmet = shortages.unmet(claim.getKey(), claim.getValue());
+      if (!unmet.isEmpty()) {
+        return new Obstacle(claim.getKey(), unmet);
+      }
+    }
+    return null;
+  }
+
+  private Map<Integer, Claim> claimsOn(int server, Unplaced write) {
+    Owner owner = write.step().ownerOn(server);
+    Map<Integer, Claim> claims =
+        write.change().claims(owner, desk.hasPassed(write.group(), owner.generation()));
+    claims.keySet().removeIf(each -> !loads.binds(each));
+    return claims;
+  }
+}
