@@ -29,8 +29,29 @@ public record Listing(
     Owner owner,
     @Since(5) Stamps stamps) {
 
-  public Listing {
-    stamps = requireNonNullElse(stamps, Stamps.NONE);
+  public Listing(
+      long indexId,
+      long hash,
+      String id,
+      byte @Nullable [] source,
+      long version,
+      boolean external,
+      long seqNo,
+      long term,
+      int mappingVersion,
+      Owner owner,
+      Stamps stamps) {
+    this.indexId = indexId;
+    this.hash = hash;
+    this.id = id;
+    this.source = source;
+    this.version = version;
+    this.external = external;
+    this.seqNo = seqNo;
+    this.term = term;
+    this.mappingVersion = mappingVersion;
+    this.owner = owner;
+    this.stamps = requireNonNullElse(stamps, Stamps.NONE);
   }
 
   /** A listing that no leader has logged. */
