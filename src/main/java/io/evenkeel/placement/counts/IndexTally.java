@@ -26,7 +26,7 @@ import org.apache.lucene.util.IntsRef;
  * result is that of analysing each listing, at about a fiftieth of the cost. No word may be removed
  * from the counts while it is in use.
  */
-final class IndexTally implements AutoCloseable {
+final class IndexTally implements GroupTally {
   private static final long MET_BYTES = 3 * Integer.BYTES;
 
   /**
@@ -84,8 +84,8 @@ final class IndexTally implements AutoCloseable {
     }
   }
 
-  /** Adds an index's listings that have those roles to a group's counts, and returns how many. */
-  int add(int group, List<LiveSegment> segments, Schema schema, Predicate<Role> served) {
+  @Override
+  public int add(int group, List<LiveSegment> segments, Schema schema, Predicate<Role> served) {
     listings = 0;
     metEnd = 0;
     Function<Segment, Level> levelOf = segment -> levelOf(segment, schema);

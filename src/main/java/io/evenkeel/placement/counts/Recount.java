@@ -17,7 +17,7 @@ import java.util.Objects;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /** One attempt to take some groups' counts from the search indexes, as of one map. */
-record Recount(int self, ClusterMap map, RecordReader records, IndexTally tally) {
+record Recount(int self, ClusterMap map, RecordReader records, GroupTally tally) {
   /**
    * Counts each of the groups that every index has caught up with, and returns those. It waits
    * until all of them are reconciled, since a tally first has to learn the segments' terms, and

@@ -57,6 +57,11 @@ public final class ShareCounter implements Ledger.Counts {
   /** Lends out the search indexes, by id. */
   public interface Holdings {
     void read(Consumer<Map<Long, HeldListings>> reading);
+
+    /** Opens what adds their words to the counts. */
+    default GroupTally tally(WordCounts counts, Scratch scratch) {
+      return new IndexTally(counts, scratch);
+    }
   }
 
   private final int self;
@@ -430,7 +435,7 @@ public final class ShareCounter implements Ledger.Counts {
     var waiting = new LinkedHashMap<Integer, Share>();
     toRecount.forEach(group -> waiting.put(group, shareOf(group)));
     var done = new ArrayList<Integer>();
-    try (var tally = new IndexTally(counts, scratch)) {
+    try (var tally = holdings.tally(counts, scratch)) {
       var recount = new Recount(self, counted, records, tally);
       holdings.read(lent -> done.addAll(recount.count(waiting, lent)));
     } catch (StoreException | InternalError failure) {

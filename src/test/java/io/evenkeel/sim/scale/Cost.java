@@ -1,0 +1,73 @@
+package io.evenkeel.sim.scale;
+
+/**
+ * Every cost and delay that the scale simulator assumes, in microseconds. "The run" is that of 288
+ * servers on virtual machines, and "the profile" that of writes on six servers. Both are in
+ * journal/scale-simulator.md. A fitted figure was chosen to match them, and not measured by itself.
+ */
+public enum Cost {
+  /** A thousand of the product's {@link Steps}, with garbage collection. Fitted to the profile. */
+  THOUSAND_STEPS(0.5),
+  /** Waking an idle thread. Fitted: a lone message cost a router 120 µs in the run. */
+  WAKE_UP(25),
+  /** The network thread's write or read of what travels together, with TLS. Fitted likewise. */
+  PACKET(20),
+  /** The same, for each kB. The profile: 131 µs for the 50 kB that a loaded listing moves. */
+  NETWORK_KB(2),
+  /** The machine's tunnel, at each end. The run: 0.55 cores more for three relays' messages. */
+  TUNNEL_PACKET(25),
+  /** The same, for each kB. An estimate. */
+  TUNNEL_KB(2),
+  /** Not CPU: one way between machines. The run's round trips took 3 ms. */
+  WIRE(1_400),
+
+  /** One plan on a server's own 50,000 listings. The run: 60 µs, with decoding and sending. */
+  SEARCH(48),
+  /** Opening a view for a frame, with cold caches. Fitted: framing took 0.17 cores in the run. */
+  FRAME(400),
+  /** What covering adds to a plan, in hundredths of {@link #SEARCH}. From journal/forecast.md. */
+  COVER_PERCENT(25),
+  /** What each covered share adds to that. From journal/forecast.md. */
+  COVERED_SHARE_PERCENT(4),
+  /** Adding one copy of a listing to a delta. The profile: 152 µs for three. */
+  INDEX_LISTING(51),
+  /** Folding it, in the background. The profile: 283 µs for three. */
+  FOLD_LISTING(94),
+  /** Analysing a listing. The profile: 43 µs on a warm thread. */
+  ANALYSE_LISTING(43),
+
+  /** Reading one key. An estimate. */
+  DISK_GET(40),
+  /** Reading the next row of a scan. An estimate. */
+  DISK_ROW(8),
+  /** Writing a batch. The profile: a lone write's two batches and sync take 630 µs a copy. */
+  DISK_BATCH(100),
+  /** A sync's CPU, from the same figure. */
+  DISK_SYNC(340),
+  /** Each kB written. The profile: 42 µs for a loaded copy's log entry and record. */
+  DISK_KB(6),
+  /** Not CPU: the wait for a sync. An estimate. */
+  DISK_SYNC_WAIT(2_000),
+
+  /** A router's HTTP and rendering for a search. From journal/router-cpu.md, rounded up. */
+  HTTP_SEARCH(150),
+  /** A router's HTTP and checking for a write. The profile: 91 µs. */
+  HTTP_WRITE(91),
+
+  /** Not CPU: how long a thread keeps a core that others want. Linux's default. */
+  TIME_SLICE(3_000),
+  /** Of each second of a core, what the host takes. The run: 0.37 of four cores. */
+  STOLEN(92_000),
+  /** Not CPU: the mean time for which a whole machine stops. From journal/forecast.md. */
+  STALL(10_000),
+  /** Not CPU: the mean time between those stops. From journal/forecast.md. */
+  STALL_GAP(2_000_000),
+  /** The deviation of machines' speeds, in hundredths. Fitted to the run. */
+  SPEED_SPREAD_PERCENT(14);
+
+  final double usual;
+
+  Cost(double usual) {
+    this.usual = usual;
+  }
+}

@@ -1,0 +1,111 @@
+package io.evenkeel.sim.scale;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Health;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Takes a step's figures from the cluster: its evictions, messages, bytes and work. */
+final class Meter {
+  private static final Duration POLL = Duration.ofMillis(10);
+
+  private final ScaleCluster cluster;
+  private final Set<Integer> evicted = new HashSet<>();
+  private ClusterMap seen;
+  private long firstVersion;
+
+  Meter(ScaleCluster cluster) {
+    this.cluster = cluster;
+    seen = cluster.map();
+    restart();
+    watchMap();
+  }
+
+  /** Notes the servers that leave an in-sync set although they are members and not cut off. */
+  private void watchMap() {
+    ClusterMap map = cluster.map();
+    for (Group group : map.groupsChangedSince(seen)) {
+      seen.group(group.id()).inSyncServers().stream()
+          .filter(id -> group.members().contains(id) && !group.inSyncServers().contains(id))
+          .filter(id -> !isCutOff(map.server(id).machine()))
+          .forEach(evicted::add);
+    }
+    seen = map;
+    cluster.world.after(POLL, this::watchMap);
+  }
+
+  private boolean isCutOff(String machine) {
+    return cluster.serverMachines.stream()
+        .anyMatch(each -> each.cutOff && each.name.equals(machine));
+  }
+
+  /** Adds its figures, and starts again. */
+  void moveTo(Map<String, Double> figures, double seconds) {
+    figures.put("map wrongly-evicted", (double) evicted.size());
+    figures.put("map versions", (double) (seen.version() - firstVersion));
+    figures.put("map whole-groups", (double) Health.of(seen, 0).wholeGroups());
+    figures.put(
+        "map shares-to-move",
+        seen.groups().stream().mapToDouble(group -> group.leavingOwners().size()).sum());
+    for (String role : List.of("server", "router", "coordinator")) {
+      var nodes = new Role(role, figures, seconds);
+      nodes.add("messages/s", port -> port.traffic, traffic -> (double) traffic.messages);
+      nodes.add("kB/s", port -> port.traffic, traffic -> traffic.bytes / 1e3);
+      nodes.add("cpu-ms/s", port -> port.node.pools, pool -> pool.busyNanos / 1e6);
+    }
+    var tunnels =
+        cluster.serverMachines.stream()
+            .mapToDouble(machine -> machine.tunnel.busyNanos / 1e6 / seconds)
+            .summaryStatistics();
+    figures.put("tunnel cpu-ms/s", tunnels.getAverage());
+    figures.put("tunnel most-cpu-ms/s", tunnels.getMax());
+    restart();
+  }
+
+  private void restart() {
+    evicted.clear();
+    firstVersion = seen.version();
+    for (Port port : cluster.ports) {
+      port.traffic.clear();
+      port.node.pools.values().forEach(pool -> pool.busyNanos = 0);
+      port.node.machine.tunnel.busyNanos = 0;
+    }
+  }
+
+  /** The nodes of one role. */
+  private final class Role {
+    private final String name;
+    private final Map<String, Double> figures;
+    private final double seconds;
+    private final List<Port> ports;
+
+    Role(String name, Map<String, Double> figures, double seconds) {
+      this.name = name;
+      this.figures = figures;
+      this.seconds = seconds;
+      ports = cluster.ports.stream().filter(port -> port.self().host().startsWith(name)).toList();
+    }
+
+    /** Adds the mean node's rate, the busiest node's, and the mean of each type. */
+    <T> void add(String unit, Function<Port, Map<String, T>> byType, Function<T, Double> amount) {
+      var means = new TreeMap<String, Double>();
+      for (Port port : ports) {
+        double total = 0;
+        for (var each : byType.apply(port).entrySet()) {
+          double rate = amount.apply(each.getValue()) / seconds;
+          total += rate;
+          means.merge(each.getKey(), rate / ports.size(), Double::sum);
+        }
+        figures.merge(name + " " + unit, total / ports.size(), Double::sum);
+        figures.merge(name + " most-" + unit, total, Math::max);
+      }
+      means.forEach((type, mean) -> figures.put(name + " " + unit + " " + type, mean));
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.evenkeel.sim.scale;
+
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Message;
+import io.evenkeel.runtime.MessageTypes;
+import io.evenkeel.runtime.Receivers;
+import io.evenkeel.wire.ByteWriter;
+import io.evenkeel.wire.Codec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A node's end of the network, with the costs of the real one. Messages to one peer that wait for
+ * the network thread together make one packet. Packets arrive in order, unless a machine is cut
+ * off.
+ */
+final class Port extends Receivers {
+  private static final Codec<Message> MESSAGES = Codec.of(Message.class);
+
+  /** Messages and their bytes, sent plus received. */
+  static final class Traffic {
+    long messages;
+    long bytes;
+  }
+
+  /** What all the ports of a cluster share. */
+  static final class Switch {
+    private final Map<Address, Port> ports = new HashMap<>();
+    private final ByteWriter buffer = new ByteWriter();
+    private Sized last;
+
+    /** Charges for encoding. A message that goes to many peers is really encoded only once. */
+    private Sized encode(Message message) {
+      @SuppressWarnings("ReferenceEquality")
+      boolean repeated = last != null && last.message == message;
+      if (repeated) {
+        Steps.count += last.steps;
+      } else {
+        long before = Steps.count;
+        buffer.clear();
+        MESSAGES.write(buffer, message);
+        long steps = Steps.count - before;
+        last = new Sized(message, MessageTypes.of(message), buffer.size(), steps);
+      }
+      return last;
+    }
+  }
+
+  /** Decoding is taken to need as many steps as encoding did. */
+  private record Sized(Message message, String type, int bytes, long steps) {}
+
+  private record Connection(Address peer, boolean bulky) {}
+
+  final Node node;
+
+  /** By type of message. */
+  final Map<String, Traffic> traffic = new HashMap<>();
+
+  private final Switch network;
+  private final Address address;
+  private final Scheduler scheduler;
+  private final Pool thread;
+  private final Map<Connection, List<Sized>> unsent = new HashMap<>();
+
+  Port(Switch network, Address address, Node node) {
+    this.network = network;
+    this.address = address;
+    this.node = node;
+    scheduler = node.machine.scheduler;
+    thread = node.pool("network", 1);
+    network.ports.put(address, this);
+  }
+
+  @Override
+  public Address self() {
+    return address;
+  }
+
+  @Override
+  public void send(Address to, Message message) {
+    if (to.equals(address)) {
+      thread.execute(() -> deliver(address, message));
+    } else {
+      Sized sized = network.encode(message);
+      count(sized);
+      var connection = new Connection(to, message.bulky());
+      scheduler.afterTask(() -> queue(connection, sized));
+    }
+  }
+
+  private void queue(Connection connection, Sized message) {
+    List<Sized> packet = unsent.computeIfAbsent(connection, _ -> new ArrayList<>(2));
+    packet.add(message);
+    if (packet.size() == 1) {
+      thread.execute(() -> write(network.ports.get(connection.peer), unsent.remove(connection)));
+    }
+  }
+
+  private void write(Port peer, List<Sized> packet) {
+    double kilobytes = kilobytes(packet);
+    scheduler.charge(Cost.PACKET, 1);
+    scheduler.charge(Cost.NETWORK_KB, kilobytes);
+    Machine here = node.machine;
+    Machine there = peer.node.machine;
+    Runnable read = () -> peer.read(address, packet);
+    if (here.equals(there)) {
+      scheduler.afterTask(read);
+    } else if (!here.cutOff && !there.cutOff) {
+      Runnable arrive = () -> tunnel(there, kilobytes, read);
+      tunnel(here, kilobytes, () -> scheduler.after(scheduler.nanos(Cost.WIRE), arrive));
+    }
+  }
+
+  private static double kilobytes(List<Sized> packet) {
+    long bytes = 0;
+    for (Sized each : packet) {
+      bytes += each.bytes;
+    }
+    return bytes / 1e3;
+  }
+
+  private void tunnel(Machine machine, double kilobytes, Runnable then) {
+    machine.tunnel.execute(
+        () -> {
+          scheduler.charge(Cost.TUNNEL_PACKET, 1);
+          scheduler.charge(Cost.TUNNEL_KB, kilobytes);
+          scheduler.afterTask(then);
+        });
+  }
+
+  private void read(Address from, List<Sized> packet) {
+    for (Sized each : packet) {
+      thread.execute(
+          () -> {
+            scheduler.charge(Cost.PACKET, 1.0 / packet.size());
+            scheduler.charge(Cost.NETWORK_KB, each.bytes / 1e3);
+            Steps.count += each.steps;
+            count(each);
+            deliver(from, each.message);
+          });
+    }
+  }
+
+  private void count(Sized message) {
+    Traffic ofType = traffic.computeIfAbsent(message.type, _ -> new Traffic());
+    ofType.messages++;
+    ofType.bytes += message.bytes;
+  }
+}

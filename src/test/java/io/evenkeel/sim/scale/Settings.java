@@ -1,0 +1,84 @@
+package io.evenkeel.sim.scale;
+
+import io.evenkeel.config.ClusterConfig.Placement;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** What to simulate. The defaults are those of the measured run on 288 servers. */
+@Command(
+    name = "scale-sim",
+    description = "A LIST has a value for each step, as in 500,4000. Its last value repeats.",
+    showDefaultValues = true,
+    sortOptions = false)
+final class Settings {
+  @Option(names = "--servers")
+  int servers = 288;
+
+  @Option(names = "--routers")
+  int routers = 50;
+
+  @Option(names = "--per-machine", description = "Servers on each machine.")
+  int perMachine = 4;
+
+  @Option(names = "--cores", description = "A machine's cores for each of its servers.")
+  int cores = 1;
+
+  @Option(names = "--listings", description = "How many each server starts with.")
+  int listings = 50_000;
+
+  @Option(names = "--placement", description = "One of ${COMPLETION-CANDIDATES}.")
+  Placement placement = Placement.TWO_CHOICE;
+
+  @Option(names = "--grace", description = "Seconds before a silent server is replaced.")
+  int graceSeconds = 60;
+
+  @Option(names = "--seconds", split = ",", paramLabel = "LIST", description = "A step's length.")
+  List<Integer> seconds = List.of(3);
+
+  @Option(names = "--searches", split = ",", paramLabel = "LIST", description = "Each second.")
+  List<Integer> searches = List.of(0);
+
+  @Option(names = "--writes", split = ",", paramLabel = "LIST", description = "Each second.")
+  List<Integer> writes = List.of(0);
+
+  @Option(
+      names = "--loaders",
+      split = ",",
+      paramLabel = "LIST",
+      description = "Clients that each keep a bulk of 1,000 new listings in flight.")
+  List<Integer> loaders = List.of(0);
+
+  @Option(
+      names = "--lost",
+      split = ",",
+      paramLabel = "LIST",
+      description = "Machines of one zone that are cut off.")
+  List<Integer> lost = List.of(0);
+
+  @Option(names = "--cost", paramLabel = "NAME=MICROS", description = "Changes an entry of Cost.")
+  Map<Cost, Double> costs = new EnumMap<>(Cost.class);
+
+  @Option(names = "--seed")
+  long seed = 1;
+
+  @Option(names = "--by-type", description = "Lists messages by type, and work by thread.")
+  boolean byType;
+
+  @Option(names = "--help", usageHelp = true)
+  boolean help;
+
+  int steps() {
+    return Stream.of(seconds, searches, writes, loaders, lost)
+        .mapToInt(List::size)
+        .max()
+        .orElseThrow();
+  }
+
+  static int at(int step, List<Integer> values) {
+    return values.get(Math.min(step, values.size() - 1));
+  }
+}

@@ -1,0 +1,172 @@
+package io.evenkeel.sim.scale;
+
+import io.evenkeel.index.HeldListings;
+import io.evenkeel.placement.counts.GroupTally;
+import io.evenkeel.placement.counts.Scratch;
+import io.evenkeel.placement.counts.ShareCounter;
+import io.evenkeel.placement.counts.StandInTally;
+import io.evenkeel.placement.counts.WordCounts;
+import io.evenkeel.runtime.Headroom;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.LogPoint;
+import io.evenkeel.store.PreloadedDisk;
+import io.evenkeel.store.RecordReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Follows a record store as the search index does, at its cost, and keeps nothing. */
+final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.Holdings {
+  /** About a second's work. */
+  private static final int MOST_BEHIND = 10_000;
+
+  private static final int RECONCILED_AT_ONCE = 200;
+
+  private static final class Group {
+    long applied;
+    long searchable = NOT_READY;
+    int toReconcile;
+  }
+
+  private final Scheduler scheduler;
+  private final Loop indexer;
+  private final Executor folds;
+  private final Preload preload;
+  private final PreloadedDisk disk;
+  private final RecordReader store;
+  private final Headroom headroom;
+  private final Map<Integer, Group> groups = new TreeMap<>();
+  private final List<Runnable> watchers = new ArrayList<>();
+  private final List<Integer> indexedBefore;
+  private boolean reconciling;
+  private int behind;
+
+  /** The groups that were {@code indexedBefore} cost nothing to open. */
+  StandInIndex(
+      Node node,
+      Preload preload,
+      PreloadedDisk disk,
+      RecordReader store,
+      Headroom headroom,
+      List<Integer> indexedBefore) {
+    this.preload = preload;
+    this.disk = disk;
+    this.store = store;
+    this.headroom = headroom;
+    this.indexedBefore = new ArrayList<>(indexedBefore);
+    scheduler = node.machine.scheduler;
+    indexer = node.loop("indexer");
+    folds = node.backgroundPool("folds", 1);
+  }
+
+  @Override
+  public void applied(int id, LogPoint point, List<Change> changes) {
+    Group group = groups.get(id);
+    behind += changes.size();
+    indexer.execute(
+        () -> {
+          for (Change change : changes) {
+            if (change.after() != null && !change.after().deleted()) {
+              index(1, change.analysis().length > 0);
+            }
+          }
+          behind -= changes.size();
+          group.applied = Math.max(group.applied, point.position());
+          show(group);
+        });
+  }
+
+  private void index(int listings, boolean analysed) {
+    scheduler.charge(Cost.ANALYSE_LISTING, analysed ? 0 : listings);
+    scheduler.charge(Cost.INDEX_LISTING, listings);
+    folds.execute(() -> scheduler.charge(Cost.FOLD_LISTING, listings));
+  }
+
+  private void show(Group group) {
+    group.searchable = group.toReconcile == 0 ? group.applied : NOT_READY;
+    watchers.forEach(Runnable::run);
+  }
+
+  @Override
+  public void reset(int id) {
+    var group = new Group();
+    groups.put(id, group);
+    group.applied = storedPosition(id);
+    if (!indexedBefore.remove(Integer.valueOf(id))) {
+      group.toReconcile = Steps.uncounted(() -> disk.textsOf(id, _ -> true).size());
+    }
+    indexer.execute(() -> show(group));
+    if (!reconciling) {
+      reconciling = true;
+      indexer.execute(this::reconcile);
+    }
+  }
+
+  /** Rests between slices, for longer on a busy machine. */
+  private void reconcile() {
+    Group group =
+        groups.values().stream().filter(each -> each.toReconcile > 0).findFirst().orElse(null);
+    reconciling = group != null;
+    if (reconciling) {
+      long startNanos = indexer.nowNanos();
+      int listings = Math.min(group.toReconcile, RECONCILED_AT_ONCE);
+      scheduler.charge(Cost.DISK_ROW, listings);
+      index(listings, false);
+      group.toReconcile -= listings;
+      show(group);
+      double restNanos = (indexer.nowNanos() - startNanos) * (1.0 / headroom.part() - 1);
+      indexer.schedule(Duration.ofNanos((long) restNanos), this::reconcile);
+    }
+  }
+
+  private long storedPosition(int group) {
+    try (var scan = store.scan(group, preload.index.id())) {
+      return scan.position();
+    }
+  }
+
+  @Override
+  public long searchablePosition(int id) {
+    Group group = groups.get(id);
+    return group == null ? NOT_READY : group.searchable;
+  }
+
+  @Override
+  public boolean keepsUp() {
+    return behind < MOST_BEHIND;
+  }
+
+  @Override
+  public boolean isFailing() {
+    return false;
+  }
+
+  @Override
+  public void onProgress(Runnable task) {
+    watchers.add(task);
+  }
+
+  /** Gives the store's positions, since that is where {@link #tally} counts. */
+  @Override
+  public void read(Consumer<Map<Long, HeldListings>> reading) {
+    var positions = new HashMap<Integer, Long>();
+    groups.keySet().stream()
+        .filter(id -> searchablePosition(id) != NOT_READY)
+        .forEach(id -> positions.put(id, storedPosition(id)));
+    long indexId = preload.index.id();
+    reading.accept(Map.of(indexId, new HeldListings(indexId, List.of(), positions)));
+  }
+
+  @Override
+  public GroupTally tally(WordCounts counts, Scratch scratch) {
+    return new StandInTally(counts, disk, preload.texts);
+  }
+}

@@ -1,0 +1,74 @@
+package io.evenkeel.sim.scale;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.corpus.Job;
+import io.evenkeel.fanout.ShareIndex;
+import io.evenkeel.index.Share;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.query.result.AnswerWriter;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Charges for searching, and answers with random preloaded listings of the shares that were asked
+ * for. It finds none that has been written to since, and leaves facets empty.
+ */
+record StandInKernel(int self, Scheduler scheduler, Preload preload, RandomGenerator random)
+    implements ShareIndex {
+  /** The deviation of the logarithm of a frame's speed. */
+  private static final double FRAME_SPREAD = 0.3;
+
+  @Override
+  public Snapshot open(long indexId, ClusterMap asOf, List<Share> shares) {
+    scheduler.charge(Cost.FRAME, 1);
+    long covered = shares.stream().filter(share -> share.owner() != self).count();
+    double covering = scheduler.value(Cost.COVER_PERCENT) / 100;
+    double searches = covered < shares.size() ? 1 : covering;
+    if (covered > 0) {
+      searches += covering + covered * scheduler.value(Cost.COVERED_SHARE_PERCENT) / 100;
+    }
+    double luck = StrictMath.exp(FRAME_SPREAD * (random.nextGaussian() - FRAME_SPREAD / 2));
+    return new Opened(this, shares, searches * luck);
+  }
+
+  private void writeHits(Plan plan, List<Share> shares, AnswerWriter answer) {
+    double rank = 0;
+    for (int hits = 0, tries = 0; hits < plan.topN() && tries < 10 * plan.topN(); tries++) {
+      Share share = shares.get(random.nextInt(shares.size()));
+      Preload.Rows rows = preload.of(share.group());
+      int number = rows.size() == 0 ? -1 : rows.number(random.nextInt(rows.size()));
+      if (number >= 0 && !preload.written.get(number)) {
+        // The best of many matches arrive as a Poisson process, the faster for more shares.
+        rank += 1e-6 + random.nextExponential() / shares.size();
+        for (SortKey key : plan.sort()) {
+          answer.sortNumber((long) (1e9 * (key.descending() ? -rank : rank)));
+        }
+        byte[] id = Job.id(number).getBytes(UTF_8);
+        answer.hit(
+            (float) (1 / rank), (long) (1e9 * rank), share.owner(), number, id, 0, id.length);
+        answer.total(1_000L * shares.size());
+        hits++;
+      }
+    }
+  }
+
+  private record Opened(StandInKernel kernel, List<Share> shares, double searches)
+      implements Snapshot {
+    @Override
+    public List<Integer> refused() {
+      return List.of();
+    }
+
+    @Override
+    public void search(Plan plan, AnswerWriter answer) {
+      kernel.scheduler.charge(Cost.SEARCH, searches);
+      kernel.writeHits(plan, shares, answer);
+    }
+
+    @Override
+    public void close() {}
+  }
+}
