@@ -56,7 +56,7 @@ public final class Analyzers {
   private static final List<String> WORD_LISTS =
       List.of("stopwords", "keywords", "articles", "stem_exclusion");
 
-  /** The other lists that one string may give. A synonym rule has commas of its own. */
+  /** The other lists that one string may give. */
   private static final List<String> OTHER_LISTS =
       List.of("filter", "char_filter", "token_chars", "escaped_tags", "mappings");
 
@@ -157,7 +157,10 @@ public final class Analyzers {
     var all = new Options(settings, "analysis", ERROR);
     all.object("char_filter").remaining().forEach(this::charFilter);
     all.object("tokenizer").remaining().forEach(this::tokenizer);
-    all.object("filter").remaining().forEach(name -> step(name, STANDARD));
+    for (String name : all.object("filter").remaining()) {
+      // Only the chains that use it decide which words of a synonym rule are left.
+      var _ = build("filter", name, options -> TokenFilters.step(options, STANDARD, true));
+    }
     for (String name : all.object("analyzer").remaining()) {
       analyzers.put(name, build("analyzer", name, this::defineAnalyzer));
     }
@@ -237,7 +240,7 @@ public final class Analyzers {
     ObjectNode split = StrictJson.newObject().setAll(given);
     given.forEachEntry(
         (key, value) -> {
-          if (value.isTextual() && (WORD_LISTS.contains(key) || OTHER_LISTS.contains(key))) {
+          if (value.isTextual() && isList(key, value.asText())) {
             Stream.of(value.asText().split(",", -1))
                 .map(String::trim)
                 .filter(item -> !item.isEmpty())
@@ -245,6 +248,13 @@ public final class Analyzers {
           }
         });
     return split;
+  }
+
+  /** A synonym rule has commas of its own, but only one arrow. */
+  private static boolean isList(String key, String value) {
+    return key.equals("synonyms")
+        ? value.indexOf("=>") != value.lastIndexOf("=>")
+        : WORD_LISTS.contains(key) || OTHER_LISTS.contains(key);
   }
 
   private Analyzer defineAnalyzer(Options options) {

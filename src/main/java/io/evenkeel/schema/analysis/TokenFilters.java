@@ -44,9 +44,9 @@ final class TokenFilters {
    * Builds a filter.
    *
    * @param before the chain ahead of it, which synonym rules pass through
-   * @param stored whether it is of a stored definition, whose synonyms are always {@code lenient}
+   * @param alwaysLenient whether synonyms are {@code lenient} whatever their options say
    */
-  static Step step(Options options, Analyzer before, boolean stored) {
+  static Step step(Options options, Analyzer before, boolean alwaysLenient) {
     String type = options.text("type");
     return switch (type) {
       case "lowercase" -> Step.ofSpelling(LowerCaseFilter::new);
@@ -80,7 +80,7 @@ final class TokenFilters {
       // Lucene's n-gram filters carry a short token's position over to the next one.
       case "edge_ngram", "ngram" -> Step.ofSequences(grams(options, type.equals("edge_ngram")));
       case "synonym", "synonym_graph" -> {
-        var synonyms = synonyms(options, before, type.equals("synonym_graph"), stored);
+        var synonyms = synonyms(options, before, type.equals("synonym_graph"), alwaysLenient);
         yield new Step(synonyms, Step.SKIP, Step.SKIP, false, true);
       }
       default -> Step.ofWords(wordFilter(type, options));
@@ -140,8 +140,8 @@ final class TokenFilters {
 
   @SuppressWarnings("deprecation") // OpenSearch's "synonym" is Lucene's older, graphless filter.
   private static UnaryOperator<TokenStream> synonyms(
-      Options options, Analyzer before, boolean graph, boolean stored) {
-    boolean lenient = options.flag("lenient", false) || stored;
+      Options options, Analyzer before, boolean graph, boolean alwaysLenient) {
+    boolean lenient = options.flag("lenient", false) || alwaysLenient;
     Budget building = Budget.current();
     var parser =
         new SolrSynonymParser(true, options.flag("expand", true), before) {
