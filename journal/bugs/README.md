@@ -82,6 +82,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [An upgrade with little spare disk called sound stores damaged](upgrade-calls-sound-stores-damaged.md) | Fixed |
 | [A write was applied after its client had hung up and deleted the listing](write-outlives-its-client.md) | Fixed |
 | [A write followed an index, and not the name that its client gave](writer-forgets-the-alias.md) | Fixed |
+| [A normalizer removed a wildcard's stars, so a delete by query removed the wrong listing](wildcard-loses-its-stars.md) | Fixed |
+| [Hibernate Search's mass indexer emptied the index](mass-indexer-empties-index.md) | Fixed |
 
 ## Wrong answers
 
@@ -138,6 +140,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Searches of several indexes were refused as mapped differently when they were not](several-indexes-falsely-refused.md) | Fixed |
 | [A terms facet gave low counts with an error bound of 0](terms-error-bound-zero.md) | Fixed |
 | [`declare-lost` of a coordinator succeeded although no coordinator ran](unheard-declaration.md) | Fixed |
+| [Searches under custom analysis differed from OpenSearch's](analysis-differs-from-opensearch.md) | Fixed |
 
 ## Security
 
