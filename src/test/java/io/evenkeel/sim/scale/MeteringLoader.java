@@ -16,6 +16,7 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.util.List;
 import java.util.Set;
 
@@ -79,7 +80,18 @@ final class MeteringLoader extends ClassLoader {
         files.parse(plain),
         ClassTransform.transformingMethodBodies(
             method -> !UNMETERED_METHODS.contains(method.methodName().stringValue()),
-            CodeTransform.ofStateful(Meter::new)));
+            CodeTransform.ofStateful(Meter::new).andThen(MeteringLoader::seedIds)));
+  }
+
+  /** A random id would change the length of the messages that carry it, and so the whole run. */
+  private static void seedIds(CodeBuilder code, CodeElement element) {
+    if (element instanceof InvokeInstruction call
+        && call.owner().asInternalName().equals("java/util/concurrent/ThreadLocalRandom")
+        && call.typeSymbol().equals(MethodTypeDesc.of(CD_long))) {
+      code.pop().invokestatic(STEPS, "nextId", call.typeSymbol());
+    } else {
+      code.with(element);
+    }
   }
 
   /** Before each branch or return, counts the instructions since the last one. */

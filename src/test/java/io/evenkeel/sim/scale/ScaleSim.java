@@ -56,7 +56,7 @@ public final class ScaleSim {
           .getMethod("play", String[].class, Consumer.class)
           .invoke(null, args, report);
     } catch (InvocationTargetException failure) {
-      throw new AssertionError(failure.getCause().getMessage(), failure);
+      throw new IllegalStateException(failure.getCause().getMessage(), failure);
     } catch (ReflectiveOperationException failure) {
       throw new LinkageError("the simulator could not be loaded", failure);
     }
