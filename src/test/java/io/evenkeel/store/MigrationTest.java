@@ -28,6 +28,10 @@ class MigrationTest {
               "0a10020e0a12000313020e0302c3a901027b7d0601080a0c0204120019dc020161040400304704"
                   + "0162010204010106080a");
 
+  /** The listing of that entry, as formats 1 to 4 stored it. */
+  private static final byte[] OLD_LISTING =
+      HexFormat.of().parseHex("0e0302c3a901027b7d0601080a0c020412");
+
   private static final List<Integer> GROUPS = List.of(0, 3);
 
   /** Enough for more than one batch in each group. */
@@ -84,6 +88,35 @@ class MigrationTest {
         assertThat(ids).allMatch(id -> store.get(group, 7, 1, id) != null);
         assertThat(store.flaw(group)).isEqualTo(Flaw.NONE);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void aLaterFormatNeedsOneWriteAndLosesNothingIfTheDiskIsTooFullForIt(int format) {
+    byte[] key = Keys.listing(0, 7, -2, "é");
+    byte[] state = HexFormat.of().parseHex("0a10" + "02010e0a1200" + "00" + "010e010202");
+    try (Disk disk = RocksDisk.open(folder)) {
+      RecordStore.writeNow(
+          disk,
+          List.of(
+              RecordStore.stamp(format, "c", new byte[0]),
+              RecordStore.put(Keys.of(0, Keys.STATE), state),
+              RecordStore.put(Keys.of(0, Keys.LOG_START), HexFormat.of().parseHex("0a10")),
+              RecordStore.put(key, OLD_LISTING)));
+      assertThatThrownBy(() -> new RecordStore(crashing(disk, 0), "c")).hasMessage("crash");
+      assertThat(disk.get(Disk.Table.RECORDS, Keys.STAMP))
+          .isEqualTo(RecordStore.stampOf(format, "c", new byte[0]));
+
+      var store = new RecordStore(crashing(disk, 1), "c");
+
+      assertThat(disk.get(Disk.Table.RECORDS, Keys.STAMP))
+          .isEqualTo(RecordStore.stampOf(RecordStore.FORMAT, "c", new byte[0]));
+      assertThat(disk.get(Disk.Table.RECORDS, key)).isEqualTo(OLD_LISTING);
+      assertThat(FilledStore.logOf(store, 0).lastMarks()).isEqualTo(FormatTest.ENTRY.marks());
+      assertThat(store.get(0, 7, -2, "é"))
+          .usingRecursiveComparison()
+          .isEqualTo(FormatTest.ENTRY.edits().getFirst().applyTo(null));
     }
   }
 
