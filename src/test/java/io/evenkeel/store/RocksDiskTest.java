@@ -409,7 +409,7 @@ class RocksDiskTest {
               new Disk.Step.Put(
                   Disk.Table.LOG, Keys.entry(0, 2), RecordStore.ENTRY.encode(second))));
 
-      assertThatThrownBy(() -> GroupLog.open(store, 0, null, null))
+      assertThatThrownBy(() -> FilledStore.logOf(store, 0))
           .hasMessageContaining("lacks log entry 1");
       assertThat(store.failure()).isDone();
     }
