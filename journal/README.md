@@ -47,6 +47,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [The queries that cost more than in OpenSearch](costly-queries.md)
 - [Two indexes, or one with a mask](serving-and-standby.md)
 - [Confirming hits cheaply](confirming-hits.md)
+- [Covers, and showing the version that was searched](covers-and-versions.md)
 - [Finding wrong answers, and the `jobs` analyzer](matching-opensearch.md)
 - [Highlighting](highlighting.md)
 - [Nested objects](nested-objects.md)

@@ -23,4 +23,4 @@ indexes each once, by owner, on two threads of its own, and goes on for 5 s. A l
 
 **Cost.** An edit waits for the slowest member's index: milliseconds when calm, and up to 2 s behind a bulk load. A search with aggregations that meets an edit runs twice or more.
 
-What is left is in [facets-trail-an-unacknowledged-edit](facets-trail-an-unacknowledged-edit.md).
+The rest is in [facets-trail-an-unacknowledged-edit](facets-trail-an-unacknowledged-edit.md).

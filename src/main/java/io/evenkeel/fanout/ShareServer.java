@@ -1,6 +1,5 @@
 package io.evenkeel.fanout;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.fanout.Protocol.AskShares;
@@ -16,20 +15,18 @@ import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
-import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.wire.Codec;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,17 +133,13 @@ public final class ShareServer {
 
   private CompletableFuture<Reply> confirmAndQueue(
       AskShares ask, ClusterMap asOf, long deadlineNanos) {
-    Map<Integer, CompletableFuture<Boolean>> byGroup = new TreeMap<>();
-    for (Share share : ask.shares()) {
-      byGroup.computeIfAbsent(
-          share.group(), group -> guard.confirm(group, ask.frame().indexId(), asOf.version()));
-    }
-    Predicate<Share> confirmed = share -> requireNonNull(byGroup.get(share.group())).join();
-    return Futures.all(List.copyOf(byGroup.values()))
-        .thenCompose(
-            _ -> queue(ask, asOf, ask.shares().stream().filter(confirmed).toList(), deadlineNanos));
+    long indexId = ask.frame().indexId();
+    return Verdicts.passing(
+            ask.shares(), it -> guard.confirm(it.group(), it.owner(), indexId, asOf))
+        .thenCompose(confirmed -> queue(ask, asOf, confirmed, deadlineNanos));
   }
 
+  /** The reply is held until its shares are cleared. If one is not, it starts over without. */
   private CompletableFuture<Reply> queue(
       AskShares ask, ClusterMap asOf, List<Share> confirmed, long deadlineNanos) {
     Desk desk = ask.frame().costly() ? costly : cheap;
@@ -154,14 +147,29 @@ public final class ShareServer {
       desk.count(SearchWork.DROPPED_FRAME);
       return completedFuture(mapWait.refusal());
     }
-    return desk.queue.add(ask.frame(), () -> answer(ask, asOf, confirmed, desk, deadlineNanos));
+    Map<Share, CompletableFuture<Boolean>> holds = new LinkedHashMap<>();
+    return desk.queue
+        .add(ask.frame(), () -> answer(ask, asOf, confirmed, holds, desk, deadlineNanos))
+        .thenCompose(
+            reply ->
+                Verdicts.remaining(confirmed, holds)
+                    .thenCompose(
+                        cleared ->
+                            cleared.size() == confirmed.size()
+                                ? completedFuture(reply)
+                                : queue(ask, asOf, cleared, deadlineNanos)));
   }
 
   /**
    * If a lease ends during the search, the answers cannot be unmixed, so it starts over without.
    */
   private Reply answer(
-      AskShares ask, ClusterMap asOf, List<Share> confirmed, Desk desk, long deadlineNanos) {
+      AskShares ask,
+      ClusterMap asOf,
+      List<Share> confirmed,
+      Map<Share, CompletableFuture<Boolean>> holds,
+      Desk desk,
+      long deadlineNanos) {
     long indexId = ask.frame().indexId();
     index.awaitNew(indexId);
     List<Share> shares = allowed(confirmed, indexId, asOf);
@@ -171,6 +179,8 @@ public final class ShareServer {
         List<Integer> refused = snapshot.refused();
         List<Share> searched =
             shares.stream().filter(share -> !refused.contains(share.group())).toList();
+        var uncleared =
+            Verdicts.open(searched, it -> guard.clear(it.group(), it.owner(), indexId, asOf));
         PackedAnswers answers =
             searched.isEmpty()
                 ? null
@@ -180,6 +190,7 @@ public final class ShareServer {
         }
         shares = allowed(searched, indexId, asOf);
         if (shares.size() == searched.size()) {
+          holds.putAll(uncleared);
           return reply(ask, asOf, answers, searched);
         }
       }

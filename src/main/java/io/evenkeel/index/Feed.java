@@ -33,6 +33,9 @@ final class Feed {
   /** Ends when its indexer has been started. Guarded by the {@link ServerIndexes}. */
   CompletableFuture<?> started = CompletableFuture.completedFuture(null);
 
+  /** Whether some map has had searches use this edition. */
+  volatile boolean everSearched;
+
   private final long id;
   private final Clock clock;
   private final Map<Integer, Fed> groups = new ConcurrentHashMap<>();

@@ -275,6 +275,17 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   }
 
   @Override
+  public long furthestSearched(int group, long indexId) {
+    long furthest = NOT_READY;
+    for (var each : feeds.entrySet()) {
+      if (each.getKey().indexId() == indexId && each.getValue().everSearched) {
+        furthest = Math.max(furthest, each.getValue().searchablePosition(group));
+      }
+    }
+    return furthest;
+  }
+
+  @Override
   public int oldestWritableMapping(IndexInfo index) {
     Schema schema = Schema.parse(index.definition());
     return Objects.requireNonNullElse(schema.next(), schema).edition();
@@ -344,6 +355,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
             .collect(
                 Collectors.toUnmodifiableMap(
                     Edition::indexId, edition -> requireNonNull(all.get(edition))));
+    searched.values().forEach(feed -> feed.everSearched = true);
     before.forEach(
         (edition, feed) -> {
           if (!wanted.contains(edition) && retiring.add(edition)) {

@@ -1,10 +1,14 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.map.ClusterMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Says whether this server's index may answer for a group. Cheap and thread-safe. */
 @FunctionalInterface
 public interface ShareGuard {
+  CompletableFuture<Boolean> YES = CompletableFuture.completedFuture(true);
+  CompletableFuture<Boolean> NO = CompletableFuture.completedFuture(false);
+
   /**
    * Whether this server holds the group's lease, its index has every write acknowledged 2 seconds
    * ago, and the listings still tell who owned them at that map version. Ask before opening the
@@ -14,11 +18,20 @@ public interface ShareGuard {
   boolean canAnswer(int group, long indexId, long mapVersion);
 
   /**
-   * Completes with whether {@link #canAnswer} takes account of every edit that a read has shown so
-   * far. Ask once, when a search has come, and refuse the group if not. It waits for another member
-   * if the index trails an edit. A guard that needs nobody's word keeps this default.
+   * Completes with whether {@link #canAnswer} takes account of every edit of that owner's share
+   * that any reply has shown so far. Ask once, when a search has come, and refuse the share if not.
+   * If the index trails an edit, it may wait for another member, or for the index.
    */
-  default CompletableFuture<Boolean> confirm(int group, long indexId, long mapVersion) {
-    return CompletableFuture.completedFuture(true);
+  default CompletableFuture<Boolean> confirm(int group, int owner, long indexId, ClusterMap asOf) {
+    return YES;
+  }
+
+  /**
+   * Completes with whether no member will answer any more without the edits that the index now has
+   * of that share. Ask after opening the index, hold the answer until then, and refuse the share if
+   * not. An owner does not wait for its own listings.
+   */
+  default CompletableFuture<Boolean> clear(int group, int owner, long indexId, ClusterMap asOf) {
+    return YES;
   }
 }

@@ -311,14 +311,15 @@ public final class GroupLog {
     committed = Math.max(committed, position);
   }
 
-  /** Starts to apply the committed entries that need no later map than this version. */
-  public void apply(long mapVersion) {
-    if (applying || closed || committed == applied() || flaw != Flaw.NONE) {
+  /** Starts to apply the committed entries, up to a position, that need no later map version. */
+  public void apply(long upTo, long mapVersion) {
+    long due = Math.min(committed, upTo) - applied();
+    if (applying || closed || due <= 0 || flaw != Flaw.NONE) {
       return;
     }
     var entries = new ArrayList<LiveEntry>();
     long bytes = 0;
-    for (LiveEntry live : tail.subList(0, (int) (committed - applied()))) {
+    for (LiveEntry live : tail.subList(0, (int) due)) {
       Entry entry = live.entry();
       if (entry.marks().mapVersion() > mapVersion || bytes > APPLIED_AT_ONCE_BYTES) {
         break;

@@ -26,6 +26,11 @@ public interface IndexProgress {
     return searchablePosition(group);
   }
 
+  /** The furthest that any search of that index has seen, whichever map version it named. */
+  default long furthestSearched(int group, long indexId) {
+    return readyPosition(group);
+  }
+
   /** A source that was checked against an earlier mapping may be one that the index cannot read. */
   default int oldestWritableMapping(IndexInfo index) {
     return 0;

@@ -2,10 +2,12 @@ package io.evenkeel.store;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * The logged edits and deletes that some member's index may not show yet. An entry that is replaced
@@ -15,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 public final class Overwrites {
   private record Overwrite(long hash, long position) {}
 
+  /** The index and the owner of a listing that is overwritten. */
+  public record Target(long indexId, Owner owner) {}
+
   /** An entry with an edit or a delete, and when this member logged it. */
-  public record Logged(LogPoint point, long nanos) {}
+  public record Logged(LogPoint point, long nanos, List<Target> targets) {}
 
   /** By position. One stays until it is cleared and this member's own indexes show it. */
   private final ConcurrentSkipListMap<Long, Logged> entries = new ConcurrentSkipListMap<>();
@@ -37,20 +42,30 @@ public final class Overwrites {
 
   void add(Entry entry, long nowNanos) {
     entries.tailMap(entry.position()).clear();
+    Set<Target> targets = new LinkedHashSet<>();
     for (Edit edit : entry.edits()) {
       if (edit instanceof Edit.Write write && !write.first()) {
         var overwrite = new Overwrite(edit.hash(), entry.position());
         byHash.add(overwrite);
         inOrder.add(overwrite);
-        entries.computeIfAbsent(entry.position(), _ -> new Logged(entry.point(), nowNanos));
+        targets.add(new Target(edit.indexId(), write.listing().owner()));
       }
+    }
+    if (!targets.isEmpty()) {
+      entries.put(entry.position(), new Logged(entry.point(), nowNanos, List.copyOf(targets)));
     }
   }
 
-  /** The first entry that an index at that position lacks, if any. */
-  public @Nullable Logged firstAfter(long position) {
-    Map.Entry<Long, Logged> first = entries.higherEntry(position);
-    return first == null ? null : first.getValue();
+  /** The position of the last such entry after one position, up to another; or 0. */
+  public long last(long after, long upTo, Predicate<Logged> test) {
+    for (var entry = entries.floorEntry(upTo);
+        entry != null && entry.getKey() > after;
+        entry = entries.lowerEntry(entry.getKey())) {
+      if (test.test(entry.getValue())) {
+        return entry.getKey();
+      }
+    }
+    return 0;
   }
 
   /** Notes that no index of this member answers searches from before that position. */
@@ -77,7 +92,16 @@ public final class Overwrites {
   /** What must be cleared before the id is shown as of a position. It is 0 if nothing must. */
   public long awaited(long hash, long asOf) {
     Overwrite last = byHash.floor(new Overwrite(hash, asOf));
-    long position = last != null && last.hash == hash ? last.position : unknownUpTo;
+    return unlessCleared(last != null && last.hash == hash ? last.position : 0);
+  }
+
+  /** The same for all that such entries overwrite. */
+  public long awaited(Predicate<Logged> test, long asOf) {
+    return unlessCleared(last(cleared, asOf, test));
+  }
+
+  private long unlessCleared(long known) {
+    long position = Math.max(known, unknownUpTo);
     return position > cleared ? position : 0;
   }
 }

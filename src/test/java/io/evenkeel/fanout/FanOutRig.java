@@ -34,6 +34,10 @@ final class FanOutRig {
   final ClusterMap map;
   final LocalCoordinator maps;
   final List<SimNode> servers = new ArrayList<>();
+
+  /** By group, what its covers' answers are held for. */
+  final Map<Integer, CompletableFuture<Boolean>> clearances = new HashMap<>();
+
   final Map<Integer, ShareGuard> guards = new HashMap<>();
   final Map<Integer, CompletableFuture<Boolean>> confirmations = new HashMap<>();
   final Map<Integer, Duration> searchTimes = new HashMap<>();
@@ -74,8 +78,15 @@ final class FanOutRig {
             }
 
             @Override
-            public CompletableFuture<Boolean> confirm(int group, long index, long version) {
-              return confirmations.getOrDefault(id, CompletableFuture.completedFuture(true));
+            public CompletableFuture<Boolean> confirm(
+                int group, int owner, long index, ClusterMap asOf) {
+              return confirmations.getOrDefault(id, YES);
+            }
+
+            @Override
+            public CompletableFuture<Boolean> clear(
+                int group, int owner, long index, ClusterMap asOf) {
+              return owner == id ? YES : clearances.getOrDefault(group, YES);
             }
           };
       ShareServer.serve(

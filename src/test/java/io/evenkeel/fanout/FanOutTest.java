@@ -147,6 +147,23 @@ class FanOutTest {
   }
 
   @Test
+  void aCoversAnswerIsHeldUntilItIsClearedAndIfItIsNotTheOtherSharesAreStillAnswered() {
+    int owner = rig.map.group(0).members().getFirst();
+    rig.guards.put(owner, (_, _, _) -> false);
+    for (boolean verdict : List.of(true, false)) {
+      var cleared = new CompletableFuture<Boolean>();
+      rig.clearances.put(0, cleared);
+      rig.router.schedule(Duration.ofMillis(200), () -> cleared.complete(verdict));
+
+      Answer answer = rig.search(Duration.ofSeconds(3));
+
+      assertThat(cleared).isDone();
+      assertThat(answer.coverage().missing()).isEqualTo(verdict ? List.of() : List.of(owner));
+      rig.assertExactlyOnce(answer);
+    }
+  }
+
+  @Test
   void theOwnersOfAGroupThatNobodyCanAnswerAreNamed() {
     List<Integer> members = rig.map.group(0).members();
     rig.servers.get(members.get(0)).crash(false);

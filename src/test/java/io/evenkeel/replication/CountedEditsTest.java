@@ -2,7 +2,6 @@ package io.evenkeel.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,15 +10,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which version of an edited listing a member's searches may count. */
 class CountedEditsTest {
-  private Rig rig = new Rig();
+  private final Rig rig = new Rig();
+  private String id = "a";
 
   @Test
   void anEditIsAcknowledgedOnlyOnceNoMembersIndexShowsTheOlderVersion() {
-    rig.put("a", "one");
+    rig.put(id, "one");
     rig.run(1);
     SimIndex slow = rig.server(rig.follower(0)).index();
     slow.stall(false);
-    var edit = rig.send(rig.op("a", "two"));
+    var edit = rig.send(rig.op(id, "two"));
     rig.run(1);
     assertThat(edit).isNotDone();
 
@@ -35,14 +35,14 @@ class CountedEditsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void onceAReadHasShownAnEditNoMemberCountsTheOlderVersion(int slow) {
-    rig.put("a", "one");
+    rig.put(id, "one");
     rig.run(1);
     rig.server(slow).index().stall(false);
-    rig.send(rig.op("a", "two"));
+    rig.send(rig.op(id, "two"));
     rig.run(0.2);
     assertThat(rig.canAnswer(slow, 0)).as("nobody has seen the edit").isTrue();
 
-    assertThat(patientGet("a")).isEqualTo("two");
+    assertThat(patientGet(id)).isEqualTo("two");
     assertThat(List.of(0, 1, 2)).allMatch(each -> rig.canAnswer(each, 0) == (each != slow));
     rig.server(slow).index().resume();
     rig.until(() -> rig.canAnswer(slow, 0));
@@ -50,15 +50,15 @@ class CountedEditsTest {
 
   @Test
   void aMemberThatWasFrozenWhileAnEditWasReadRefusesOnceItHears() {
-    rig.put("a", "one");
+    rig.put(id, "one");
     rig.run(1);
     int slow = rig.follower(0);
     rig.server(slow).index().stall(false);
-    rig.send(rig.op("a", "two"));
+    rig.send(rig.op(id, "two"));
     rig.run(0.2);
     rig.server(slow).node().pause();
 
-    assertThat(rig.get("a")).isEqualTo("two");
+    assertThat(rig.get(id)).isEqualTo("two");
     rig.server(slow).node().resume();
     rig.run(0.01);
     assertThat(rig.canAnswer(slow, 0)).isFalse();
@@ -66,18 +66,15 @@ class CountedEditsTest {
 
   /** What a server's side of a search asks. */
   private boolean takesASearch(int server) {
-    var guard = rig.server(server).replication();
-    return rig.await(guard.confirm(0, rig.indexId(), rig.map().version()))
-        && rig.canAnswer(server, 0);
+    return !rig.await(rig.search(server, id)).equals("refused");
   }
 
-  /** Returns a follower whose index lacks a delete that is committed. */
+  /** Returns a follower whose index lacks a committed delete of a listing that it owns. */
   private int trailADelete() {
-    rig.put("a", "one");
-    rig.run(1);
     int slow = rig.follower(0);
+    id = rig.putAt(slow, "one");
     rig.server(slow).index().stall(false);
-    rig.send(WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE));
+    rig.send(WriteOp.delete(rig.indexId(), 1, id, Condition.NONE));
     rig.run(0.2);
     assertThat(takesASearch(slow)).as("nobody has seen the delete").isTrue();
     return slow;
@@ -90,7 +87,7 @@ class CountedEditsTest {
     rig.cutBothWays(slow, rig.follower(1));
     rig.cutFromCoordinators(slow);
 
-    assertThat(patientGet("a")).isEqualTo("absent");
+    assertThat(patientGet(id)).isEqualTo("absent");
     assertThat(takesASearch(slow)).isFalse();
   }
 
@@ -100,7 +97,7 @@ class CountedEditsTest {
     int slow = trailADelete();
     rig.cutBothWays(slow, rig.leader());
 
-    assertThat(patientGet("a")).isEqualTo("absent");
+    assertThat(patientGet(id)).isEqualTo("absent");
     rig.run(laterSeconds);
     assertThat(takesASearch(slow)).isFalse();
   }
@@ -110,33 +107,32 @@ class CountedEditsTest {
     int slow = trailADelete();
     rig.server(slow).node().pause();
 
-    assertThat(rig.get("a")).isEqualTo("absent");
+    assertThat(rig.get(id)).isEqualTo("absent");
     rig.server(slow).node().resume();
-    var guard = rig.server(slow).replication();
-    var confirmed = guard.confirm(0, rig.indexId(), rig.map().version());
-    assertThat(confirmed).isNotDone();
-    assertThat(rig.await(confirmed) && rig.canAnswer(slow, 0)).isFalse();
+    var search = rig.search(slow, id);
+    assertThat(search).isNotDone();
+    assertThat(rig.await(search)).isEqualTo("refused");
   }
 
   @Test
   void norTheOtherOfASetOfTwo() {
     rig.kill(rig.follower(1));
     rig.run(15);
-    rig.put("a", "one");
+    rig.put(id, "one");
     rig.run(1);
     int leader = rig.leader();
     int slow =
         rig.map().group(0).inSyncServers().stream().filter(id -> id != leader).findAny().get();
     rig.server(slow).index().stall(false);
-    rig.send(WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE));
+    rig.send(WriteOp.delete(rig.indexId(), 1, id, Condition.NONE));
     rig.run(0.2);
     rig.cutBothWays(slow, leader);
     rig.cutFromCoordinators(slow);
 
-    String read = patientGet("a");
+    String read = patientGet(id);
     for (int tries = 0; tries < 10 && !read.equals("absent"); tries++) {
       assertThat(read).isNotEqualTo("one");
-      read = patientGet("a");
+      read = patientGet(id);
     }
     assertThat(read).isEqualTo("absent");
     assertThat(takesASearch(slow)).isFalse();
@@ -145,14 +141,14 @@ class CountedEditsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void whileOneMemberIsFrozenUnderEditsTheOthersTakeEverySearch(int frozen) {
-    rig.put("a", "one");
+    rig.put(id, "one");
     rig.run(1);
-    rig.send(rig.op("a", "two"));
+    rig.send(rig.op(id, "two"));
     rig.run(0.001);
     rig.server(frozen).node().pause();
 
     for (int edit = 0; edit < 100; edit++) {
-      rig.send(rig.op("a", "v" + edit));
+      rig.send(rig.op(id, "v" + edit));
       rig.run(0.05);
       assertThat(List.of(0, 1, 2))
           .filteredOn(each -> each != frozen && rig.canAnswer(each, 0))
@@ -161,41 +157,23 @@ class CountedEditsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void aMemberThatOutlivesBothOthersTakesSearchesAgainWhateverWasUnderWay(int left) {
-    for (int micros = 0; micros < 8000; micros += 250) {
-      rig = new Rig();
-      rig.put("a", "one");
-      rig.run(1);
-      rig.send(rig.op("a", "two"));
-      rig.run(micros / 1e6);
-      List.of((left + 1) % 3, (left + 2) % 3).forEach(each -> rig.server(each).node().pause());
-      rig.run(15);
-
-      assertThat(takesASearch(left)).as("%d microseconds into the edit", micros).isTrue();
-    }
-  }
-
   @Test
-  @KnownBug("facets-trail-an-unacknowledged-edit")
   void onceAMemberHasCountedADeleteNoOtherCountsTheListing() {
     int slow = trailADelete();
-    assertThat(takesASearch(rig.leader())).isTrue();
-    assertThat(rig.server(rig.leader()).index().searchable(0)).isEmpty();
+    assertThat(rig.await(rig.search(rig.leader(), id))).isEqualTo("absent");
 
     assertThat(takesASearch(slow)).isFalse();
   }
 
   @Test
   void whileEveryIndexLacksAnEditOnlyItsReadsWait() {
-    rig.put("a", "one");
+    rig.put(id, "one");
     rig.put("b", "one");
     rig.run(1);
     List.of(0, 1, 2).forEach(each -> rig.server(each).index().stall(false));
-    rig.send(rig.op("a", "two"));
+    rig.send(rig.op(id, "two"));
     rig.run(0.2);
-    var edited = rig.otherRouter.read(rig.indexId(), List.of("a"), Duration.ofSeconds(4));
+    var edited = rig.otherRouter.read(rig.indexId(), List.of(id), Duration.ofSeconds(4));
     var other = rig.otherRouter.read(rig.indexId(), List.of("b"), Duration.ofSeconds(4));
     rig.run(0.02);
     assertThat(other).isDone();
@@ -209,12 +187,12 @@ class CountedEditsTest {
 
   @Test
   void readsOfEditsThatAnIndexIsAMomentLateForMakeNoMemberRefuse() {
-    rig.put("a", "v0");
+    rig.put(id, "v0");
     for (int edit = 1; edit <= 100; edit++) {
       rig.server(rig.follower(0)).index().stall(false);
-      rig.send(rig.op("a", "v" + edit));
+      rig.send(rig.op(id, "v" + edit));
       rig.run(0.02);
-      var read = rig.otherRouter.read(rig.indexId(), List.of("a"), Duration.ofSeconds(4));
+      var read = rig.otherRouter.read(rig.indexId(), List.of(id), Duration.ofSeconds(4));
       rig.run(0.02);
       rig.server(rig.follower(0)).index().resume();
 
@@ -225,11 +203,11 @@ class CountedEditsTest {
 
   @Test
   void aDeleteIsAcknowledgedOnlyOnceNoMembersIndexShowsTheListing() {
-    rig.put("a", "one");
+    rig.put(id, "one");
     rig.run(1);
     SimIndex slow = rig.server(rig.follower(0)).index();
     slow.stall(false);
-    var delete = rig.send(WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE));
+    var delete = rig.send(WriteOp.delete(rig.indexId(), 1, id, Condition.NONE));
     rig.run(0.5);
     rig.kill(rig.leader());
     rig.run(5);

@@ -193,6 +193,46 @@ final class Rig {
     return server(server).replication().canAnswer(group, indexId(), map().version());
   }
 
+  /** What a server's side of a search of the id's share finds: its text, "absent" or "refused". */
+  CompletableFuture<String> search(int server, String id, ClusterMap asOf) {
+    Group group = asOf.groupOf(Hashes.of(id));
+    int owner = requireNonNull(stored(server, id)).owner().at(group.generation());
+    ShareGuard guard = server(server).replication();
+    return guard
+        .confirm(group.id(), owner, indexId(), asOf)
+        .thenCompose(
+            confirmed -> {
+              if (!confirmed || !guard.canAnswer(group.id(), indexId(), asOf.version())) {
+                return CompletableFuture.completedFuture("refused");
+              }
+              String found =
+                  server(server).index().searchable(group.id()).stream()
+                      .filter(listing -> listing.id().equals(id))
+                      .map(listing -> text(new ReadResult.Found(listing)))
+                      .findAny()
+                      .orElse("absent");
+              return guard
+                  .clear(group.id(), owner, indexId(), asOf)
+                  .thenApply(cleared -> cleared ? found : "refused");
+            });
+  }
+
+  CompletableFuture<String> search(int server, String id) {
+    return search(server, id, maps(server).current());
+  }
+
+  /** Writes listings with that text until the server owns one, and returns its id. */
+  String putAt(int owner, String text) {
+    for (int n = 0; ; n++) {
+      String id = "at" + owner + "-" + n;
+      put(id, text);
+      if (requireNonNull(stored(owner, id)).owner().server() == owner) {
+        run(0.1);
+        return id;
+      }
+    }
+  }
+
   WriteOp op(String id, String text, Condition condition) {
     return new WriteOp(
         WriteOp.Kind.INDEX,

@@ -380,12 +380,16 @@ class TwoRoutersIT {
     var write = cluster.client().sendAsync(Request.put("/jobs/_doc/2", "{}"));
 
     try (var client = OfficialClient.of(cluster.url())) {
-      var found = client.api().search(s -> s.index("jobs"), Void.class);
+      var found = client.api().search(s -> s.index("jobs").timeout("100ms"), Void.class);
+      assertThat(found.timedOut()).isTrue();
       assertThat(found.hits().total().relation()).isEqualTo(TotalHitsRelation.Gte);
       assertThat(found.shards().failures())
           .extracting(failure -> failure.node())
           .containsExactlyInAnyOrder("server-0", "server-1");
     }
+    var unanswered = cluster.send("GET", "/jobs/_search", "");
+    assertThat(unanswered.status()).isEqualTo(503);
+    assertThat(unanswered.reason()).contains("server-0", "server-1");
     assertThat(cluster.send("GET", "/jobs/_count?allow_partial_search_results=false", "").status())
         .isEqualTo(503);
     assertThat(

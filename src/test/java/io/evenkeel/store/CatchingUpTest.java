@@ -87,7 +87,7 @@ class CatchingUpTest {
 
     @Override
     public void advanced() {
-      log.apply(Long.MAX_VALUE);
+      log.apply(Long.MAX_VALUE, Long.MAX_VALUE);
     }
   }
 }

@@ -83,7 +83,7 @@ public final class Follower {
     matched = Math.max(matched, after + entries.size());
     member.witnesses().learn(Math.min(append.committed(), matched));
     member.clearance().clear(Math.min(append.cleared(), matched));
-    log.apply(member.host.map.version());
+    member.apply();
     consider(append.pledge());
     wantsSearchable = append.wantsSearchable();
     rollCall = Math.max(rollCall, append.rollCall());

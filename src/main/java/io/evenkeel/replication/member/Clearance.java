@@ -3,6 +3,7 @@ package io.evenkeel.replication.member;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.Owe;
 import io.evenkeel.replication.PeerMessage.Owing;
+import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.IndexProgress;
@@ -12,16 +13,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a read of an edit until the members' searches count the older version no more.
+ * Holds a read of an edit, or a cover's answer, until no member's searches count the older version.
  *
  * <p>That is usually when the leader has every member's release. Failing that, a member whose own
  * index shows the edit asks the others, and after a grace has them refuse searches until theirs do.
  * So one that can answer is always left. One that is silent is told, but not waited for, because
- * one failure must make no id unreadable. Another must have answered, from which the silent one
- * {@linkplain Trailing hears of it} before its next search.
+ * one failure must make no id unreadable. It {@linkplain Trailing asks a peer} before its next
+ * search, so in a set of three the third must have answered.
  */
 public final class Clearance {
   private static final Duration PAUSE = Duration.ofMillis(10);
@@ -29,15 +31,20 @@ public final class Clearance {
   private static final Duration TIMEOUT = Duration.ofMillis(250);
   private static final long GRACE = 100 * Timing.MILLI;
 
+  /** After so many rounds in a row that nobody answers, searches wait no more. */
+  private static final int ROUNDS_IN_VAIN = 4;
+
   private static final class Waiter {
     final CompletableFuture<Boolean> done = new CompletableFuture<>();
     final long position;
+    final boolean search;
     final long sinceNanos;
 
     /** When this member's index was last seen to lack the position. */
     long lackedNanos;
 
-    Waiter(long position, long nowNanos) {
+    Waiter(long position, boolean search, long nowNanos) {
+      this.search = search;
       this.position = position;
       sinceNanos = nowNanos;
       lackedNanos = nowNanos;
@@ -50,6 +57,7 @@ public final class Clearance {
   private final List<Waiter> waiters = new ArrayList<>();
   private boolean watching;
   private long promised;
+  private int failedRounds;
 
   Clearance(Member member, GroupLog log) {
     this.member = member;
@@ -59,26 +67,72 @@ public final class Clearance {
 
   /** Notes that the members owe that position, and says whether it passed an edit or delete. */
   public boolean clear(long position) {
+    if (position > log.overwrites().cleared()) {
+      failedRounds = 0;
+    }
     boolean passed = log.overwrites().clear(position);
     long indexed = host.index.readyPosition(member.id);
-    log.overwrites().indexed(indexed == IndexProgress.NOT_READY ? position : indexed);
-    waiters.removeIf(waiter -> waiter.position <= position && waiter.done.complete(true));
+    log.overwrites().indexed(indexed == IndexProgress.NOT_READY ? log.applied() : indexed);
+    complete(waiter -> waiter.position <= position, true);
     return passed;
+  }
+
+  private void complete(Predicate<Waiter> which, boolean cleared) {
+    if (!waiters.isEmpty()) {
+      List<Waiter> ended = new ArrayList<>();
+      waiters.removeIf(waiter -> which.test(waiter) && ended.add(waiter));
+      ended.forEach(waiter -> waiter.done.complete(cleared));
+    }
   }
 
   /** Completes with whether the committed position was cleared in time. */
   public CompletableFuture<Boolean> await(long position) {
-    if (position <= log.overwrites().cleared()) {
-      return CompletableFuture.completedFuture(true);
+    return await(position, false);
+  }
+
+  /**
+   * Completes with whether the share may be shown as the index now has it. Only the edits of other
+   * owners' listings are waited for. Any thread may ask.
+   */
+  public CompletableFuture<Boolean> await(SearchedShare share) {
+    long searchable = share.searchable(member);
+    if (searchable == IndexProgress.NOT_READY) {
+      return ShareGuard.NO;
     }
-    log.apply(host.map.version()); // A poll may have told of the commit, and no leader.
-    var waiter = new Waiter(position, host.now());
-    waiters.add(waiter);
+    long position =
+        log.overwrites().awaited(entry -> share.isCoveredIn(entry, host.self.server()), searchable);
+    return position == 0 ? ShareGuard.YES : host.onLoop(() -> await(position, true));
+  }
+
+  private CompletableFuture<Boolean> await(long position, boolean search) {
+    if (position <= log.overwrites().cleared()) {
+      return ShareGuard.YES;
+    }
+    var waiter = new Waiter(position, search, host.now());
+    if (!refuseIfCutOff(waiter) || waiters.stream().allMatch(each -> each.position < position)) {
+      waiters.add(waiter);
+    }
     if (!watching) {
       watching = true;
       host.loop.schedule(PAUSE, this::look);
     }
     return waiter.done;
+  }
+
+  /** A search has other shares to answer. Its waiter stays, so that the rounds go on. */
+  private boolean refuseIfCutOff(Waiter waiter) {
+    return waiter.search && failedRounds >= ROUNDS_IN_VAIN && waiter.done.complete(false);
+  }
+
+  private void endRound(boolean cleared, long position) {
+    if (cleared) {
+      failedRounds = 0;
+      clear(position);
+    } else {
+      failedRounds++;
+      List.copyOf(waiters).forEach(this::refuseIfCutOff);
+    }
+    lookAgain();
   }
 
   /** Answers another member. */
@@ -100,10 +154,8 @@ public final class Clearance {
 
   private void look() {
     long now = host.now();
-    waiters.removeIf(
-        waiter ->
-            (!member.answersFrom(log) || now - waiter.sinceNanos > Timing.LONGEST_HOLD)
-                && waiter.done.complete(false));
+    complete(
+        waiter -> !member.answersFrom(log) || now - waiter.sinceNanos > Timing.LONGEST_HOLD, false);
     long searchable = member.searchable();
     long shown = 0;
     long overdue = 0;
@@ -126,17 +178,16 @@ public final class Clearance {
     watching = !waiters.isEmpty();
     if (watching) {
       host.loop.schedule(PAUSE, this::look);
+    } else {
+      failedRounds = 0;
     }
   }
 
   private void askAll(long wanted, long atLeast) {
     promise(wanted);
     if (member.peers().isEmpty()) {
-      // A member that was removed from a set of two asks nobody while its lease lasts.
-      if (!member.fence.holds()) {
-        clear(wanted);
-      }
-      lookAgain();
+      // Members that were removed can vouch for each other while their leases last.
+      endRound(!member.fence.holds(), wanted);
     } else {
       new Round(wanted).start(atLeast);
     }
@@ -163,6 +214,15 @@ public final class Clearance {
             call(peer, wanted, atLeast, TIMEOUT)
                 .whenCompleteAsync((reply, _) -> answered(peer, reply), host.loop);
       }
+      // The peer knows that the set is a pair, so it takes nobody else's word.
+      if (silent.size() == 1 && inSync.size() == 2 && member.hasAppliedThisEpoch()) {
+        outwaitTheSilent();
+      }
+    }
+
+    private void outwaitTheSilent() {
+      witnessed = true;
+      host.loop.schedule(SILENCE, () -> end(true));
     }
 
     private void answered(Replica peer, @Nullable Owing reply) {
@@ -174,8 +234,7 @@ public final class Clearance {
       if (silent.isEmpty()) {
         end(true);
       } else if (reply != null && !witnessed && inSync.contains(peer)) {
-        witnessed = true;
-        host.loop.schedule(SILENCE, () -> end(true));
+        outwaitTheSilent();
       } else if (open == 0 && !witnessed) {
         end(false);
       }
@@ -188,9 +247,8 @@ public final class Clearance {
           for (Replica peer : silent) {
             var _ = call(peer, owed, owed, Duration.ofNanos(Timing.LEASE));
           }
-          clear(owed);
         }
-        lookAgain();
+        endRound(cleared, owed);
       }
     }
   }

@@ -10,6 +10,7 @@ import io.evenkeel.runtime.Message;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -65,6 +66,11 @@ public final class Host {
                 LOG.debug("A read failed", e);
               }
             });
+  }
+
+  /** Starts the work on the loop. Any thread may call. */
+  public <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> work) {
+    return CompletableFuture.supplyAsync(work, loop).thenCompose(started -> started);
   }
 
   public long now() {

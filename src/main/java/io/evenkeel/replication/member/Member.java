@@ -89,6 +89,14 @@ public final class Member implements GroupLog.Observer {
     return clearance;
   }
 
+  /**
+   * Starts to apply what two members know to be committed. Searches show whatever is applied, so a
+   * leader applies an entry only after a follower has.
+   */
+  public void apply() {
+    log.apply(witnesses.shared(), host.map.version());
+  }
+
   /** Whether the map names this run as the leader. */
   public boolean shouldLead() {
     return inSync() && group.leader() == host.self.server();
@@ -218,9 +226,10 @@ public final class Member implements GroupLog.Observer {
       return;
     }
     long until = host.neighbours.answerUntilNanos(group.inSync(), peers());
+    long inDoubt = witnesses.knowsAll() ? 0 : doubtful;
     standing =
         new Standing(
-            log, releases, witnesses, clearance, trailing, group.epoch(), until, reign, doubtful);
+            log, releases, witnesses, clearance, trailing, group.epoch(), until, reign, inDoubt);
   }
 
   /** After a restart the map here can be older than the log, which must not be led back. */

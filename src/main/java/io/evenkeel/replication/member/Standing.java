@@ -8,7 +8,8 @@ import io.evenkeel.store.GroupLog;
  * @param leaseEndsNanos until when its leases let it answer
  * @param reign the epoch since which it has led, or 0
  * @param doubtful writes up to this position may have been committed and shown without its
- *     knowledge: all of them for a follower, and for a leader those that it inherited
+ *     knowledge: all of them for a follower, and for a leader those that it inherited. In a set of
+ *     two there are none
  */
 public record Standing(
     GroupLog log,

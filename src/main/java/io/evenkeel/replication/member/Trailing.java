@@ -2,20 +2,27 @@ package io.evenkeel.replication.member;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.Overwrites.Logged;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether an index that trails an edit in its member's log may be searched.
+ * Decides whether an index that lacks an edit in its member's log may be searched. Any thread may
+ * ask.
  *
- * <p>Invariant: a read shows an edit without a member's word only once two others have {@linkplain
- * Clearance#promised promised} it, and {@link Timing#UNHEARD} has passed since. So for less than
- * that after a member logs an edit, or begins a {@linkplain Witnesses poll}, it has missed no such
- * read. Any thread may ask.
+ * <p>An owner shows an edit as soon as its index has it, and tells nobody. So a <em>cover</em> must
+ * learn whether the edit is committed, and if so wait for its own index.
+ *
+ * <p>Any other member shows an edit without the owner's word only once the owner's peers have
+ * {@linkplain Clearance#promised promised} it, and {@link Timing#UNHEARD} has passed since. So for
+ * less than that after an <em>owner</em> logs an edit, or begins a {@linkplain Witnesses poll}, it
+ * has missed nothing and need not wait. Promises are not handed on to a new set, so an owner treats
+ * an earlier epoch's edits as a cover does. So does one that hears no peer.
  */
 public final class Trailing {
   /** Searches wait for it, and are covered meanwhile. A busy member must not seem cut off. */
@@ -29,6 +36,7 @@ public final class Trailing {
   private final Host host;
   private final GroupLog log;
   private final Witnesses witnesses;
+  private final IndexGoals goals;
 
   /** Guarded by this. */
   private @Nullable Poll last;
@@ -44,42 +52,103 @@ public final class Trailing {
     this.log = log;
     this.witnesses = witnesses;
     host = member.host;
+    goals = new IndexGoals(member);
   }
 
   /**
-   * Completes with whether the member's debt covers every edit that a read showed before the call.
+   * Completes with whether the index and the member's debt, between them, have every edit of the
+   * share that was shown before the call.
    */
-  public CompletableFuture<Boolean> confirm(Standing standing, long searchable) {
-    long now = host.now();
-    Logged lacked = log.overwrites().firstAfter(searchable);
-    if (lacked == null
-        || (lacked.point().epoch() == standing.epoch() && now - lacked.nanos() < TRUST)
-        // A leader knows that nobody has shown what it has yet to commit.
-        || lacked.point().position() > Math.max(standing.doubtful(), log.committed())) {
-      return completedFuture(true);
-    }
-    CompletableFuture<Boolean> settled = recentPoll(standing.epoch(), now);
-    return failedEpoch == standing.epoch() ? completedFuture(false) : settled;
+  public CompletableFuture<Boolean> confirm(Standing standing, SearchedShare share) {
+    long searchable = share.searchable(member);
+    // A leader knows that nobody has shown what it has yet to commit.
+    long shown = Math.max(standing.doubtful(), log.committed());
+    long lacked = log.overwrites().last(searchable, shown, share::isEditedIn);
+    return lacked == 0
+        ? ShareGuard.YES
+        : new Question(share, standing.epoch(), searchable).answer(lacked);
   }
 
-  private synchronized CompletableFuture<Boolean> recentPoll(long epoch, long now) {
-    if (last == null || last.epoch != epoch || now - last.startNanos >= TRUST) {
+  /** One search of a share whose index lacks an edit. */
+  private final class Question {
+    private final SearchedShare share;
+    private final long epoch;
+    private final long searchable;
+    private final long askedNanos = host.now();
+
+    Question(SearchedShare share, long epoch, long searchable) {
+      this.share = share;
+      this.epoch = epoch;
+      this.searchable = searchable;
+    }
+
+    CompletableFuture<Boolean> answer(long lacked) {
+      // Around a redefinition, this server's other edition may have shown more.
+      long shownHere = host.index.furthestSearched(member.id, share.indexId());
+      long covered =
+          lastEdit(
+              lacked,
+              entry ->
+                  share.isCoveredIn(entry, host.self.server())
+                      || entry.point().epoch() != epoch
+                      || entry.point().position() <= shownHere);
+      long overdue = lastEdit(lacked, entry -> askedNanos - entry.nanos() >= TRUST);
+      return overdue <= covered
+          ? asCover(covered)
+          : asCover(covered).thenCombine(asOwner(overdue), Boolean::logicalAnd);
+    }
+
+    private long lastEdit(long upTo, Predicate<Logged> test) {
+      return log.overwrites().last(searchable, upTo, test.and(share::isEditedIn));
+    }
+
+    private CompletableFuture<Boolean> asOwner(long position) {
+      return heardSince(epoch, askedNanos - TRUST)
+          .thenCompose(
+              heard ->
+                  heard || position > log.committed()
+                      ? completedFuture(heard)
+                      : goals.await(share, position));
+    }
+
+    private CompletableFuture<Boolean> asCover(long position) {
+      if (position <= log.committed()) {
+        return goals.await(share, position);
+      }
+      return heardSince(epoch, askedNanos)
+          .thenCompose(
+              heard ->
+                  heard || position <= log.committed()
+                      ? goals.await(share, lastEdit(Math.min(position, log.committed()), _ -> true))
+                      : ShareGuard.NO);
+    }
+  }
+
+  private CompletableFuture<Boolean> heardSince(long epoch, long nanos) {
+    boolean failing = failedEpoch == epoch;
+    CompletableFuture<Boolean> settled = pollSince(epoch, failing ? host.now() - TRUST : nanos);
+    return failing ? ShareGuard.NO : settled;
+  }
+
+  /** Searches that come while a poll is out share the next, so polls do not grow with searches. */
+  private CompletableFuture<Boolean> pollSince(long epoch, long nanos) {
+    Poll poll = pollToAwait(epoch, nanos);
+    return poll.startNanos - nanos >= 0
+        ? poll.settled
+        : poll.settled.thenCompose(well -> well ? pollSince(epoch, nanos) : ShareGuard.NO);
+  }
+
+  private synchronized Poll pollToAwait(long epoch, long nanos) {
+    long now = host.now();
+    if (last == null
+        || last.epoch != epoch
+        || (last.startNanos - nanos < 0
+            && (last.settled.isDone() || now - last.startNanos >= TRUST))) {
       var settled =
-          CompletableFuture.supplyAsync(this::poll, host.loop)
-              .thenCompose(poll -> poll)
+          host.onLoop(() -> witnesses.pollPromises(POLL_TIMEOUT))
               .whenComplete((well, _) -> failedEpoch = Boolean.TRUE.equals(well) ? 0 : epoch);
       last = new Poll(epoch, now, settled);
     }
-    return last.settled;
-  }
-
-  private CompletableFuture<Boolean> poll() {
-    if (member.group().inSync().size() == 1) {
-      return completedFuture(true); // The others may never return, and alone it commits nothing.
-    }
-    // A set of two passes over nobody, but the larger one that logged the edit may have.
-    Logged lacked = log.overwrites().firstAfter(host.index.readyPosition(member.id));
-    boolean inherited = lacked != null && lacked.point().epoch() < member.group().epoch();
-    return witnesses.pollPromises(POLL_TIMEOUT, inherited ? 1 : 0);
+    return last;
   }
 }

@@ -9,6 +9,7 @@ import io.evenkeel.store.LogPoint;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,9 +50,14 @@ public final class Witnesses {
     return known >= committed || log.uneditedAfter(known, hash);
   }
 
-  /** The same for every id as of that position. */
-  public boolean mayShowAllUpTo(long position) {
-    return position <= shared;
+  /** The last position that a second member knows to be committed. */
+  long shared() {
+    return shared;
+  }
+
+  /** Whether no two others can know of a commit that this member does not. */
+  boolean knowsAll() {
+    return traced && member.peers().size() <= 1 && others().size() <= 1;
   }
 
   /** Notes that another member knows that position to be committed, or that none is left. */
@@ -86,17 +92,12 @@ public final class Witnesses {
 
   /** Completes with whether this log's commit now covers all that was shown before the call. */
   public CompletableFuture<Boolean> poll() {
-    return new Poll(POLL_TIMEOUT, 0).start().done;
+    return new Poll(POLL_TIMEOUT).start().done;
   }
 
-  /**
-   * Completes with whether this member now owes every edit that a read showed without it before the
-   * call.
-   *
-   * @param least how many must answer, even if one alone is asked
-   */
-  CompletableFuture<Boolean> pollPromises(Duration timeout, int least) {
-    var poll = new Poll(timeout, least).start();
+  /** The same, and this member then owes every edit that was shown without it before the call. */
+  CompletableFuture<Boolean> pollPromises(Duration timeout) {
+    var poll = new Poll(timeout).start();
     return poll.done.thenApply(
         settled -> {
           member.releases().owe(poll.promised);
@@ -115,13 +116,11 @@ public final class Witnesses {
     final CompletableFuture<Boolean> done = new CompletableFuture<>();
     private final Set<Replica> heard = new HashSet<>();
     private final Duration timeout;
-    private final int least;
     private int open;
     private long promised;
 
-    Poll(Duration timeout, int least) {
+    Poll(Duration timeout) {
       this.timeout = timeout;
-      this.least = least;
     }
 
     Poll start() {
@@ -149,6 +148,7 @@ public final class Witnesses {
         heard.add(other);
         promised = Math.max(promised, known.promised());
         learn(commit.position());
+        member.apply(); // There may be no leader to tell of the commit.
       }
       judge();
     }
@@ -162,8 +162,10 @@ public final class Witnesses {
     void judge() {
       Set<Replica> unheard = others();
       unheard.removeAll(heard);
-      boolean settled =
-          traced && unheard.size() <= 1 && heard.size() >= least && member.answersFrom(log);
+      List<Replica> inSync = member.group().inSync();
+      // The other of a pair can have promised an edit alone.
+      boolean vouched = inSync.size() == 1 || inSync.stream().anyMatch(heard::contains);
+      boolean settled = traced && unheard.size() <= 1 && vouched && member.answersFrom(log);
       if (settled || open == 0) {
         done.complete(settled);
       }

@@ -2,6 +2,7 @@ package io.evenkeel.replication.reads;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.replication.ClientMessage;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
@@ -14,6 +15,7 @@ import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.SearchedShare;
 import io.evenkeel.replication.member.Standing;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.store.GroupLog;
@@ -59,13 +61,19 @@ public final class Reads implements ShareGuard {
   }
 
   @Override
-  public CompletableFuture<Boolean> confirm(int group, long indexId, long mapVersion) {
+  public CompletableFuture<Boolean> confirm(int group, int owner, long indexId, ClusterMap asOf) {
     Standing standing = standing(group);
     return standing == null || !standing.leased(host.now())
-        ? completedFuture(false)
-        : standing
-            .trailing()
-            .confirm(standing, host.index.searchablePosition(group, indexId, mapVersion));
+        ? NO
+        : standing.trailing().confirm(standing, SearchedShare.of(group, owner, indexId, asOf));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> clear(int group, int owner, long indexId, ClusterMap asOf) {
+    Standing standing = standing(group);
+    return standing == null
+        ? NO
+        : standing.clearance().await(SearchedShare.of(group, owner, indexId, asOf));
   }
 
   public void receive(Address from, ReadIds request) {
@@ -124,7 +132,6 @@ public final class Reads implements ShareGuard {
               if (!settled) {
                 throw WriteErrors.unreadable(request.group());
               }
-              log.apply(host.map.version());
               return scanPast(log.committed(), request, before, SCAN_TRIES);
             });
   }
@@ -139,7 +146,7 @@ public final class Reads implements ShareGuard {
         .thenCompose(
             page -> {
               if (page.isPresent()) {
-                return completedFuture(page.get());
+                return whenCleared(page.get(), before, request.group());
               } else if (tries == 1) {
                 throw WriteErrors.unreadable(request.group());
               }
@@ -149,12 +156,28 @@ public final class Reads implements ShareGuard {
             });
   }
 
+  /** As a read by id is, a page is held until no search counts an older version than it has. */
+  private CompletableFuture<ScanPage> whenCleared(ScanPage page, Standing standing, int group) {
+    GroupLog log = standing.log();
+    long awaited =
+        page.listings().stream()
+            .mapToLong(listing -> log.overwrites().awaited(listing.hash(), log.committed()))
+            .max()
+            .orElse(0);
+    return host.onLoop(() -> standing.clearance().await(awaited))
+        .thenApplyAsync(
+            cleared -> {
+              if (!cleared) {
+                throw WriteErrors.unreadable(group);
+              }
+              return page;
+            },
+            host.parts.readers());
+  }
+
   private Optional<ScanPage> pagePast(long position, ScanGroup request, Standing before) {
     try (var scan = host.store.scanFrom(request.group(), request.indexId(), request.fromHash())) {
-      boolean current =
-          scan.position() >= position
-              && before.witnesses().mayShowAllUpTo(scan.position())
-              && confirmed(request.group(), before);
+      boolean current = scan.position() >= position && confirmed(request.group(), before);
       return current ? Optional.of(page(scan, request)) : Optional.empty();
     }
   }

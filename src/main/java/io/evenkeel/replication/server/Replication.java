@@ -2,6 +2,7 @@ package io.evenkeel.replication.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Probe;
@@ -168,8 +169,13 @@ public final class Replication implements ShareGuard, Mover {
   }
 
   @Override
-  public CompletableFuture<Boolean> confirm(int group, long indexId, long mapVersion) {
-    return reads.confirm(group, indexId, mapVersion);
+  public CompletableFuture<Boolean> confirm(int group, int owner, long indexId, ClusterMap asOf) {
+    return reads.confirm(group, owner, indexId, asOf);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> clear(int group, int owner, long indexId, ClusterMap asOf) {
+    return reads.clear(group, owner, indexId, asOf);
   }
 
   @Override

@@ -156,7 +156,7 @@ final class Roles {
     } else {
       follower.report(false);
     }
-    member.log().apply(host.map.version());
+    member.apply();
   }
 
   /** Advances again after the index's next step, if that could release or report something. */
