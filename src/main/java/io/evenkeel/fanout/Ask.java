@@ -124,11 +124,17 @@ final class Ask {
     }
     int owners = units.getFirst().owners().size();
     double weight = owners * gather.weight;
-    if (second == null && isAffordable(weight, ageNanos, allowancesTaken)) {
+    boolean stuck = attempt.parent() == null && gather.isStuck(ageNanos);
+    if (second == null && isAffordable(weight, stuck, allowancesTaken)) {
       HEDGED.inc(owners);
       second = new Attempt(gather, this);
       // About half of a request's cost is fixed, and half follows its shares.
-      peers.budget.spend(weight * (1 + second.start(units)) / 2.0);
+      double cost = weight * (1 + second.start(units)) / 2.0;
+      if (stuck) {
+        peers.budget.spendOnStuck(cost);
+      } else {
+        peers.budget.spend(cost);
+      }
     }
   }
 
@@ -137,13 +143,12 @@ final class Ask {
    * a queue, and asking twice would lengthen the others'. Otherwise older frames get at the budget
    * first, and hopeless ones can keep it empty for seconds, so a stuck request has a reserve.
    */
-  private boolean isAffordable(double weight, long ageNanos, double allowancesTaken) {
+  private boolean isAffordable(double weight, boolean stuck, double allowancesTaken) {
     RetryBudget budget = peers.budget;
     if (peers.credit.grant(peers.loop.nowNanos()).isSaturated()
         && !peers.lateness.isSilent(address)) {
       return budget.hasEarned(weight);
     }
-    boolean stuck = attempt.parent() == null && gather.isStuck(ageNanos);
     return stuck ? budget.allowsForStuck() : budget.allows(allowancesTaken);
   }
 

@@ -27,6 +27,13 @@ public final class RetryBudget {
 
   private final Clock clock;
   private double saved = IDLE_SAVINGS;
+
+  /**
+   * How much of the debt is the reserve's. It is repaid last, or an outage that has used the
+   * reserve would leave nothing for the next failure for half a minute.
+   */
+  private double fromReserve;
+
   private long updatedAtNanos;
 
   public RetryBudget(Clock clock) {
@@ -45,13 +52,15 @@ public final class RetryBudget {
    * latest, and they cannot use up what a sudden failure needs.
    */
   public synchronized boolean allows(double allowancesTaken) {
-    saved = savedNow();
-    return saved > -Math.min((allowancesTaken - 1) * OVERDRAFT_PER_ALLOWANCE, MOST_OVERDRAFT);
+    return allowsForStuck()
+        && saved + fromReserve
+            > -Math.min((allowancesTaken - 1) * OVERDRAFT_PER_ALLOWANCE, MOST_OVERDRAFT);
   }
 
   /** Whether a request may be made again that has taken so long that it may be lost. */
   public synchronized boolean allowsForStuck() {
     saved = savedNow();
+    fromReserve = Math.clamp(-saved, 0, fromReserve);
     return saved > -MOST_OVERDRAFT - RESERVE;
   }
 
@@ -64,6 +73,12 @@ public final class RetryBudget {
   /** Notes requests that are made in the place of an overdue one. */
   public synchronized void spend(double weight) {
     saved -= weight;
+  }
+
+  /** The same for a stuck one. What that overdraws comes from the reserve. */
+  public synchronized void spendOnStuck(double weight) {
+    saved -= weight;
+    fromReserve += Math.clamp(-saved, 0, weight);
   }
 
   private double savedNow() {
