@@ -1,0 +1,36 @@
+# Covers, and showing the version that was searched
+
+## The problem
+
+Three indexes take an edit at three moments. Until it was acknowledged or read, an owner could count it and a cover then not, or the other way round.
+A group's last member counted whatever its index had. `CountedEditsTest` showed both.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Every member waits until its index has every logged edit | In 15% of frames a server lacked one, for a median of 6 ms (four servers, 80 writes a second). At 2,000 servers every frame would wait for 300 of them. |
+| A cover waits for the owner's word or lease | Seconds in every failover, which is what covering is there to avoid. |
+| No promises: anyone shows an edit 50 ms after its commit, and an owner that lacks it by then waits | It would delete the `Owe` round. But under a bulk of edits all three indexes are up to a second behind, so every search would be too. |
+| **The owner goes first, and a cover reads as a get does** | Chosen. Only covers wait, and only for an edit of the share that they cover. |
+
+## The rules
+
+1. An index takes an entry only once two members know that it is committed. So a leader applies after a follower.
+2. An owner answers at once, unless it has trailed an edit for 50 ms. It then asks what its peers have promised.
+3. A cover that lacks a logged edit learns its fate from a peer, and waits for its index.
+4. A cover that has an edit which is not cleared holds its answer, as a get is held.
+
+In a random model of one edit, three members, long delays and a freeze, none of 100,000 trials went back. Without rule 1, 2, 3 or 4, it was 219, 531, 7,137 and 12,504.
+
+The model has no evictions, moves or pairs. Building it took more:
+
+| Case | Rule |
+|---|---|
+| Rule 1 for edits alone | A hit could show a new listing that a get then denied. It holds for every entry. |
+| Two maps name two owners of a moving listing | The owner that the edit itself records goes first, and the other acts as a cover. That needs no guess at when the old map is gone. |
+| A promise is forgotten when those who made it restart | An owner treats an earlier epoch's edits as a cover does. |
+| A pair has no third member to witness a promise | Gets had waited out the silent one's lease, and covers would have too. Both of a pair know of every commit, so one that hears nobody waits for its own index, and the other can pass over it after 50 ms. |
+| One server has two editions of an index around a redefinition | The one that is behind waits for what the other has shown. |
+| An export read the store without waiting for the indexes | Its pages are held as gets are. |
+| A last member | It answers if it led, or was one of a pair, or has no edit in doubt. Otherwise it refuses the shares of those edits, and no others. Showing the edit instead would show a write that is on one disk. |
