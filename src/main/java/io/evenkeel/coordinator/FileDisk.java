@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.evenkeel.runtime.DiskReserve;
 import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,12 +18,17 @@ import java.nio.file.StandardCopyOption;
 
 /** The file {@code map.log} in a coordinator's folder. */
 final class FileDisk implements Disk {
+  /** Several times the file's size at 2,000 servers. */
+  private static final long RESERVE_BYTES = 16 << 20;
+
+  private final DiskReserve reserve;
   private final Path folder;
   private final Path file;
 
   FileDisk(Path folder) {
     this.folder = folder.toAbsolutePath();
     file = this.folder.resolve("map.log");
+    reserve = new DiskReserve(this.folder, RESERVE_BYTES);
   }
 
   @Override
@@ -37,6 +43,7 @@ final class FileDisk implements Disk {
   @Override
   public void append(byte[] bytes) {
     try {
+      reserve.draw(bytes.length);
       Files.write(file, bytes, APPEND);
     } catch (IOException e) {
       throw failed(e);
@@ -56,10 +63,12 @@ final class FileDisk implements Disk {
   public void replace(byte[] bytes) {
     try {
       DurableFiles.createFolder(folder);
+      reserve.draw(bytes.length);
       Path fresh = folder.resolve("map.log.new");
       Files.write(fresh, bytes, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
       Files.move(fresh, file, StandardCopyOption.ATOMIC_MOVE);
       syncFolder(folder);
+      reserve.fill();
     } catch (IOException e) {
       throw failed(e);
     }

@@ -38,7 +38,7 @@ final class Checkpoints {
   }
 
   /** Returns how long the next call can wait, unless the follower does more work. */
-  long saveIfDue() throws IOException {
+  long saveIfDue() {
     // A fold deletes files that the last checkpoint needs, so the next does not wait.
     if (follower.index().baseChanges() == savedBaseChanges) {
       long rest = restedAtNanos - clock.nowNanos();
@@ -49,19 +49,20 @@ final class Checkpoints {
       }
     }
     long started = clock.nowNanos();
-    file.write(follower.checkpoint());
+    save();
     savedBaseChanges = follower.index().baseChanges();
     long now = clock.nowNanos();
     restedAtNanos = now + Math.min(REST_FACTOR * (now - started), LONGEST_REST_NANOS);
     return Long.MAX_VALUE;
   }
 
-  /** Saves one before a clean stop. */
-  void saveLast() {
+  /** A checkpoint only speeds up a start, so searches go on if the disk has no room for it. */
+  void save() {
     try {
       file.write(follower.checkpoint());
     } catch (IOException e) {
       LOG.warn("the search index has no new checkpoint, so the next start may be slow", e);
+      discard();
     }
   }
 

@@ -301,7 +301,7 @@ final class Indexer implements AutoCloseable {
       return;
     }
     if (checkpoints != null) {
-      checkpoints.saveLast();
+      checkpoints.save();
     }
     closeFollower();
   }

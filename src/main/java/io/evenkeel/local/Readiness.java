@@ -41,7 +41,8 @@ final class Readiness {
    */
   void awaitHealth(ClusterClient router, String status, boolean mayStillFill) {
     var summary = Request.get("/_evenkeel/status?filter_path=map_version");
-    var health = Request.get("/_cluster/health?timeout=2s&wait_for_status=" + status);
+    var health =
+        Request.get("/_cluster/health?timeout=2s&ignore_disks=true&wait_for_status=" + status);
     BooleanSupplier mapIsNew =
         () ->
             mapVersion == 0

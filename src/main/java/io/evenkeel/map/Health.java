@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -50,6 +51,11 @@ public record Health(
 
   /** Reads every group, so keep the result for as long as the map's version is the same. */
   public static Health of(ClusterMap map, int initialServers) {
+    return of(map, initialServers, Set.of());
+  }
+
+  /** The same, knowing that the servers of those names are running though they are marked down. */
+  public static Health of(ClusterMap map, int initialServers, Set<String> running) {
     if (!map.laidOut()) {
       return new Health(Status.RED, List.of(notLaidOut(map, initialServers)), 0, 0, 0, 0);
     }
@@ -58,7 +64,7 @@ public record Health(
     List<Group> whole =
         groups(map, g -> g.members().size() > 1 && map.serving(g).containsAll(g.members()));
     var problems = new ArrayList<String>();
-    describeUnreadable(map, unreadable, problems);
+    describeUnreadable(map, unreadable, running, problems);
     if (unwritable.size() > unreadable.size()) {
       problems.add(
           count(unwritable.size() - unreadable.size())
@@ -188,19 +194,26 @@ public record Health(
         + " or more.";
   }
 
-  private static void describeUnreadable(ClusterMap map, List<Group> groups, List<String> out) {
+  private static void describeUnreadable(
+      ClusterMap map, List<Group> groups, Set<String> running, List<String> out) {
     if (groups.isEmpty()) {
       return;
     }
     var awaited = new TreeSet<Integer>();
     groups.forEach(group -> awaited.addAll(map.awaitedBy(group)));
     awaited.removeIf(id -> map.server(id).state() != State.DOWN);
+    List<Integer> stopped =
+        awaited.stream().filter(id -> !running.contains(map.server(id).name())).toList();
     out.add(
         count(groups.size())
             + " without a running copy, so searches are partial. "
             + (awaited.isEmpty()
                 ? "The servers are comparing their logs. If this lasts, the disks that had the last writes came back empty or damaged, and the servers' logs name them."
-                : "Start " + names(map, awaited) + ", or use declare-lost if the disk is gone."));
+                : stopped.isEmpty()
+                    ? "They wait for the disks of " + names(map, awaited) + "."
+                    : "Start "
+                        + names(map, stopped)
+                        + ", or use declare-lost if the disk is gone."));
   }
 
   private static void describeServers(ClusterMap map, List<String> out) {

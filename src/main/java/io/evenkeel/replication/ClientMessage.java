@@ -148,6 +148,8 @@ public sealed interface ClientMessage extends Message {
     INCOMPLETE,
     NO_INDEX,
     OLD_MAPPING,
+    /** A member's disk has room for none of its writes. */
+    DISK_FULL,
     /**
      * One of its ids may have been written after it was sent, or another part waits to write it.
      */

@@ -1,6 +1,7 @@
 package io.evenkeel.replication;
 
 import io.evenkeel.map.Replica;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Request;
 import io.evenkeel.store.Disk;
@@ -31,7 +32,8 @@ public sealed interface PeerMessage extends Message {
       @Nullable LeaseRequest granted,
       boolean wantsAnswer,
       Health health,
-      float headroom)
+      float headroom,
+      DiskSpace.Level space)
       implements PeerMessage, SignOfLife {}
 
   /**

@@ -93,7 +93,10 @@ public final class Versions {
       case UPDATED -> written(WriteResult.Effect.UPDATED, item, copies);
       case DELETED -> written(WriteResult.Effect.DELETED, item, copies);
       case NOT_FOUND -> written(WriteResult.Effect.NOT_FOUND, item, copies);
-      case DEFERRED -> item.equals(Receipt.Item.LATE) ? WriteErrors.LATE : WriteErrors.DEFERRED;
+      case DEFERRED ->
+          item.equals(Receipt.Item.LATE)
+              ? WriteErrors.LATE
+              : item.equals(Receipt.Item.DISK_FULL) ? WriteErrors.DISK_FULL : WriteErrors.DEFERRED;
       case CONFLICT, CONFLICT_ABSENT ->
           new WriteResult.Failed(
               409,

@@ -20,7 +20,19 @@ public final class WriteErrors {
           "rejected_execution_exception",
           "the write was held up, and a later request may have written its id; the write was not applied");
 
+  /** It has the status and type of OpenSearch's block at its flood stage. */
+  public static final WriteResult.Failed DISK_FULL =
+      new WriteResult.Failed(
+          429,
+          "cluster_block_exception",
+          "the disk of one of the listing's servers is full, and the cluster's health names it; the write was not applied");
+
   private WriteErrors() {}
+
+  /** Whether a bulk's later writes of that id are refused in the same way, and its others go on. */
+  public static boolean refusesOneId(WriteResult result) {
+    return result.equals(LATE) || result.equals(DISK_FULL);
+  }
 
   public static WriteResult.Failed unavailable(String reason) {
     return new WriteResult.Failed(503, "unavailable_shards_exception", reason);
@@ -47,6 +59,7 @@ public final class WriteErrors {
               429,
               "rejected_execution_exception",
               "moves could not make room for the write's words within 10 s" + suffix);
+      case DISK_FULL -> DISK_FULL;
       case NO_INDEX -> new WriteResult.Failed(404, NO_INDEX, "the index was deleted");
       case OLD_MAPPING ->
           new WriteResult.Failed(503, OLD_MAPPING, "the mapping has changed" + suffix);

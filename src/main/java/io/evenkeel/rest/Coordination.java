@@ -14,11 +14,13 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.TreeBalanceClient;
 import io.evenkeel.placement.UncheckedWords;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.SharedCall;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.RollCall;
 import io.evenkeel.tree.Tree;
+import io.evenkeel.vitals.DiskReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,8 +57,16 @@ public final class Coordination {
   private static final long RETEST_MILLIS = 200;
   private static final Duration MAP_WAIT = Duration.ofSeconds(10);
 
-  /** The cluster's health as the router has just found it, and the map that it goes with. */
-  public record Checkup(ClusterMap map, Health health) {}
+  /**
+   * The cluster's health as the router has just found it, and the map that it goes with.
+   *
+   * @param butForDisks the status if the room on working servers' disks is left out
+   */
+  public record Checkup(ClusterMap map, Health health, Health.Status butForDisks) {
+    Checkup(ClusterMap map, Health health, DiskProblems disks) {
+      this(map, disks.addTo(health, map), health.status());
+    }
+  }
 
   private record Poll(long begunNanos, List<Standing> standings) {}
 
@@ -67,6 +77,7 @@ public final class Coordination {
   private final Supplier<CompletableFuture<List<Standing>>> standings;
   private final SharedCall<RollCall> rollCalls;
   private final SharedCall<Unsearchable> unsearchable;
+  private final SharedCall<List<DiskReport>> diskReports;
   private final CatchUp catchUp;
   private final UncheckedWords unchecked;
   private volatile boolean warmingUp;
@@ -80,7 +91,9 @@ public final class Coordination {
       MapSource maps,
       CoordinatorClient coordinators,
       Supplier<CompletableFuture<List<Standing>>> standings,
-      Tree tree) {
+      Tree tree,
+      Calls calls) {
+    diskReports = new SharedCall<>(() -> DiskReport.notable(tree, calls, maps.current()));
     this.tree = tree;
     this.cluster = cluster;
     this.maps = maps;
@@ -103,7 +116,8 @@ public final class Coordination {
   public Checkup checkup() {
     CompletableFuture<RollCall> asked = rollCalls.get();
     CompletableFuture<Unsearchable> unready = unsearchable.get();
-    if (health(maps.current(), List.of()).status() == Health.Status.GREEN) {
+    CompletableFuture<List<DiskReport>> reports = diskReports.get();
+    if (health(maps.current(), List.of(), Set.of()).status() == Health.Status.GREEN) {
       askCoordinators().join();
     }
     RollCall roll = asked.join();
@@ -113,7 +127,9 @@ public final class Coordination {
     List<ServerInfo> silent = (current ? roll : new RollCall(Set.of(), 0)).absent(map);
     List<String> partial =
         unready.join().partialIndexes(map, silent.stream().map(ServerInfo::id).toList());
-    return new Checkup(map, withUnlevelWords(health(map, silent).withPartialIndexes(partial), map));
+    var disks = new DiskProblems(reports.join());
+    Health health = health(map, silent, disks.waiting()).withPartialIndexes(partial);
+    return new Checkup(map, withUnlevelWords(health, map), disks);
   }
 
   /** Only a green cluster is asked, since a count would wait for a server that does not answer. */
@@ -130,7 +146,8 @@ public final class Coordination {
     long startNanos = System.nanoTime();
     while (true) {
       await(
-          map -> condition.test(new Checkup(map, health(map, List.of()))),
+          map ->
+              condition.test(new Checkup(map, health(map, List.of(), Set.of()), DiskProblems.NONE)),
           timeout.minusNanos(System.nanoTime() - startNanos));
       Checkup checkup = checkup();
       if (condition.test(checkup)
@@ -145,9 +162,9 @@ public final class Coordination {
    * The map's health, less the servers that are silent. It is green only while every coordinator
    * votes: otherwise one more failure can stop evictions, and searches with them.
    */
-  private Health health(ClusterMap map, List<ServerInfo> silent) {
+  private Health health(ClusterMap map, List<ServerInfo> silent, Set<String> running) {
     Health known =
-        Health.of(map, cluster.initialServers())
+        Health.of(map, cluster.initialServers(), running)
             .withFilling(map)
             .withZones(map)
             .withSilent(map, silent)
@@ -165,7 +182,7 @@ public final class Coordination {
             .filter(each -> !each.working())
             .toList();
     idle.forEach(each -> problems.add(describe(each)));
-    Optional<String> held = heldChanges();
+    Optional<String> held = heldChanges(running);
     held.ifPresent(problems::add);
     boolean cold = warmingUp && known.status() == Health.Status.GREEN;
     if (cold) {
@@ -189,14 +206,17 @@ public final class Coordination {
   }
 
   /** Why the leading coordinator changes no index, if it waits for servers. */
-  private Optional<String> heldChanges() {
+  private Optional<String> heldChanges(Set<String> running) {
     return Objects.requireNonNull(lastPoll.get()).standings().stream()
         .map(Standing::awaited)
         .filter(awaited -> !awaited.isEmpty())
         .map(
             awaited ->
-                "The coordinators have restarted, and change no index or pin and add no server until they have compared their map with that of %s. Start any that is down, or use declare-lost if its disk is gone for good."
-                    .formatted(Health.names(awaited)))
+                "The coordinators have restarted, and change no index or pin and add no server until they have compared their map with that of %s."
+                        .formatted(Health.names(awaited))
+                    + (running.containsAll(awaited)
+                        ? ""
+                        : " Start any that is down, or use declare-lost if its disk is gone for good."))
         .findAny();
   }
 
@@ -304,7 +324,7 @@ public final class Coordination {
       }
       case Outcome.Unknown _ ->
           throw unknown(
-              heldChanges()
+              heldChanges(new DiskProblems(diskReports.get().join()).waiting())
                   .map(why -> "the change may yet be applied. " + why)
                   .orElse(
                       "no majority of the coordinators answered; the change may yet be applied"));

@@ -150,7 +150,8 @@ public final class RouterNode implements AutoCloseable {
     RemoteDocuments documents = wiring.documents();
     SearchService searchService = wiring.searches();
     var balance = new TreeBalanceClient(tree, maps);
-    var coordination = new Coordination(cluster, maps, coordinators, coordinators::standings, tree);
+    var coordination =
+        new Coordination(cluster, maps, coordinators, coordinators::standings, tree, calls);
     var indexes = new Indexes(coordination, InstantSource.system());
     var searcher = new Searcher(indexes, searchService, coordination, InstantSource.system(), null);
     var refresher = new Refresher(documents, searchService, coordination);

@@ -39,7 +39,8 @@ final class Clearing {
   }
 
   /** Blocks, and meanwhile uses the server's address. */
-  static void attempt(ClusterConfig cluster, NodeConfig node) throws IOException {
+  static void attempt(ClusterConfig cluster, NodeConfig node, Runnable freeAddress)
+      throws IOException {
     List<DamagedStore> stores =
         DamagedStore.beside(
             ServerNode.records(node),
@@ -49,6 +50,7 @@ final class Clearing {
     if (stores.isEmpty()) {
       return;
     }
+    freeAddress.run();
     try (NettyNetwork network = NettyNetwork.open(cluster.clusterId(), node);
         var loop = new ThreadLoop("clearing")) {
       var calls = new Calls(network, loop);

@@ -22,12 +22,14 @@ public final class Server implements AutoCloseable {
   private final ClusterConfig cluster;
   private final NodeConfig node;
   private final CompletableFuture<Long> joined = new CompletableFuture<>();
+  private final Standby standby;
   private @Nullable ServerNode run;
   private volatile boolean closed;
 
   private Server(ClusterConfig cluster, NodeConfig node) {
     this.cluster = cluster;
     this.node = node;
+    standby = new Standby(cluster, node);
   }
 
   /**
@@ -43,7 +45,7 @@ public final class Server implements AutoCloseable {
         throw e;
       }
       LOG.error("{} cannot start: {}", node.name(), e.getMessage());
-      server.restartSoon(FIRST_PAUSE);
+      server.restartSoon(FIRST_PAUSE, e);
     }
     return server;
   }
@@ -59,31 +61,39 @@ public final class Server implements AutoCloseable {
     if (closed) {
       return;
     }
-    ServerNode started = ServerNode.start(cluster, node);
+    ServerNode started = ServerNode.start(cluster, node, standby::freeAddress);
     run = started;
     started.joined().thenAccept(joined::complete);
-    started.failure().thenRun(() -> restartSoon(pauseAfterFailure));
+    started.failure().thenAccept(cause -> restartSoon(pauseAfterFailure, cause));
   }
 
-  private void restartSoon(Duration firstPause) {
-    Thread.ofPlatform().name("restart").start(() -> restart(firstPause));
+  private void restartSoon(Duration firstPause, StoreException cause) {
+    Thread.ofPlatform().name("restart").start(() -> restart(firstPause, cause));
   }
 
-  private void restart(Duration firstPause) {
+  private void restart(Duration firstPause, StoreException cause) {
     endRun();
+    standBy(cause);
     for (Duration pause = firstPause; !closed; pause = longer(pause)) {
       LOG.warn("{} will open its record store again in {} s", node.name(), pause.toSeconds());
       try {
         Thread.sleep(pause);
-        Clearing.attempt(cluster, node);
+        Clearing.attempt(cluster, node, standby::freeAddress);
         startRun(longer(pause));
         return;
       } catch (IOException | StoreException e) {
         LOG.error("{} cannot start: {}", node.name(), e.getMessage());
+        standBy(e);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         return;
       }
+    }
+  }
+
+  private synchronized void standBy(Exception cause) {
+    if (!closed) {
+      standby.answerWith(cause);
     }
   }
 
@@ -104,5 +114,6 @@ public final class Server implements AutoCloseable {
   public void close() {
     closed = true;
     endRun();
+    standby.freeAddress();
   }
 }

@@ -28,6 +28,7 @@ import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.tasks.TaskBoard;
 import io.evenkeel.tree.Tree;
+import io.evenkeel.vitals.DiskReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -61,7 +62,8 @@ public final class ServerNode implements AutoCloseable {
   private volatile Supplier<List<LogPosition>> commits = List::of;
   private boolean closed;
 
-  private ServerNode(ClusterConfig cluster, NodeConfig node) throws IOException {
+  private ServerNode(ClusterConfig cluster, NodeConfig node, Runnable freeAddress)
+      throws IOException {
     this.cluster = cluster;
     this.node = node;
     store = RecordStore.open(records(node), cluster.clusterId());
@@ -69,6 +71,7 @@ public final class ServerNode implements AutoCloseable {
     store.failure().thenAccept(failure::complete);
     try {
       kept = new KeptMap(store).read(node.name());
+      freeAddress.run();
       NettyNetwork direct = NettyNetwork.open(cluster.clusterId(), node);
       closers.push(direct::close);
       network = new ForwardingNetwork(direct);
@@ -87,9 +90,10 @@ public final class ServerNode implements AutoCloseable {
   }
 
   /** Returns once it listens. It joins the cluster in the background. */
-  public static ServerNode start(ClusterConfig cluster, NodeConfig node) throws IOException {
+  public static ServerNode start(ClusterConfig cluster, NodeConfig node, Runnable freeAddress)
+      throws IOException {
     ShareServer.refuseFramesForNow();
-    var server = new ServerNode(cluster, node);
+    var server = new ServerNode(cluster, node, freeAddress);
     var self =
         new Command.RegisterServer(
             node.name(),
@@ -162,6 +166,7 @@ public final class ServerNode implements AutoCloseable {
     Replication replication = wiring.replication();
     TaskBoard board = TaskBoard.serve(calls, loop, maps, tree);
     Unsearchable.serve(tree, index);
+    DiskReport.serve(tree, loop, node.name(), records(node));
     Redefiner.start(
         new Redefiner.Parts(
             loop("redefiner"),

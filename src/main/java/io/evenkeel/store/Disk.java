@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.DurableFiles;
 import java.nio.file.Path;
 import java.util.List;
@@ -82,6 +83,15 @@ public interface Disk extends AutoCloseable {
    * bad byte can cost a whole batch should soon store them otherwise.
    */
   default void wroteInBulk() {}
+
+  default DiskSpace.Level space() {
+    return DiskSpace.Level.AMPLE;
+  }
+
+  /** Whether a whole copy of a group should be written to it. */
+  default boolean takesCopies() {
+    return !space().isFull();
+  }
 
   @Override
   void close();

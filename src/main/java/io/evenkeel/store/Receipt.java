@@ -10,6 +10,9 @@ public record Receipt(RequestId request, List<Item> items) {
 
     /** Passed over for good, since a later request has written its id. */
     public static final Item LATE = new Item(Fate.DEFERRED, 1, 0, 0);
+
+    /** Passed over for good, since a member has no room for it. */
+    public static final Item DISK_FULL = new Item(Fate.DEFERRED, 2, 0, 0);
   }
 
   /** What a write did. */
@@ -22,7 +25,7 @@ public record Receipt(RequestId request, List<Item> items) {
     CONFLICT,
     /** The condition failed against a tombstone, or against nothing. */
     CONFLICT_ABSENT,
-    /** It was passed over, and is to be sent again unless it is {@link Item#LATE}. */
+    /** It was passed over, and is to be sent again if it is {@link Item#DEFERRED}. */
     DEFERRED
   }
 }

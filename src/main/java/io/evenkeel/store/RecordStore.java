@@ -2,6 +2,7 @@ package io.evenkeel.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Codec;
@@ -241,6 +242,14 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   /** Fails the store as damaged, so that the next run starts without it. Returns what to throw. */
   public StoreException condemn(String why) {
     return disk.condemn(why);
+  }
+
+  public DiskSpace.Level space() {
+    return disk.space();
+  }
+
+  public boolean takesCopies() {
+    return disk.takesCopies();
   }
 
   /** Completes when the disk fails. */

@@ -2,6 +2,8 @@ package io.evenkeel.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.runtime.DiskReserve;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -39,6 +41,7 @@ public final class RocksDisk implements Disk {
   private final RocksTables tables = new RocksTables(new ArrayList<>());
   private final RocksWriter writer;
   private final RocksJanitor janitor;
+  private final RocksRoom room;
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
   private final Set<RocksCursor> cursors = ConcurrentHashMap.newKeySet();
 
@@ -48,6 +51,8 @@ public final class RocksDisk implements Disk {
 
   private RocksDisk(RocksFolder folder) throws IOException, RocksDBException {
     this.folder = folder;
+    var reserve = new DiskReserve(folder.path(), RocksRoom.RESERVE_BYTES);
+    reserve.draw(folder.bytesToOpen());
     mark = new SyncMark(folder.path());
     settings = new RocksSettings(mark.read().isPresent());
     try {
@@ -59,8 +64,10 @@ public final class RocksDisk implements Disk {
       mark.close();
       throw e;
     }
-    janitor = new RocksJanitor(db, tables, folder, mark, this::failed, this::readFailed);
-    writer = new RocksWriter(db, tables, mark, janitor, this::failed);
+    reserve.fill();
+    room = new RocksRoom(folder.path(), reserve, db, tables);
+    janitor = new RocksJanitor(db, tables, folder, mark, reserve, this::failed, this::readFailed);
+    writer = new RocksWriter(db, tables, mark, janitor, room, this::failed);
     // Opening has synced all that it replayed. An empty write brings the mark up to that.
     writer.add(List::of, true, () -> {});
     try {
@@ -177,6 +184,21 @@ public final class RocksDisk implements Disk {
       Path path = folder.path().toAbsolutePath().resolveSibling(file);
       DurableFiles.createFolder(requireNonNull(path.getParent()));
       DurableFiles.write(path, content, true);
+    } catch (IOException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public DiskSpace.Level space() {
+    return whileOpen(room::level);
+  }
+
+  /** With a damaged store beside it, a copy that fails is what gets that store deleted. */
+  @Override
+  public boolean takesCopies() {
+    try {
+      return !space().isFull() || !folder.asides().isEmpty();
     } catch (IOException e) {
       throw failed(e);
     }

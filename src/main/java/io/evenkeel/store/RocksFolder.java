@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.runtime.DiskReserve;
 import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -73,7 +74,8 @@ record RocksFolder(Path path) {
 
   List<Path> files() throws IOException {
     try (Stream<Path> all = Files.list(path)) {
-      return all.filter(Files::isRegularFile).toList();
+      return all.filter(file -> Files.isRegularFile(file) && !file.endsWith(DiskReserve.NAME))
+          .toList();
     }
   }
 
@@ -200,6 +202,7 @@ record RocksFolder(Path path) {
         "The record store is damaged ({}). Moving it to {}, starting empty, and reading back what is sound",
         why,
         aside);
+    Files.deleteIfExists(path.resolve(DiskReserve.NAME));
     DurableFiles.replace(path.resolve(UNRESCUED_MARK), "");
     if (!renamedTo(aside)) {
       moveFilesTo(aside, why);
@@ -271,6 +274,15 @@ record RocksFolder(Path path) {
     return files().stream().mapToLong(file -> file.toFile().length()).sum();
   }
 
+  /** Opening writes what the logs hold to tables, and makes a few small files anew. */
+  long bytesToOpen() throws IOException {
+    return (1 << 20)
+        + files().stream()
+            .filter(file -> file.toString().endsWith(".log"))
+            .mapToLong(file -> file.toFile().length())
+            .sum();
+  }
+
   /** The stores that were set aside, oldest first. */
   List<RocksFolder> asides() throws IOException {
     try (Stream<Path> beside = Files.list(requireNonNull(path.toAbsolutePath().getParent()))) {
@@ -304,6 +316,7 @@ record RocksFolder(Path path) {
           Files.delete(file);
         }
       }
+      Files.deleteIfExists(path.resolve(DiskReserve.NAME));
       Files.delete(path.resolve(SyncMark.NAME));
     }
   }

@@ -1,8 +1,11 @@
 package io.evenkeel.store;
 
 import io.evenkeel.runtime.Background;
+import io.evenkeel.runtime.DiskReserve;
+import io.evenkeel.runtime.DiskSpace;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -48,6 +51,8 @@ final class RocksJanitor implements AutoCloseable {
   private static final int DROPPED_ONE_IN = 32;
 
   private final RocksDB db;
+  private final Path folder;
+  private final DiskReserve reserve;
   private final RocksTables tables;
   private final ColumnFamilyHandle records;
   private final FileRounds rounds;
@@ -67,15 +72,19 @@ final class RocksJanitor implements AutoCloseable {
           Thread.ofPlatform().name("store-mark").daemon().factory());
 
   private int toleratedOneIn = START_ONE_IN;
+  private long compactedSequence;
 
   RocksJanitor(
       RocksDB db,
       RocksTables tables,
       RocksFolder folder,
       SyncMark mark,
+      DiskReserve reserve,
       Consumer<Exception> onFailure,
       Consumer<Exception> onFailedRead) {
     this.db = db;
+    this.reserve = reserve;
+    this.folder = folder.path();
     this.tables = tables;
     records = tables.of(Disk.Table.RECORDS);
     every(prompt, Duration.ofSeconds(1), mark::force, onFailure);
@@ -148,20 +157,40 @@ final class RocksJanitor implements AutoCloseable {
 
   synchronized void tidy() throws RocksDBException {
     flushIfWanted();
-    if (droppedBytes.get() >= WORTHWHILE_BYTES) {
+    reserve.fill();
+    // What is written to a full disk is deletes, which are meant to make room.
+    boolean deleted =
+        DiskSpace.of(folder).level().isFull() && db.getLatestSequenceNumber() != compactedSequence;
+    if ((deleted || droppedBytes.get() >= WORTHWHILE_BYTES) && hasRoomToRewrite(0)) {
+      compactedSequence = db.getLatestSequenceNumber();
       droppedBytes.set(0);
+      Runnable repay = borrowToRewrite(0);
       // Only a compaction finds out which blobs the deleted range held.
       for (ColumnFamilyHandle table : tables.handles()) {
         db.compactRange(table);
       }
+      repay.run();
       toleratedOneIn = DROPPED_ONE_IN;
     }
     long garbage = db.getLongProperty(records, "rocksdb.live-blob-file-garbage-size");
     if (garbage > Math.max(WORTHWHILE_BYTES, blobBytes() / toleratedOneIn)) {
       toleratedOneIn = Math.max(toleratedOneIn, STOP_ONE_IN);
-      rewriteOldestBlobs();
+      rewriteWhatFits(blobBytes() - garbage);
     } else {
       toleratedOneIn = START_ONE_IN;
+    }
+  }
+
+  private void rewriteWhatFits(long liveBytes) throws RocksDBException {
+    long[] sums = blobSums();
+    for (int files = quarterOf(sums); files > 0; files--) {
+      long bytes = Math.min(sums[files - 1], liveBytes);
+      if (hasRoomToRewrite(bytes)) {
+        Runnable repay = borrowToRewrite(bytes);
+        rewriteOldestBlobs(files, sums.length);
+        repay.run();
+        return;
+      }
     }
   }
 
@@ -172,7 +201,8 @@ final class RocksJanitor implements AutoCloseable {
     }
     List<String> old = blobFiles();
     for (int left = old.size(); left > 0 && !Collections.disjoint(old, blobFiles()); left--) {
-      rewriteOldestBlobs();
+      long[] sums = blobSums();
+      rewriteOldestBlobs(quarterOf(sums), sums.length);
     }
   }
 
@@ -184,8 +214,29 @@ final class RocksJanitor implements AutoCloseable {
     return db.getLongProperty(records, "rocksdb.live-blob-file-size");
   }
 
-  /** Takes a quarter of the bytes, or else one file, which bounds the spare disk that it needs. */
-  private void rewriteOldestBlobs() throws RocksDBException {
+  /**
+   * Half of what is free is left to other servers on the disk. If next to nothing is, something
+   * else is filling it and would take the reserve too.
+   */
+  private boolean hasRoomToRewrite(long blobBytes) throws RocksDBException {
+    long borrowed = reserve.heldBytes();
+    return DiskSpace.of(folder)
+        .has(Math.max(WORTHWHILE_BYTES, 2 * (rewrittenWith(blobBytes) - borrowed)));
+  }
+
+  private Runnable borrowToRewrite(long blobBytes) throws RocksDBException {
+    long bytes = rewrittenWith(blobBytes);
+    return DiskSpace.of(folder).has(4 * bytes) ? () -> {} : reserve.lend(bytes);
+  }
+
+  private long rewrittenWith(long blobBytes) throws RocksDBException {
+    return blobBytes
+        + db.getAggregatedLongProperty("rocksdb.live-sst-files-size")
+        + db.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables");
+  }
+
+  /** The size of the oldest blob file, of the oldest two, and so on. */
+  private long[] blobSums() throws RocksDBException {
     long[] sizes =
         blobFiles().stream()
             .sorted(
@@ -193,9 +244,18 @@ final class RocksJanitor implements AutoCloseable {
             .mapToLong(name -> new File(db.getName(), name).length())
             .toArray();
     Arrays.parallelPrefix(sizes, Long::sum);
-    long files = Arrays.stream(sizes).filter(sum -> sum <= sizes[sizes.length - 1] / 4).count();
+    return sizes;
+  }
+
+  /** The files with a quarter of the bytes, or else one, which bounds the spare disk needed. */
+  private static int quarterOf(long[] sums) {
+    long files = Arrays.stream(sums).filter(sum -> sum <= sums[sums.length - 1] / 4).count();
+    return (int) Math.min(sums.length, Math.max(1, files));
+  }
+
+  private void rewriteOldestBlobs(int files, int outOf) throws RocksDBException {
     // RocksDB multiplies this by the number of files, and rounds down.
-    collect(Math.min(1, (Math.max(1, files) + 0.5) / sizes.length));
+    collect(Math.min(1, (files + 0.5) / outOf));
     compactWhole(records);
     collect(0);
   }

@@ -31,6 +31,7 @@ import org.rocksdb.WALRecoveryMode;
 /** RocksDB's native library and options, sized so that an idle server stays small. */
 final class RocksSettings implements AutoCloseable {
   private static final long MIB = 1 << 20;
+  static final long WRITE_BUFFER_BYTES = 16 * MIB;
   private static boolean loaded;
   static final CompressionType BLOB_COMPRESSION = CompressionType.LZ4_COMPRESSION;
 
@@ -147,7 +148,7 @@ final class RocksSettings implements AutoCloseable {
 
   private ColumnFamilyOptions table() {
     return new ColumnFamilyOptions()
-        .setWriteBufferSize(16 * MIB)
+        .setWriteBufferSize(WRITE_BUFFER_BYTES)
         .setMaxWriteBufferNumber(3)
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setMaxBytesForLevelBase(32 * MIB)

@@ -29,6 +29,7 @@ final class RocksWriter implements AutoCloseable {
   private final SyncMark mark;
   private final Consumer<Exception> onFailure;
   private final RocksJanitor janitor;
+  private final RocksRoom room;
   private final WriteOptions unsynced = new WriteOptions();
   private final Workers threads = new Workers("store", 2, Duration.ofMinutes(1));
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -49,11 +50,13 @@ final class RocksWriter implements AutoCloseable {
       RocksTables tables,
       SyncMark mark,
       RocksJanitor janitor,
+      RocksRoom room,
       Consumer<Exception> onFailure) {
     this.db = db;
     this.tables = tables;
     this.mark = mark;
     this.janitor = janitor;
+    this.room = room;
     this.onFailure = onFailure;
   }
 
@@ -147,6 +150,7 @@ final class RocksWriter implements AutoCloseable {
   }
 
   private void flushBatch() throws RocksDBException {
+    room.makeFor(batch.getDataSize());
     db.write(unsynced, batch);
     if (batch.getDataSize() > 8 * BATCH_BYTES) {
       batch.close();

@@ -14,11 +14,18 @@ import org.slf4j.LoggerFactory;
 /** Files of listings that may have been deleted, for an operator to read and perhaps to load. */
 public final class SetAside {
   /** Their folder, which is beside the record store's. */
-  public static final String FOLDER = "unconfirmed";
+  static final String FOLDER = "unconfirmed";
 
   private static final Logger LOG = LoggerFactory.getLogger(SetAside.class);
 
   private SetAside() {}
+
+  /** Whether there is such a file beside that record store's folder. */
+  public static boolean anyBeside(Path records) {
+    String[] names =
+        records.resolveSibling(FOLDER).toFile().list((_, name) -> name.endsWith(".jsonl"));
+    return names != null && names.length > 0;
+  }
 
   /** Returns once they are durable. A second try for the same copy replaces the file. */
   static void write(Disk disk, long indexId, int group, LogPoint at, Iterable<Listing> listings) {

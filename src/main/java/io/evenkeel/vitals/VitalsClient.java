@@ -17,9 +17,15 @@ import java.util.concurrent.CompletableFuture;
 public final class VitalsClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  /** The maps are by server id. A server that did not answer has no vitals. */
+  /**
+   * The maps are by server id. A server that did not answer has no vitals, and {@code waiting} has
+   * those of them that cannot open their record stores.
+   */
   public record Overview(
-      Map<Integer, Vitals> vitals, Map<Integer, Delay> delays, List<Sample> history) {
+      Map<Integer, Vitals> vitals,
+      Map<Integer, Delay> delays,
+      List<Sample> history,
+      List<DiskReport> waiting) {
     public Delay delay(int server) {
       return delays.getOrDefault(server, Delay.NONE);
     }
@@ -47,15 +53,21 @@ public final class VitalsClient {
 
   private CompletableFuture<Overview> gather() {
     var none = new VitalsMeter.Answer(Map.of(), Map.of());
+    CompletableFuture<Contents> logbooks = logbook();
     return tree.gather(new VitalsMeter.Ask(), TIMEOUT)
         .thenApply(gathered -> Objects.requireNonNullElse(gathered.answer(), none))
-        .thenCombine(
-            logbook(),
-            (servers, logbook) ->
-                new Overview(
-                    servers.vitals(),
-                    Delay.merge(servers.delays(), logbook.delays()),
-                    logbook.history()));
+        .thenCompose(
+            servers ->
+                DiskReport.ofWaiting(
+                        calls, maps.current(), each -> !servers.vitals().containsKey(each.id()))
+                    .thenCombine(
+                        logbooks,
+                        (waiting, logbook) ->
+                            new Overview(
+                                servers.vitals(),
+                                Delay.merge(servers.delays(), logbook.delays()),
+                                logbook.history(),
+                                waiting)));
   }
 
   /** Of the keepers' logbooks, the one with the fewest gaps. */

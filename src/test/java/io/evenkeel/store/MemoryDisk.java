@@ -2,6 +2,7 @@ package io.evenkeel.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.DurableFiles;
 import io.evenkeel.runtime.Loop;
 import java.nio.file.Path;
@@ -143,6 +144,9 @@ public final class MemoryDisk {
     }
   }
 
+  /** What it says of its room. Writes succeed all the same. */
+  public DiskSpace.Level space = DiskSpace.Level.AMPLE;
+
   private final class Mount implements Disk {
     private final Loop loop;
     private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
@@ -213,6 +217,11 @@ public final class MemoryDisk {
               task.run();
             }
           });
+    }
+
+    @Override
+    public DiskSpace.Level space() {
+      return space;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,23 +20,12 @@ class NoExecTest {
   void aStoreOpensThoughNothingInTheTemporaryFolderMayRun(@TempDir Path dir) throws IOException {
     Path temporary = Files.createDirectory(dir.resolve("tmp"));
     Process child =
-        new ProcessBuilder(
-                "unshare",
-                "--map-root-user",
-                "--mount",
-                "sh",
-                "-c",
-                "mount -t tmpfs -o noexec none \"$0\" && exec \"$@\"",
-                temporary.toString(),
-                ProcessHandle.current().info().command().orElseThrow(),
-                "-Djava.io.tmpdir=" + temporary,
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                getClass().getName(),
-                dir.resolve("records").toString())
-            .redirectErrorStream(true)
-            .start();
+        Tmpfs.run(
+            temporary,
+            "noexec",
+            getClass(),
+            List.of("-Djava.io.tmpdir=" + temporary),
+            dir.resolve("records").toString());
 
     assertThat(child.inputReader().readAllAsString()).contains("It opened.");
   }

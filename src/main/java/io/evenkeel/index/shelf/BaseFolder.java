@@ -2,6 +2,8 @@ package io.evenkeel.index.shelf;
 
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.runtime.DiskSpace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +47,12 @@ final class BaseFolder {
       throw e;
     }
     return bases;
+  }
+
+  /** A fold that met a full disk would fail the index, so one that can wait does. */
+  boolean hasRoomToFold(List<LiveSegment> sources) {
+    return DiskSpace.of(path)
+        .has(2 * sources.stream().mapToLong(live -> live.segment().bytes()).sum());
   }
 
   Path newFile() {

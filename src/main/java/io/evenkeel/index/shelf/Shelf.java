@@ -271,7 +271,7 @@ public final class Shelf implements AutoCloseable {
       double ratio = policy.ratio(changesPerSecond);
       int most = folds.isEmpty() && deltas.isEmpty() ? Segment.MAX_SLOTS : MOST_IN_SMALL_FOLD;
       List<LiveSegment> chosen = FoldPolicy.choose(deltas, bases, ratio, most);
-      if (!chosen.isEmpty()) {
+      if (!chosen.isEmpty() && (urgent || folder.hasRoomToFold(chosen))) {
         folds.add(new FoldJob(chosen, folder.newFile(), urgent, wake));
       }
     }

@@ -11,11 +11,10 @@ import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -44,7 +43,7 @@ final class Bulk {
   private final long[] sentNanos;
 
   /** A client that sends a late write again must not put it after its next to that id. */
-  private final Set<WriteOp.Chain> late = new HashSet<>();
+  private final Map<WriteOp.Chain, WriteResult> refused = new HashMap<>();
 
   private final CompletableFuture<List<WriteResult>> done;
   private int unanswered;
@@ -160,7 +159,7 @@ final class Bulk {
     // a client that resends the failed writes would put them after later ones to the same ids.
     if (some.getFirst() instanceof WriteResult.Failed failed
         && failed.status() > 409
-        && !failed.equals(WriteErrors.LATE)) {
+        && !WriteErrors.refusesOneId(failed)) {
       refuse(
           rest,
           failed.isUnknown() ? WriteErrors.refused(queue.group, Obstacle.NOT_LEADER) : failed);
@@ -191,10 +190,10 @@ final class Bulk {
     for (int i = 0; i < slots.size(); i++) {
       int slot = slots.get(i);
       WriteResult result = i < some.size() ? some.get(i) : WriteErrors.DEFERRED;
-      if (result.equals(WriteErrors.LATE)) {
-        late.add(ops.get(slot).chain());
-      } else if (!late.isEmpty() && late.contains(ops.get(slot).chain())) {
-        result = WriteErrors.LATE;
+      if (WriteErrors.refusesOneId(result)) {
+        refused.put(ops.get(slot).chain(), result);
+      } else if (!refused.isEmpty()) {
+        result = refused.getOrDefault(ops.get(slot).chain(), result);
       }
       if (result.equals(WriteErrors.DEFERRED)) {
         rest.add(slot);

@@ -153,6 +153,7 @@ final class PendingPart {
     boolean hopeless = open.isEmpty() || (declinedLast && obstacle == Obstacle.TOO_FEW_REPLICAS);
 
     return obstacle.isIndexChange()
+        || obstacle == Obstacle.DISK_FULL
         || (obstacle == Obstacle.UNEVEN && declinedLast && nowNanos - roomByNanos > 0)
         || (hopeless && !isBusy() && leaderlessFor(nowNanos) > Timing.REFUSAL)
         || unheardFor(nowNanos) > Timing.WRITE_DEADLINE

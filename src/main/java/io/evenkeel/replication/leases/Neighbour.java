@@ -5,6 +5,7 @@ import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.replication.PeerMessage.Heartbeat;
 import io.evenkeel.replication.PeerMessage.LeaseRequest;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.runtime.DiskSpace;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ final class Neighbour {
   long mapVersion;
   Health health = Health.WELL;
   float headroom = 1;
+  DiskSpace.Level space = DiskSpace.Level.AMPLE;
 
   private final ArrayDeque<Grant> awaitingMap = new ArrayDeque<>();
   private @Nullable LeaseRequest theirRequest;
@@ -98,6 +100,7 @@ final class Neighbour {
       receivedNanos = nowNanos;
       health = beat.health();
       headroom = beat.headroom();
+      space = beat.space();
       mapVersion = Math.max(mapVersion, beat.mapVersion());
     }
   }

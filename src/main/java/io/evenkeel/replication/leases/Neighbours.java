@@ -9,6 +9,7 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.leases.Neighbour.LeaseEnd;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Network;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +34,7 @@ public final class Neighbours {
   private final Patience patience;
   private final Network network;
   private final Headroom headroom;
+  private final Supplier<DiskSpace.Level> space;
   private final Map<Replica, Neighbour> peers = new LinkedHashMap<>();
   private Set<Replica> wanted = Set.of();
   private long mapVersion;
@@ -39,7 +42,13 @@ public final class Neighbours {
   private long tickedNanos;
   private long beatNanos;
 
-  public Neighbours(Replica self, Clock clock, Network network, Headroom headroom) {
+  public Neighbours(
+      Replica self,
+      Clock clock,
+      Network network,
+      Headroom headroom,
+      Supplier<DiskSpace.Level> space) {
+    this.space = space;
     this.headroom = headroom;
     this.self = self;
     this.clock = clock;
@@ -131,7 +140,15 @@ public final class Neighbours {
     network.send(
         peer.server.address(),
         new Heartbeat(
-            self, replica.bootId(), mapVersion, request, grant, lacks, health, headroom.part()));
+            self,
+            replica.bootId(),
+            mapVersion,
+            request,
+            grant,
+            lacks,
+            health,
+            headroom.part(),
+            space.get()));
   }
 
   public void receive(Heartbeat beat) {
@@ -246,6 +263,12 @@ public final class Neighbours {
   public Health health(Replica replica) {
     Neighbour peer = peers.get(replica);
     return replica.equals(self) ? health : peer == null ? Health.WELL : peer.health;
+  }
+
+  /** The room on this server's disk, or on a peer's as it last reported it. */
+  public DiskSpace.Level space(Replica replica) {
+    Neighbour peer = peers.get(replica);
+    return replica.equals(self) ? space.get() : peer == null ? DiskSpace.Level.AMPLE : peer.space;
   }
 
   /** The least headroom here and at those peers, as they last reported it. */

@@ -5,8 +5,10 @@ import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.Pledge;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Evictions;
+import io.evenkeel.replication.member.FullDisks;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.store.GroupLog;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,6 +54,8 @@ final class Joins {
       Replica replica = host.map.server(server).replica();
       if (group.replicaOn(server) == null
           && !host.ended(replica)
+          && !FullDisks.leavesOut(member, replica)
+          && host.neighbours.space(replica) != DiskSpace.Level.EXHAUSTED
           && (linked.contains(replica)
               ? host.neighbours.silenceNanos(replica, /* paired= */ false) < Timing.STALL
               : host.neighbours.inTouch(replica))) {

@@ -7,7 +7,9 @@ import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.member.FullDisks;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.store.Edit;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
@@ -44,8 +46,9 @@ final class Sequencer {
   private final Set<String> passedOver = new HashSet<>();
 
   /** The part ends before a second write of one of these, which its router may have to refuse. */
-  private final Set<WriteOp.Chain> late = new HashSet<>();
+  private final Set<WriteOp.Chain> refused = new HashSet<>();
 
+  private final DiskSpace.Level space;
   private Obstacle obstacle = Obstacle.UNEVEN;
   private long replacedBytes;
   private Marks marks;
@@ -58,6 +61,7 @@ final class Sequencer {
     this.leader = leader;
     this.candidates = candidates;
     marks = leader.marks();
+    space = FullDisks.limit(member);
   }
 
   /**
@@ -69,6 +73,11 @@ final class Sequencer {
    * nothing is logged and there is no receipt.
    */
   @Nullable Receipt log() {
+    if (space == DiskSpace.Level.EXHAUSTED
+        || (!part.ops().isEmpty() && part.ops().stream().allMatch(this::lacksRoom))) {
+      obstacle = Obstacle.DISK_FULL; // Even receipts would fill the disk.
+      return null;
+    }
     part.settled().forEach(this::touch);
     var items = new ArrayList<Receipt.Item>();
     for (WriteOp op : part.ops()) {
@@ -94,6 +103,10 @@ final class Sequencer {
     return obstacle;
   }
 
+  private boolean lacksRoom(WriteOp op) {
+    return space.isFull() && op.source() != null;
+  }
+
   private void touch(String id) {
     long hash = Hashes.of(id);
     Listing stored = member.log().listingAt(Long.MAX_VALUE, part.indexId(), hash, id);
@@ -107,7 +120,7 @@ final class Sequencer {
 
   /** Returns null if the write has to wait. */
   private Receipt.@Nullable Item decide(WriteOp op, List<WriteOp> following) {
-    if (passedOver.contains(op.id()) || late.contains(op.chain())) {
+    if (passedOver.contains(op.id()) || refused.contains(op.chain())) {
       return null;
     }
     long hash = Hashes.of(op.id());
@@ -126,8 +139,12 @@ final class Sequencer {
         obstacle = Obstacle.VAGUE;
         return null;
       }
-      late.add(op.chain());
+      refused.add(op.chain());
       return Receipt.Item.LATE;
+    }
+    if (lacksRoom(op)) {
+      refused.add(op.chain());
+      return Receipt.Item.DISK_FULL;
     }
     byte[] replaced = before == null ? null : before.source();
     replacedBytes += replaced == null ? 0 : replaced.length;
@@ -188,7 +205,7 @@ final class Sequencer {
     for (WriteOp op : following) {
       if (steps.size() >= MOST_PREVIEWED
           || passedOver.contains(op.id())
-          || late.contains(op.chain())
+          || refused.contains(op.chain())
           || bytes >= MOST_REPLACED_BYTES
           || !ids.add(op.id())) {
         break;

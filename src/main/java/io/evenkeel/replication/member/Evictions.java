@@ -100,6 +100,8 @@ public final class Evictions {
       return "its disk or index is stuck";
     } else if (takesNoEntries.test(peer) && canSpare(peer)) {
       return "it takes no entries";
+    } else if (FullDisks.leavesOut(member, peer) && !host.store.space().isFull()) {
+      return "its disk is full";
     }
     return null;
   }

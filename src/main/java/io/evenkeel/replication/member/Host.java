@@ -41,7 +41,7 @@ public final class Host {
     store = parts.store();
     index = parts.index();
     indexWaits = new IndexWaits(loop);
-    neighbours = new Neighbours(self, loop, parts.network(), parts.headroom());
+    neighbours = new Neighbours(self, loop, parts.network(), parts.headroom(), store::space);
   }
 
   /**

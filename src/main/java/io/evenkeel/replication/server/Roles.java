@@ -118,7 +118,10 @@ final class Roles {
         }
       }
       case CopyPiece piece -> {
-        if (member.obeys(piece, piece.toBoot()) && !member.inSync() && !member.unsound()) {
+        if (member.obeys(piece, piece.toBoot())
+            && !member.inSync()
+            && !member.unsound()
+            && host.store.takesCopies()) {
           copy.receive(piece);
         }
       }

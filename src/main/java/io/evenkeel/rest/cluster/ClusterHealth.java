@@ -51,6 +51,7 @@ public final class ClusterHealth {
                 "wait_for_events", // No change waits in a queue.
                 "expand_wildcards",
                 "timeout",
+                "ignore_disks",
                 "local",
                 "level")
             .params(Coordination.TIMEOUT_PARAMETERS));
@@ -86,7 +87,10 @@ public final class ClusterHealth {
             .and(map -> !allActive || Copies.of(map).activePercent() == 100)
             .and(map -> !noneRelocating || Copies.of(map).relocating() == 0)
             .and(map -> !noneInitializing || Copies.of(map).initializing() == 0);
-    return checkup -> checkup.health().status().atLeast(status) && ofMap.test(checkup.map());
+    boolean ignoreDisks = params.flag("ignore_disks", false);
+    return checkup ->
+        (ignoreDisks ? checkup.butForDisks() : checkup.health().status()).atLeast(status)
+            && ofMap.test(checkup.map());
   }
 
   private boolean hasIndex(ClusterMap map, Params params) {

@@ -44,7 +44,7 @@ public record ClusterMetrics(Coordination coordination, VitalsClient vitals) {
     for (ServerFigure figure : ServerFigure.ALL) {
       Gauge gauge = gauge(registry, "server_" + figure.name(), figure.help(), "server");
       for (ServerInfo server : servers) {
-        Number value = figure.of(overview, server.id());
+        Number value = figure.of(overview, server);
         if (value != null) {
           gauge.labelValues(server.name()).set(value.doubleValue());
         }

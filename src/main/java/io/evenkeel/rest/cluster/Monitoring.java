@@ -61,8 +61,8 @@ public final class Monitoring {
         .callback(
             gauge -> {
               Resources now = Resources.of(data);
-              gauge.call((double) now.diskFreeBytes(), "free");
-              gauge.call((double) now.diskSizeBytes(), "size");
+              gauge.call((double) now.disk().freeBytes(), "free");
+              gauge.call((double) now.disk().sizeBytes(), "size");
             })
         .register();
   }

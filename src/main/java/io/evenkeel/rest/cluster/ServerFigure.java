@@ -1,5 +1,7 @@
 package io.evenkeel.rest.cluster;
 
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.vitals.Delay;
 import io.evenkeel.vitals.Vitals;
 import io.evenkeel.vitals.VitalsClient.Overview;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One number about each server, under the name that it has in the status and in the metrics. */
 record ServerFigure(
-    String name, String help, BiFunction<Overview, Integer, @Nullable Number> read) {
+    String name, String help, BiFunction<Overview, ServerInfo, @Nullable Number> read) {
   static final List<ServerFigure> ALL =
       List.of(
           seen("late_ms", "How long after the median server it answers", Delay::lateMillis),
@@ -24,16 +26,30 @@ record ServerFigure(
           own("stalled_share", "The part of the time that it was stopped", Vitals::stalledShare),
           own("heap_used_bytes", "Heap in use", vitals -> vitals.resources().heapUsedBytes()),
           own("heap_max_bytes", "The heap's limit", vitals -> vitals.resources().heapMaxBytes()),
-          own("disk_free_bytes", "Room on its disk", vitals -> vitals.resources().diskFreeBytes()),
-          own("disk_size_bytes", "Its disk's size", vitals -> vitals.resources().diskSizeBytes()));
+          disk("disk_free_bytes", "Room on its disk", DiskSpace::freeBytes),
+          disk("disk_size_bytes", "Its disk's size", DiskSpace::sizeBytes));
 
   /** Null if the server has not said. */
-  @Nullable Number of(Overview overview, int server) {
+  @Nullable Number of(Overview overview, ServerInfo server) {
     return read.apply(overview, server);
   }
 
   private static ServerFigure seen(String name, String help, Function<Delay, Number> figure) {
-    return new ServerFigure(name, help, (all, server) -> figure.apply(all.delay(server)));
+    return new ServerFigure(name, help, (all, server) -> figure.apply(all.delay(server.id())));
+  }
+
+  /** A server that cannot open its record store still tells of its disk. */
+  private static ServerFigure disk(String name, String help, Function<DiskSpace, Number> figure) {
+    ServerFigure working = own(name, help, vitals -> figure.apply(vitals.resources().disk()));
+    return new ServerFigure(
+        name,
+        help,
+        (all, server) ->
+            all.waiting().stream()
+                .filter(report -> report.server().equals(server.name()))
+                .map(report -> figure.apply(report.space()))
+                .findAny()
+                .orElse(working.of(all, server)));
   }
 
   private static ServerFigure own(String name, String help, Function<Vitals, Number> figure) {
@@ -41,6 +57,8 @@ record ServerFigure(
         name,
         help,
         (all, server) ->
-            all.vitals().containsKey(server) ? figure.apply(all.vitals().get(server)) : null);
+            all.vitals().containsKey(server.id())
+                ? figure.apply(all.vitals().get(server.id()))
+                : null);
   }
 }

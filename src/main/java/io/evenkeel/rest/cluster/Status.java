@@ -119,7 +119,7 @@ public record Status(
             .put("leads", row.leads())
             .put("listings", listings);
     for (ServerFigure figure : ServerFigure.ALL) {
-      Number value = figure.of(overview, server.id());
+      Number value = figure.of(overview, server);
       json.putPOJO(figure.name(), value instanceof Double real ? (Object) rounded(real) : value);
     }
     return json;

@@ -1,0 +1,98 @@
+package io.evenkeel.rest;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Health;
+import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.runtime.DiskSpace.Level;
+import io.evenkeel.vitals.DiskReport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Puts what servers say of their disks into the cluster's health. */
+record DiskProblems(List<DiskReport> reports) {
+  static final DiskProblems NONE = new DiskProblems(List.of());
+
+  /** The servers that are running, but have no record store open. */
+  Set<String> waiting() {
+    return reports.stream()
+        .filter(each -> each.failure() != null)
+        .map(DiskReport::server)
+        .collect(Collectors.toSet());
+  }
+
+  Health addTo(Health health, ClusterMap map) {
+    var levels = new HashMap<String, Level>();
+    reports.forEach(each -> levels.put(each.server(), each.space().level()));
+    boolean refusing =
+        levels.containsValue(Level.FULL)
+            && map.groups().stream().anyMatch(group -> refuses(group, map, levels));
+    Health all =
+        add(
+            health,
+            Health.Status.YELLOW,
+            each -> each.failure() != null,
+            each -> each.server() + " (" + each.failure() + ")",
+            "Running, but unable to open a record store: %s. They keep trying, and rejoin by themselves.");
+    all =
+        add(
+            all,
+            refusing ? Health.Status.RED : Health.Status.YELLOW,
+            each -> each.space().level() == Level.FULL,
+            DiskProblems::usage,
+            "Disk full: %s. "
+                + (refusing ? "New and changed listings are refused until there is room. " : "")
+                + "Free some space, or add servers.");
+    all =
+        add(
+            all,
+            Health.Status.YELLOW,
+            each -> each.space().level() == Level.LOW,
+            DiskProblems::usage,
+            "Disk nearly full: %s. Free some space or add servers, before new listings are refused.");
+    return add(
+        all,
+        Health.Status.YELLOW,
+        DiskReport::hasSetAside,
+        DiskReport::server,
+        "Listings that may have been deleted are set aside in data/unconfirmed on %s. Load those that you want, and remove the files.");
+  }
+
+  private Health add(
+      Health health,
+      Health.Status best,
+      Predicate<DiskReport> which,
+      Function<DiskReport, String> name,
+      String problem) {
+    List<String> names = reports.stream().filter(which).map(name).sorted().toList();
+    return names.isEmpty() ? health : health.with(best, problem.formatted(Health.names(names)));
+  }
+
+  /** A group with ample room on two machines evicts its full members instead. */
+  private static boolean refuses(Group group, ClusterMap map, Map<String, Level> levels) {
+    Map<Level, List<Integer>> byLevel =
+        map.serving(group).stream()
+            .collect(
+                Collectors.groupingBy(
+                    id -> levels.getOrDefault(map.server(id).name(), Level.AMPLE)));
+    return byLevel.containsKey(Level.FULL)
+        && map.machinesOf(byLevel.getOrDefault(Level.AMPLE, List.of())) < 2;
+  }
+
+  private static String usage(DiskReport report) {
+    DiskSpace space = report.space();
+    return String.format(
+        Locale.ROOT,
+        "%s (%s, %d%% used, %,d MiB free)",
+        report.server(),
+        report.folder(),
+        100 * (space.sizeBytes() - space.freeBytes()) / space.sizeBytes(),
+        space.freeBytes() >> 20);
+  }
+}

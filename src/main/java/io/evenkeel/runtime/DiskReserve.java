@@ -1,0 +1,124 @@
+package io.evenkeel.runtime;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.invoke.MethodHandle;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A file that only holds disk space, for when something else has taken the rest. It is given back a
+ * little at a time, just before each write, since whatever filled the disk would take the
+ * remainder. It does its best and throws nothing. Thread-safe.
+ */
+public final class DiskReserve {
+  public static final String NAME = "RESERVE";
+
+  /** Left free beside each write, for the file system's own records and other writers' next. */
+  private static final long MARGIN_BYTES = 128 << 10;
+
+  private static final int MOST_OF_DISK_ONE_IN = 32;
+  private static final int O_WRONLY = 1;
+  private static final Logger LOG = LoggerFactory.getLogger(DiskReserve.class);
+
+  private final Path folder;
+  private final Path file;
+  private final long wantedBytes;
+
+  public DiskReserve(Path folder, long wantedBytes) {
+    this.folder = folder;
+    this.wantedBytes = wantedBytes;
+    file = folder.resolve(NAME);
+  }
+
+  /** Makes it whole, if that leaves as much again free. */
+  public synchronized void fill() {
+    DiskSpace space = DiskSpace.of(folder);
+    long bytes = Math.min(wantedBytes, space.sizeBytes() / MOST_OF_DISK_ONE_IN);
+    if (space.has(2 * bytes - heldBytes())) {
+      growTo(bytes);
+    }
+  }
+
+  /** Whether a {@link #draw} would leave that much free. */
+  public boolean covers(long bytes) {
+    return DiskSpace.of(folder).has(bytes + MARGIN_BYTES - heldBytes());
+  }
+
+  /** Gives back what the disk lacks for a write of that size. */
+  public void draw(long bytes) {
+    long lacking = bytes + MARGIN_BYTES - folder.toFile().getUsableSpace();
+    if (lacking > 0 && heldBytes() > 0) {
+      shrink(lacking);
+    }
+  }
+
+  /** Gives back up to that much whatever is free, and returns what takes it again. */
+  public Runnable lend(long bytes) {
+    long before = heldBytes();
+    if (before > 0) {
+      shrink(bytes);
+    }
+    return () ->
+        growTo(Math.min(before, heldBytes() + DiskSpace.of(folder).freeBytes() - MARGIN_BYTES));
+  }
+
+  private synchronized void growTo(long bytes) {
+    if (heldBytes() < bytes && !allocate(bytes)) {
+      LOG.debug("{} could not be filled", file);
+    }
+  }
+
+  private synchronized void shrink(long bytes) {
+    try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.truncate(Math.max(0, channel.size() - bytes));
+      channel.force(true); // A journalling file system reuses the blocks only after that.
+    } catch (IOException e) {
+      LOG.warn("{} cannot be given back: {}", file, e.toString());
+    }
+  }
+
+  public long heldBytes() {
+    return file.toFile().length();
+  }
+
+  /** Java can take blocks only by writing to them all. */
+  private boolean allocate(long bytes) {
+    try (Arena arena = Arena.ofConfined()) {
+      var _ = file.toFile().createNewFile();
+      int fd =
+          (int)
+              libc("open", ADDRESS, JAVA_INT)
+                  .invokeExact(arena.allocateFrom(file.toString()), O_WRONLY);
+      if (fd < 0) {
+        return false;
+      }
+      int error =
+          (int) libc("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG).invokeExact(fd, 0L, bytes);
+      return (int) libc("close", JAVA_INT).invokeExact(fd) == 0 && error == 0;
+    } catch (IOException _) {
+      return false;
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle libc(String name, MemoryLayout... arguments) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments));
+  }
+}

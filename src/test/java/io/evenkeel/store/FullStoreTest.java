@@ -1,0 +1,58 @@
+package io.evenkeel.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.runtime.DiskSpace;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real store on a disk that has less room than a compaction or an opening takes. */
+class FullStoreTest {
+  private static final int ROWS = 100;
+
+  @Test
+  void deletesMakeRoomAndItOpensAgainWithNone(@TempDir Path dir) throws Exception {
+    Process child = Tmpfs.run(dir, "size=400m", getClass(), List.of(), dir.toString());
+    String output = child.inputReader().readAllAsString();
+
+    assertThat(child.waitFor()).as(output).isZero();
+  }
+
+  /** Runs where that folder is such a disk. */
+  public static void main(String[] args) throws Exception {
+    Path dir = Path.of(args[0]);
+    Path records = dir.resolve("records");
+    try (RocksDisk disk = RocksDisk.open(records)) {
+      byte[] value = new byte[100_000];
+      new Random(1).nextBytes(value);
+      for (int row = 0; row < ROWS; row++) {
+        RecordStore.writeNow(disk, List.of(RecordStore.put(Keys.slot(row), value)));
+      }
+      disk.flush();
+      leave(5 << 20, dir);
+      for (int row = 0; row < ROWS / 2; row++) {
+        RecordStore.writeNow(disk, List.of(RecordStore.delete(Keys.slot(row))));
+      }
+      disk.tidy();
+
+      assertThat(DiskSpace.of(dir).freeBytes()).isBetween(9L << 20, 11L << 20);
+    }
+    leave(0, dir);
+    try (RocksDisk disk = RocksDisk.open(records)) {
+      assertThat(disk.get(Disk.Table.RECORDS, Keys.slot(ROWS - 1))).hasSize(100_000);
+    }
+  }
+
+  private static void leave(long freeBytes, Path dir) throws IOException {
+    try (var out = Files.newOutputStream(Files.createTempFile(dir, "filler", ""))) {
+      while (DiskSpace.of(dir).freeBytes() > freeBytes) {
+        out.write(new byte[4096]);
+      }
+    }
+  }
+}
