@@ -8,6 +8,7 @@ import io.evenkeel.map.MapState;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
+import io.evenkeel.runtime.SharedCall;
 import io.microraft.MembershipChangeMode;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
@@ -47,6 +48,7 @@ final class RaftRunner implements Transport {
   private final RaftNode node;
   private final Map<Member, Long> heardNanos = new HashMap<>();
   private final Map<Member, Position> acknowledged = new HashMap<>();
+  private final SharedCall<Ordered<Object>> queries = new SharedCall<>(this::query);
   private int spentTerm = -1;
   private Position floor;
   private long leaderCommitIndex;
@@ -245,8 +247,16 @@ final class RaftRunner implements Transport {
     return Roster.of(members.getLogIndex(), members.getMembers(), members.getVotingMembers());
   }
 
-  /** Completes once a quorum has confirmed, after this call, that this node still leads. */
+  /**
+   * Completes once a quorum has confirmed, after this call, that this node still leads. MicroRaft
+   * adds a query to the round of heartbeats that is under way, whose replies may be older than the
+   * query. So it is given one at a time.
+   */
   CompletableFuture<?> confirmLead() {
+    return queries.get();
+  }
+
+  private CompletableFuture<Ordered<Object>> query() {
     return node.query(
         Operation.Batch.EMPTY, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
   }

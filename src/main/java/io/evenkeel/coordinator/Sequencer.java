@@ -5,6 +5,7 @@ import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Publications;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.SpacedCall;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Packs the commands that reach a leader into log entries, one entry at a time. Every entry is a
  * version that every node receives, so entries are spaced, and publications wait for their beat.
+ * {@link Command#NOTHING} needs no entry, and is answered by a linearizable read.
  */
 final class Sequencer {
   private static final long URGENT_GAP_NANOS = Duration.ofMillis(20).toNanos();
@@ -25,6 +27,8 @@ final class Sequencer {
   private final Loop loop;
   private final IntSupplier servers;
   private final List<Waiting> waiting = new ArrayList<>();
+  private final SpacedCall<CoordinatorCalls.Reply> reads;
+  private CompletableFuture<?> lastUrgent = CompletableFuture.completedFuture(null);
   private Loop.@Nullable Timer timer;
   private boolean urgent;
   private boolean replicating;
@@ -35,18 +39,41 @@ final class Sequencer {
     this.servers = servers;
     this.runner = runner;
     this.loop = loop;
+    reads = new SpacedCall<>(loop, () -> Duration.ofNanos(URGENT_GAP_NANOS), this::read);
     lastEntryNanos = loop.nowNanos() - Publications.gap(Integer.MAX_VALUE).toNanos();
   }
 
   CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands) {
+    if (commands.stream().allMatch(Command.NOTHING::equals)) {
+      return reads.get();
+    }
     var next = new Waiting(commands, new CompletableFuture<>());
     waiting.add(next);
     boolean wasUrgent = urgent;
-    urgent |= !commands.stream().allMatch(Command.PublishGeneration.class::isInstance);
+    if (!commands.stream().allMatch(Command.PublishGeneration.class::isInstance)) {
+      urgent = true;
+      lastUrgent = next.reply();
+    }
     if (timer == null || urgent != wasUrgent) {
       arm();
     }
     return next.reply();
+  }
+
+  /**
+   * It waits for the changes that were accepted before it, or one whose client has given up could
+   * take effect after a later request was answered as if there were none.
+   */
+  private CompletableFuture<CoordinatorCalls.Reply> read() {
+    return lastUrgent
+        .thenCompose(_ -> runner.confirmLead())
+        .handleAsync(
+            (_, failure) ->
+                failure == null
+                    ? new CoordinatorCalls.Done(
+                        List.of(new Outcome.Applied(runner.map().version())))
+                    : new CoordinatorCalls.NotLeader(-1),
+            loop);
   }
 
   private void arm() {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A request to change the map. Each is harmless when it arrives late or twice. */
 public sealed interface Command {
-  /** Changes nothing. Its outcome tells the newest version. */
+  /** Changes nothing, and by itself writes nothing. Its outcome tells the newest version. */
   Command NOTHING = new PinWords(List.of(), List.of());
 
   /**

@@ -1,18 +1,28 @@
 package io.evenkeel.statistics;
 
-import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.ShapeCache;
 import io.evenkeel.tree.Succession;
 import java.util.List;
 
-/** The servers that keep published versions: the root, and those that would be the root next. */
+/**
+ * The servers that keep published versions: the root, and those that would be the root next.
+ * Thread-safe.
+ */
 final class Keepers {
   private static final int COUNT = 3;
 
-  private Keepers() {}
+  private final MapSource maps;
+  private final ShapeCache<List<ServerInfo>> first =
+      new ShapeCache<>(map -> Succession.of(map).order(map.servers()).limit(COUNT).toList());
+
+  Keepers(MapSource maps) {
+    this.maps = maps;
+  }
 
   /** The root is first. */
-  static List<ServerInfo> of(ClusterMap map) {
-    return Succession.of(map).order(map.servers()).limit(COUNT).toList();
+  List<ServerInfo> now() {
+    return first.in(maps.current());
   }
 }

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.ApiException;
@@ -71,11 +70,11 @@ public final class KeptNotes {
   private final Memory own = new Memory();
   private final Cache<Told, CompletableFuture<Known>> told;
   private final Calls calls;
-  private final MapSource maps;
+  private final Keepers keepers;
 
-  KeptNotes(Clock clock, Calls calls, MapSource maps) {
+  KeptNotes(Clock clock, Calls calls, Keepers keepers) {
     this.calls = calls;
-    this.maps = maps;
+    this.keepers = keepers;
     told =
         Caffeine.newBuilder()
             .maximumSize(10_000)
@@ -105,7 +104,7 @@ public final class KeptNotes {
     own.put(key, note);
     var taken = new CompletableFuture<Boolean>();
     List<CompletableFuture<Boolean>> each =
-        Keepers.of(maps.current()).stream()
+        keepers.now().stream()
             .map(
                 keeper ->
                     tell(keeper, new Exchange(key, note))
@@ -154,7 +153,7 @@ public final class KeptNotes {
       String key, Function<byte @Nullable [], CompletableFuture<Optional<T>>> reading) {
     var first = new CompletableFuture<Optional<T>>();
     var answered =
-        Keepers.of(maps.current()).stream()
+        keepers.now().stream()
             .map(
                 keeper ->
                     calls

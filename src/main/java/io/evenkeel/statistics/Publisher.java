@@ -13,7 +13,6 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Question;
-import io.evenkeel.tree.Succession;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.HashMap;
@@ -71,6 +70,7 @@ public final class Publisher {
   private final Loop loop;
   private final Tree tree;
   private final MapSource maps;
+  private final Keepers keepers;
   private final Calls calls;
   private final Versions versions = new Versions();
 
@@ -82,7 +82,9 @@ public final class Publisher {
   private final Mirror mirror;
   private boolean askedReviewWaits;
 
-  private Publisher(Edition edition, Loop loop, Calls calls, Tree tree, MapSource maps) {
+  private Publisher(
+      Edition edition, Loop loop, Calls calls, Tree tree, MapSource maps, Keepers keepers) {
+    this.keepers = keepers;
     this.edition = edition;
     mirror = new Mirror(edition, loop, calls, tree);
     this.loop = loop;
@@ -124,6 +126,7 @@ public final class Publisher {
                 index.read(
                     ask.edition, served -> TermCounts.of(served.segments(), passedUp.get()))),
         (some, more) -> some.plus(more, passedUp.get()));
+    var keepers = new Keepers(maps);
     var byEdition = new LinkedHashMap<Edition, Publisher>();
     Supplier<Map<Edition, Publisher>> current =
         () -> {
@@ -133,7 +136,7 @@ public final class Publisher {
               .forEach(
                   each ->
                       byEdition.computeIfAbsent(
-                          each, _ -> new Publisher(each, loop, calls, tree, maps)));
+                          each, _ -> new Publisher(each, loop, calls, tree, maps, keepers)));
           return byEdition;
         };
     KeptNotes.serve(calls);
@@ -253,7 +256,7 @@ public final class Publisher {
               recounts.ended(startNanos, loop.nowNanos());
               TermCounts counts = gathered.answer();
               if (counts != null
-                  && Succession.of(maps.current()).isMostlyHeard(gathered.missing())
+                  && tree.succession().isMostlyHeard(gathered.missing())
                   && (isWhole(size, gathered.missing())
                       || recounts.hasOutgrown(size)
                       || versions.newest() == null)) {
@@ -280,9 +283,9 @@ public final class Publisher {
   /** Hands the newest version to each keeper that lacks it. */
   private void share() {
     Published newest = versions.newest();
-    List<ServerInfo> keepers = otherKeepers();
-    shared.keySet().retainAll(keepers.stream().map(ServerInfo::replica).toList());
-    for (ServerInfo keeper : keepers) {
+    List<ServerInfo> others = otherKeepers();
+    shared.keySet().retainAll(others.stream().map(ServerInfo::replica).toList());
+    for (ServerInfo keeper : others) {
       if (newest != null
           && !Objects.equals(shared.put(keeper.replica(), newest.version()), newest.version())) {
         calls
@@ -299,8 +302,6 @@ public final class Publisher {
   }
 
   private List<ServerInfo> otherKeepers() {
-    return Keepers.of(maps.current()).stream()
-        .filter(keeper -> !keeper.address().equals(calls.self()))
-        .toList();
+    return keepers.now().stream().filter(keeper -> !keeper.address().equals(calls.self())).toList();
   }
 }

@@ -38,6 +38,7 @@ public final class StatisticsClient {
   private final Loop loop;
   private final Calls calls;
   private final MapSource maps;
+  private final Keepers keepers;
   private final Executor unpacking;
   private final Cache<Integer, Statistics> seen =
       Caffeine.newBuilder().maximumSize(VERSIONS_KEPT).build();
@@ -46,9 +47,16 @@ public final class StatisticsClient {
   private long fetchesBegun;
   private long newestFetch;
 
-  StatisticsClient(Edition edition, Loop loop, Calls calls, MapSource maps, Executor unpacking) {
+  StatisticsClient(
+      Edition edition,
+      Loop loop,
+      Calls calls,
+      MapSource maps,
+      Keepers keepers,
+      Executor unpacking) {
     this.edition = edition;
     this.maps = maps;
+    this.keepers = keepers;
     this.unpacking = unpacking;
     this.calls = calls;
     this.loop = loop;
@@ -98,12 +106,12 @@ public final class StatisticsClient {
     Statistics held = version == current.version() ? current : seen.getIfPresent(version);
     return held != null
         ? completedFuture(Optional.of(held))
-        : askInTurn(Keepers.of(maps.current()), new Fetch.Earlier(edition, version), true);
+        : askInTurn(keepers.now(), new Fetch.Earlier(edition, version), true);
   }
 
   private CompletableFuture<Optional<Statistics>> askInTurn(
-      List<ServerInfo> keepers, Fetch.Earlier request, boolean allAnswered) {
-    if (keepers.isEmpty()) {
+      List<ServerInfo> left, Fetch.Earlier request, boolean allAnswered) {
+    if (left.isEmpty()) {
       return allAnswered
           ? completedFuture(Optional.empty())
           : CompletableFuture.failedFuture(
@@ -111,15 +119,14 @@ public final class StatisticsClient {
                   "no server has given the term statistics of the page before"));
     }
     return calls
-        .call(keepers.getFirst().address(), request, TIMEOUT)
+        .call(left.getFirst().address(), request, TIMEOUT)
         .exceptionally(_ -> null)
         .thenComposeAsync(
             found -> {
               Published published = found == null ? null : found.published();
               return published != null
                   ? completedFuture(Optional.of(unpack(published)))
-                  : askInTurn(
-                      keepers.subList(1, keepers.size()), request, allAnswered && found != null);
+                  : askInTurn(left.subList(1, left.size()), request, allAnswered && found != null);
             },
             unpacking);
   }
@@ -179,20 +186,20 @@ public final class StatisticsClient {
   }
 
   private CompletableFuture<Fetch.Found> askRoot(Fetch.Newest request) {
-    return askFirstToAnswer(Keepers.of(maps.current()), request);
+    return askFirstToAnswer(keepers.now(), request);
   }
 
   /** Only the root is asked to count. The others give what they have from it. */
   private CompletableFuture<Fetch.Found> askFirstToAnswer(
-      List<ServerInfo> keepers, Fetch.Newest request) {
-    return keepers.isEmpty()
+      List<ServerInfo> left, Fetch.Newest request) {
+    return left.isEmpty()
         ? completedFuture(Fetch.Found.NONE)
         : calls
-            .call(keepers.getFirst().address(), request, TIMEOUT)
+            .call(left.getFirst().address(), request, TIMEOUT)
             .exceptionallyCompose(
                 _ ->
                     askFirstToAnswer(
-                        keepers.subList(1, keepers.size()),
+                        left.subList(1, left.size()),
                         new Fetch.Newest(edition, request.held(), false)));
   }
 

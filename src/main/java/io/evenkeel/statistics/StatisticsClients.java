@@ -21,8 +21,9 @@ public final class StatisticsClients {
   /** A new version is unpacked on the executor, which takes too long for the loop. */
   public StatisticsClients(Loop loop, Calls calls, MapSource maps, Executor unpacking) {
     this.maps = maps;
-    notes = new KeptNotes(loop, calls, maps);
-    start = id -> new StatisticsClient(id, loop, calls, maps, unpacking);
+    var keepers = new Keepers(maps);
+    notes = new KeptNotes(loop, calls, keepers);
+    start = id -> new StatisticsClient(id, loop, calls, maps, keepers, unpacking);
     maps.subscribe(
         loop,
         map -> {

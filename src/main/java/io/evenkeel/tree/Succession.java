@@ -14,11 +14,9 @@ import java.util.stream.Stream;
  * other, and the largest set that such ties connect is the <em>mainland</em>. Immutable.
  */
 public final class Succession {
-  private final ClusterMap map;
   private final BitSet mainland;
 
-  private Succession(ClusterMap map, BitSet mainland) {
-    this.map = map;
+  private Succession(BitSet mainland) {
     this.mainland = mainland;
   }
 
@@ -38,7 +36,7 @@ public final class Succession {
     IntStream.range(0, ties.length)
         .filter(id -> firstOf(ties, id) == largest)
         .forEach(mainland::set);
-    return new Succession(map, mainland);
+    return new Succession(mainland);
   }
 
   private static void tie(int[] ties, int one, int other) {
@@ -55,16 +53,6 @@ public final class Succession {
       at = ties[at];
     }
     return at;
-  }
-
-  /** The same for another version of the map, which costs little if only listings have moved. */
-  Succession in(ClusterMap other) {
-    boolean same =
-        other.groups().size() == map.groups().size()
-            && other.servers().size() == map.servers().size()
-            && other.serversChangedSince(map).isEmpty()
-            && other.groupsChangedSince(map).isEmpty();
-    return same ? new Succession(other, mainland) : of(other);
   }
 
   /** The live ones of these servers, with those of the mainland first. */

@@ -3,9 +3,9 @@ package io.evenkeel.tree;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.ShapeCache;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.CallException;
 import io.evenkeel.runtime.Calls;
@@ -81,7 +81,7 @@ public final class Tree {
 
   private final AtomicInteger detours = new AtomicInteger();
 
-  private volatile Succession succession = Succession.of(ClusterMap.EMPTY);
+  private final ShapeCache<Succession> successions = new ShapeCache<>(Succession::of);
 
   public Tree(Address self, MapSource maps, Calls calls) {
     this.self = self;
@@ -142,6 +142,10 @@ public final class Tree {
     return headOf(maps.current().servers());
   }
 
+  public Succession succession() {
+    return successions.in(maps.current());
+  }
+
   public boolean isRoot() {
     ServerInfo root = root();
     return root != null && root.address().equals(self);
@@ -158,9 +162,7 @@ public final class Tree {
   }
 
   private @Nullable ServerInfo headOf(List<ServerInfo> subtree) {
-    Succession now = succession.in(maps.current());
-    succession = now;
-    return now.order(subtree).findFirst().orElse(null);
+    return succession().order(subtree).findFirst().orElse(null);
   }
 
   private CompletableFuture<Reply> ask(

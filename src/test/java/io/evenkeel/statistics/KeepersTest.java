@@ -115,6 +115,19 @@ class KeepersTest {
     assertThat(newRouter().newest().docCount("title")).isEqualTo(40);
   }
 
+  @Test
+  void theGroupsAreReadAgainOnlyWhenServersOrMembersChange() {
+    var keepers = new Keepers(maps);
+    var first = keepers.now();
+    Group group = maps.current().group(0);
+    maps.apply(new Command.PublishGeneration(0, group.epoch(), group.generation() + 1));
+    maps.apply(new Command.PinWords(List.of("word"), List.of()));
+    assertThat(keepers.now()).isSameAs(first);
+
+    maps.apply(new Command.MarkServer(first.getFirst().replica(), false));
+    assertThat(keepers.now()).extracting(each -> each.id()).containsExactly(1, 2, 3);
+  }
+
   private void createIndex() {
     String definition = Schema.define("{}".getBytes(UTF_8));
     long version = maps.current().version();
@@ -165,7 +178,7 @@ class KeepersTest {
   @ValueSource(ints = {0, 1, 2})
   void soDoesOneThatAsksKeepersOfWhichOnlyOneHasTheNewer(int told) {
     awaited(newRoutersNotes().remember("key", new byte[] {9}));
-    Address keeper = Keepers.of(maps.current()).get(told).address();
+    Address keeper = new Keepers(maps).now().get(told).address();
     world.filter((from, to, _) -> from.host().startsWith("router") && !to.equals(keeper));
     awaited(newRoutersNotes().remember("key", NOTE));
     world.filter((_, _, _) -> false);
@@ -219,7 +232,7 @@ class KeepersTest {
 
   private KeptNotes newRoutersNotes() {
     SimNode node = world.boot(new Address("router-" + routers++, 1));
-    return new KeptNotes(node, node.calls(), maps);
+    return new KeptNotes(node, node.calls(), new Keepers(maps));
   }
 
   private void boot(int server) {
@@ -241,7 +254,7 @@ class KeepersTest {
     world.runFor(Duration.ofSeconds(10));
     SimNode node = world.boot(new Address("router-" + routers++, 1));
     Edition edition = Edition.searched(maps.current().indexes().getFirst());
-    var client = new StatisticsClient(edition, node, node.calls(), maps, node);
+    var client = new StatisticsClient(edition, node, node.calls(), maps, new Keepers(maps), node);
     world.runFor(Duration.ofSeconds(5));
     return client;
   }

@@ -41,7 +41,7 @@ class MirrorTest {
     }
     for (int i = 0; i < 60; i++) {
       SimNode node = world.boot(new Address("router-" + i, 1));
-      routers.add(new StatisticsClient(INDEX, node, node.calls(), maps, node));
+      routers.add(new StatisticsClient(INDEX, node, node.calls(), maps, new Keepers(maps), node));
     }
     world.runFor(Duration.ofSeconds(2));
   }

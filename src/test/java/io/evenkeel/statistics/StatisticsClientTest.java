@@ -44,7 +44,7 @@ class StatisticsClientTest {
                             : PUBLISHED)));
     root.pause();
     SimNode router = world.boot(new Address("router", 1));
-    client = new StatisticsClient(INDEX, router, router.calls(), maps, router);
+    client = new StatisticsClient(INDEX, router, router.calls(), maps, new Keepers(maps), router);
   }
 
   @Test
