@@ -37,12 +37,16 @@ These use the real admission and fan-out over 12 simulated servers of one core (
 | That, and hedges only out of earnings while servers are saturated, weighed by owners and work | 8; 50 routers, through relays | 0.75; 0.73 | 0.94; 0.97 |
 
 Fifty routers that ask directly still lose a fifth to framing. Only gathering their frames can remove that.
+The scale simulator charges more for a frame, and is harsher: on 24 servers, 3 routers got 5,800 a second in overload, 12 got 5,000, and 50 only 1,800, or about 3,600 with relays forced on.
+With 50 direct routers a frame holds two searches, so capacity looks low, and a short queue keeps it so. Its costs had not been fitted yet.
 
 ## What failed
 
 - **Demand as a count in each frame.** Servers kept one moving average and nothing for each asker, which was neat. But in an overload frames wait at the relay, and leave a second apart,
   so the average had faded by the time of the reply. The real cluster gave 0.42. Frames now state a rate, which stands while its asker has a frame at the server.
 - **Parts in strict proportion.** A router that wakes from a freeze with seconds of requests would take nearly all the credit from a healthy one. We saw that by reasoning, not in a run. No part is now below an equal one.
+- **Demand in every request.** A server that covered for another range heard the same routers through two relays. The scale simulator showed 12 routers counted as 20, and 0.7% of searches shed at 60% of the peak.
+  Only first requests to owners and relays now state it. A router that changes relays is still counted twice for 250 ms, which reached 1.7x with 50 routers on saturated relays.
 - **One budget for asking twice.** With ranges weighed by their owners, searches overdrew it, and a read waited for a cut-off server (the fault simulator's seed 387). Reads and each lane now have their own.
 - **Relays in `LoadRig` with slow searches** still collapse, at 0.2 to 0.5. Its servers have one thread, so a relay and its pings wait behind frames of a second. Real processes did not show it, but a
   machine that starved its network thread for seconds might.

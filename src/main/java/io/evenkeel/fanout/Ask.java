@@ -73,10 +73,11 @@ final class Ask {
     if (units.getFirst() instanceof Unit.Range range) {
       List<Integer> owners = range.owners();
       return new AskRange(
-          gather.frameToSend(), glossary.known(), owners.getFirst(), owners.getLast());
+          gather.frameToSend(true), glossary.known(), owners.getFirst(), owners.getLast());
     }
     List<Share> shares = units.stream().map(unit -> ((Unit.Single) unit).share()).toList();
-    return new AskShares(gather.frameToSend(), glossary.known(), shares);
+    boolean owns = shares.stream().anyMatch(share -> share.owner() == server);
+    return new AskShares(gather.frameToSend(owns), glossary.known(), shares);
   }
 
   /** Whether its outcome is undecided, and can still count. */

@@ -29,7 +29,7 @@ final class Askers {
 
   Askers(Clock clock, Lane lane) {
     this.clock = clock;
-    heldNanos = 2 * lane.demandWindow().toNanos();
+    heldNanos = lane.demandWindow().toNanos();
     sweptAtNanos = clock.nowNanos();
   }
 
@@ -45,8 +45,10 @@ final class Askers {
 
   private synchronized void arrived(Frame frame) {
     Asker asker = askerOf(frame);
-    total = total.plus(frame.demand()).minus(asker.demand);
-    asker.demand = frame.demand();
+    if (!frame.demand().equals(Demand.NONE)) {
+      total = total.plus(frame.demand()).minus(asker.demand);
+      asker.demand = frame.demand();
+    }
     asker.frames++;
   }
 

@@ -24,9 +24,10 @@ record Frame(
     int searches,
     Demand demand,
     byte[] packedJobs) {
-  /** The same frame for a later request. */
+  /** The same frame for a cover or a later request, which states no demand. */
   Frame askedAgain(long leftNanos) {
-    return new Frame(sender, mapVersion, indexId, costly, leftNanos, searches, demand, packedJobs);
+    return new Frame(
+        sender, mapVersion, indexId, costly, leftNanos, searches, Demand.NONE, packedJobs);
   }
 
   List<PackedJob> jobs() {

@@ -93,9 +93,15 @@ final class Gather {
     peers.budget.earn(weight * cut.owners().size());
   }
 
-  /** The frame for a request that leaves now, with the time that is left. */
-  Frame frameToSend() {
-    return firstRequests == 0 ? frame : frame.askedAgain(deadlineNanos - peers.loop.nowNanos());
+  /**
+   * The frame for a request that leaves now, with the time that is left. Only the first request to
+   * a relay or an owner states the demand. Any other server hears that another way, and would count
+   * it twice.
+   */
+  Frame frameToSend(boolean toRelayOrOwner) {
+    return toRelayOrOwner && firstRequests == 0
+        ? frame
+        : frame.askedAgain(deadlineNanos - peers.loop.nowNanos());
   }
 
   /** Call it every few milliseconds. */

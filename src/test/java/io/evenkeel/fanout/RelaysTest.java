@@ -99,6 +99,18 @@ class RelaysTest {
   }
 
   @Test
+  void aRoutersDemandCountsOnceThoughServersCoverForOtherRanges() {
+    var rig = new FanOutRig(1, 36, RELAYED);
+    IntStream.range(0, 12).forEach(third -> rig.servers.get(3 * third).crash(false));
+    for (int search = 0; search < 50; search++) {
+      rig.assertComplete(rig.search(QUICKLY));
+      rig.world.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(rig.cheap.credit().grant(rig.router.nowNanos()).part()).isOne();
+  }
+
+  @Test
   void aLastingOutageIsNotSearchedTwice() {
     var rig = new FanOutRig(1, 4, RELAYED);
     IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (group, _, _) -> group != 0));
