@@ -30,6 +30,7 @@ public final class Bypass {
           Probe,
           Probe.Reach,
           Probe.Hearing,
+          Probe.AskSuccessor,
           Probe.Compare,
           Probe.Fetch,
           CoordinatorCalls.Submit,

@@ -55,6 +55,15 @@ public sealed interface Command {
       @Since(8) @Nullable LogPosition end)
       implements Command {}
 
+  /**
+   * Makes another replica a group's only one, on the word of the present only one. That has stopped
+   * answering for this epoch, and has found all that it knows to be committed in the other's log.
+   *
+   * @param owners as in {@link Recover}
+   */
+  record Resign(int group, long epoch, Replica successor, List<Integer> owners)
+      implements Command {}
+
   /** The leading coordinator's word of how far groups have committed. It makes no version. */
   record NoteCommits(List<LogPosition> commits) implements Command {}
 

@@ -42,11 +42,6 @@ final class GroupRules {
 
   void recover(Command.Recover command, Commits commits) {
     Group group = atEpoch(command.group(), command.epoch());
-    List<Integer> owners =
-        Stream.concat(group.owners().stream(), command.owners().stream())
-            .map(id -> draft.server(id).id())
-            .distinct()
-            .toList();
     Replica best = command.replica();
     boolean holdersLost =
         group.holders().stream().allMatch(id -> draft.server(id).state() == ServerInfo.State.GONE);
@@ -57,10 +52,27 @@ final class GroupRules {
       commits.checkRestart(command.end());
     }
     change(
-        group.withOwners(owners),
+        withMoreOwners(group, command.owners()),
         new Command.ChangeGroup(group.id(), group.epoch(), best.server(), List.of(best), true),
         holdersLost);
     commits.restarted(group.id(), mayLackWrites);
+  }
+
+  void resign(Command.Resign command) {
+    Group group = atEpoch(command.group(), command.epoch());
+    Replica successor = command.successor();
+    unless(group.inSync().size() == 1, INVALID, "only a group's one replica can resign");
+    unless(group.holders().contains(successor.server()), INVALID, "the successor must be a holder");
+    checkEntering(group, successor, false);
+    beginEpoch(withMoreOwners(group, command.owners()), successor.server(), List.of(successor));
+  }
+
+  private Group withMoreOwners(Group group, List<Integer> owners) {
+    return group.withOwners(
+        Stream.concat(group.owners().stream(), owners.stream())
+            .map(id -> draft.server(id).id())
+            .distinct()
+            .toList());
   }
 
   private void change(Group group, Command.ChangeGroup command, boolean anyMayEnter) {
@@ -77,8 +89,14 @@ final class GroupRules {
           CONFLICT,
           "a replica of the last in-sync set may still be running");
     }
+    beginEpoch(group, command.leader(), command.inSync());
+  }
+
+  private void beginEpoch(Group group, int leader, List<Replica> inSync) {
+    List<Integer> servers = inSync.stream().map(Replica::server).toList();
     // No listing could move to or from an owner while it was out of sync, and no write waited.
-    entering.stream()
+    inSync.stream()
+        .filter(replica -> !group.inSync().contains(replica))
         .map(Replica::server)
         .filter(group.owners()::contains)
         .forEach(server -> draft.put(draft.server(server).withFilling(true)));
@@ -87,9 +105,9 @@ final class GroupRules {
         new Group(
             group.id(),
             group.epoch() + 1,
-            command.leader(),
+            leader,
             group.members(),
-            command.inSync(),
+            inSync,
             writable ? servers : group.holders(),
             writable ? group.epoch() + 1 : group.holdersEpoch(),
             owners(group.owners(), group.members(), servers),

@@ -132,6 +132,7 @@ public final class MapState {
         case Command.LayOut layOut -> groups.layOut(layOut);
         case Command.ChangeGroup change -> groups.change(change);
         case Command.Recover recover -> groups.recover(recover, commits);
+        case Command.Resign resign -> groups.resign(resign);
         case Command.NoteCommits note -> commits.note(note.commits(), draft);
         case Command.AcceptRollback accept -> commits.accept(accept.ends());
         case Command.PublishGeneration publish -> groups.publish(publish);

@@ -18,6 +18,18 @@ public record Probe(boolean forwardable) implements Bypass.Passable<Probe.Reply>
   /** Asks a server how many of its neighbours answer it. */
   public record Hearing() implements Bypass.Passable<Integer> {}
 
+  /** Asks one run of a server whether it could lead a group that has committed that entry. */
+  public record AskSuccessor(int group, long bootId, long entryEpoch, long position)
+      implements Bypass.Passable<Successor> {}
+
+  /**
+   * A server's answer to that.
+   *
+   * @param heard how many of its neighbours answer it, or 0 if it could not lead
+   * @param owners the servers that its log's listings name
+   */
+  public record Successor(int heard, List<Integer> owners) {}
+
   /** Tells a coordinator that the sender knows a map which the coordinators' may not cover. */
   public record Offer() implements Message {}
 

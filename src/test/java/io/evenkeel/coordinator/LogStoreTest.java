@@ -92,7 +92,7 @@ class LogStoreTest {
   void theRecordsChangeOnlyWithTheFormatNumber() {
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(RecordFile.CODEC.describe()))
         .as(RecordFile.CODEC.describe())
-        .isEqualTo("8:1524135593973042803");
+        .isEqualTo("8:5031515775516680379");
   }
 
   private static LogStore filled(Disk disk) {

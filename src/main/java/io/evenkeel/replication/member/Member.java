@@ -42,6 +42,12 @@ public final class Member implements GroupLog.Observer {
   /** Whether the scrub has found this copy wrong, and the member has yet to leave the set. */
   private boolean unsound;
 
+  /** The last epoch in which this run was in a set that could commit. */
+  private long writableEpoch;
+
+  /** The epoch in which it has offered its place to another. */
+  private long resignedEpoch;
+
   private volatile @Nullable Standing standing;
 
   @SuppressWarnings("NullAway.Init") // The log and what goes with it are set by use().
@@ -128,6 +134,21 @@ public final class Member implements GroupLog.Observer {
     publish();
   }
 
+  /** Stops it answering until the epoch ends. */
+  void resign() {
+    resignedEpoch = group.epoch();
+    publish();
+  }
+
+  /** Whether this run was in the holders' set, and saw it commit. */
+  boolean knowsHoldersCommits() {
+    return writableEpoch == group.holdersEpoch() && log.state().applied().epoch() == writableEpoch;
+  }
+
+  boolean hasResigned() {
+    return resignedEpoch == group.epoch();
+  }
+
   /** Null unless this run is in sync. Any thread may ask. */
   public @Nullable Standing standing() {
     return standing;
@@ -145,7 +166,10 @@ public final class Member implements GroupLog.Observer {
   }
 
   public boolean inSync() {
-    return group.inSync().contains(host.self) && !host.ended(host.self) && !unsound;
+    return group.inSync().contains(host.self)
+        && !host.ended(host.self)
+        && !unsound
+        && !hasResigned();
   }
 
   public long searchable() {
@@ -195,6 +219,7 @@ public final class Member implements GroupLog.Observer {
 
     group = next;
     writable = host.map.machinesOf(next.inSyncServers()) >= 2;
+    writableEpoch = writable && next.inSync().contains(host.self) ? next.epoch() : writableEpoch;
     settling.observe(next);
     boolean newEpoch = next.epoch() != previous.epoch();
     if (newEpoch) {

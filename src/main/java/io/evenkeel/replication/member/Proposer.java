@@ -37,7 +37,7 @@ public final class Proposer {
     propose(group, new Command.Recover(group.id(), group.epoch(), host.self, owners, end), why);
   }
 
-  private void propose(Group group, Command command, String why) {
+  void propose(Group group, Command command, String why) {
     if (!command.equals(last)) {
       LOG.info("Group {} at epoch {}: {}", group.id(), group.epoch(), why);
     }

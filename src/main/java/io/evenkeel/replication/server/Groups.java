@@ -12,6 +12,7 @@ import io.evenkeel.replication.catchup.Unpooled;
 import io.evenkeel.replication.log.Leader;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.Resignation;
 import io.evenkeel.replication.member.StallWatch;
 import io.evenkeel.store.KeptMap;
 import java.util.Collections;
@@ -58,6 +59,7 @@ final class Groups {
     indexWatch = new StallWatch(host.loop, Timing.INDEX_STALL);
     roundNanos = host.now();
     renewedNanos = roundNanos;
+    Resignation.serve(host, members);
   }
 
   /** A view, by group, that follows every change. */

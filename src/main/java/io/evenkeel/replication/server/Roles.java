@@ -20,6 +20,7 @@ import io.evenkeel.replication.log.Leader;
 import io.evenkeel.replication.member.Evictions;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.Resignation;
 import io.evenkeel.replication.member.StallWatch;
 import io.evenkeel.store.GroupLog;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ final class Roles {
   private final CopyBudget copies;
   private final Evictions evictions;
   private final Recovery recovery;
+  private final Resignation resignation;
   private final CopyReceiver copy;
   private final Discard discard;
   private final StallWatch syncs;
@@ -59,6 +61,7 @@ final class Roles {
     syncs = new StallWatch(host.loop, Timing.STALL);
     evictions = new Evictions(member, peer -> leader != null && leader.waitsFor(peer));
     recovery = new Recovery(member, unpooled);
+    resignation = new Resignation(member, this::resign);
     discard = new Discard(member);
     follower = new Follower(member);
     copy = new CopyReceiver(member, this::copied);
@@ -180,6 +183,7 @@ final class Roles {
     advance();
     member.publish();
     trim(member.log(), member.group());
+    resignation.tick();
     if (member.unsound()) {
       evictions.leave();
     } else if (!member.inSync()) {

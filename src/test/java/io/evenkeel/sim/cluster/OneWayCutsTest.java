@@ -3,7 +3,8 @@ package io.evenkeel.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.testing.KnownBug;
+import io.evenkeel.map.Group;
+import io.evenkeel.replication.PeerMessage.Append;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,7 +60,6 @@ class OneWayCutsTest {
   }
 
   @Test
-  @KnownBug("cut-off-server-keeps-its-pairs")
   void norIsOneThatLosesItsOtherLinksJustAfterItHasEvictedItsPeer() {
     var run = new Outages(1, new SimCluster.Shape(3, 6, 1, 24, 2, 2)).settle();
     ClusterMap map = run.cluster.map();
@@ -71,7 +71,6 @@ class OneWayCutsTest {
   }
 
   @Test
-  @KnownBug("cut-off-server-keeps-its-pairs")
   void norIsOneThatIsCutOffWhileTheCoordinatorsAreOutOfReach() {
     for (int id = 0; id < 6; id++) {
       var run = new Outages(1, new SimCluster.Shape(3, 6, 1, 24, 2, 2)).settle();
@@ -83,7 +82,43 @@ class OneWayCutsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butItHandsNoGroupToAHolderWhoseDiskIsOld(boolean losesPower) {
+    var run = new Outages(1, new SimCluster.Shape(3, 6, 1, 24, 2, 2)).settle();
+    List<Integer> pair = run.cluster.map().group(0).members();
+    ServerProcess alone = run.cluster.at(run.cluster.map().server(pair.getFirst()));
+    ServerProcess peer = run.cluster.at(run.cluster.map().server(pair.getLast()));
+    var backup = peer.disk.backup();
+    assertThat(run.writeStallMillis()).isLessThan(4_000);
+    // The group can recover, but nobody can catch up.
+    run.world.filter((from, _, message) -> from.equals(alone.address) && message instanceof Append);
+    peer.kill();
+    run.runMillis(losesPower ? 0 : 5_000);
+    if (losesPower) {
+      alone.cutPower();
+      alone.start();
+    }
+    peer.disk = backup;
+    peer.start();
+    run.runMillis(3_000);
+    assertThat(run.cluster.map().serving(run.cluster.map().group(0)))
+        .containsExactly(pair.getFirst());
+    Group before = run.cluster.map().group(0);
+
+    cutOff(run, pair.getFirst());
+
+    assertThat(run.cluster.map().group(0).epoch()).isEqualTo(before.epoch());
+  }
+
   private static void assertItGivesUpItsGroupsWhenCutOff(Outages run, int id) {
+    cutOff(run, id);
+
+    assertThat(run.cluster.map().groups()).noneMatch(group -> group.leader() == id);
+    assertThat(run.writeStallMillis()).isLessThan(4_000);
+  }
+
+  private static void cutOff(Outages run, int id) {
     ClusterMap map = run.cluster.map();
     var alone = map.server(id);
     map.servers().stream()
@@ -94,8 +129,5 @@ class OneWayCutsTest {
               run.world.cut(other.address(), alone.address());
             });
     run.runMillis(90_000);
-
-    assertThat(run.cluster.map().groups()).noneMatch(group -> group.leader() == id);
-    assertThat(run.writeStallMillis()).isLessThan(4_000);
   }
 }
