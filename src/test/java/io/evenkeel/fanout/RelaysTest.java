@@ -101,7 +101,11 @@ class RelaysTest {
   @Test
   void aRoutersDemandCountsOnceThoughServersCoverForOtherRanges() {
     var rig = new FanOutRig(1, 36, RELAYED);
-    IntStream.range(0, 12).forEach(third -> rig.servers.get(3 * third).crash(false));
+    IntStream.range(0, 36)
+        .forEach(
+            id ->
+                rig.guards.put(
+                    id, (group, _, _) -> rig.map.group(group).members().get(group % 3) != id));
     for (int search = 0; search < 50; search++) {
       rig.assertComplete(rig.search(QUICKLY));
       rig.world.runFor(Duration.ofMillis(10));
