@@ -23,6 +23,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 ## Writes and failures
 
 - [Laying out the record store](record-store.md)
+- [Storing each id's dates, and headers for moves](stamps.md)
 - [Noticing damage, and the scrub](damage-and-scrub.md)
 - [What a write costs](write-cost.md)
 - [When a write is acknowledged](acknowledging-writes.md)

@@ -57,8 +57,7 @@ without that log would save about 0.9 GB of the 3.3 GB. But a killed process wou
 state that its search index already shows, and a restart would undo and redo thousands of listings.
 Indexing costs several times what the store does, so we left it.
 
-A move rewrites the whole listing, because the owner is in the same value. A separate owner key would
-make moves cheap and every read two lookups. Reads are far more common.
+A move rewrote the whole listing, until [headers](stamps.md#the-rows) took over its owner.
 
 ## Shape
 

@@ -9,7 +9,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [`load` lost or misread rows, and exited 0](load-misreads-in-silence.md) | Fixed |
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | Partly fixed |
-| [A delete by query can delete a listing that a later update found unchanged](by-query-forgets-later-noops.md) | Partly fixed |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
@@ -18,6 +17,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A blank name deleted an index, and a null query every listing](blank-name-deletes-indexes.md) | Fixed |
 | [A bulk went on with an id whose write was refused as held up](bulk-goes-on-after-held-up-429.md) | Fixed |
 | [A delete by query widened half-way when its index was redefined](by-query-changes-meaning.md) | Fixed |
+| [A delete by query can delete a listing that a later update found unchanged](by-query-forgets-later-noops.md) | Fixed |
 | [A write by query took more listings once a new field was mapped](by-query-widens-at-a-new-field.md) | Fixed |
 | [`certify` overwrote another authority's certificate and key](certify-replaces-bought-certificate.md) | Fixed |
 | [A server deleted its copy of a group before the new one was whole](copy-wipes-last-disk.md) | Fixed |
@@ -262,3 +262,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Fixed |
 | [When two servers failed under a feed, a search with facets was a 503 and named none](unconfirmed-hits-refuse-the-search.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |
+| [One client's timeout turned other clients' writes into 500s](shared-part-shares-a-500.md) | Fixed |
+| [A router that once fell behind on a busy id refused all writes to it](busy-id-stays-in-429s.md) | Fixed |
+| [An idle router's write was refused for a request that had ended before it began](idle-router-gets-false-429.md) | Fixed |
+| [An update that was refused stopped a delete by query](refused-update-stops-delete-by-query.md) | Fixed |

@@ -28,7 +28,7 @@ Refusing a query that was slow to start would have failed it whenever one group 
 
 **The same mistake elsewhere.** An update by query writes the source that is there. A reindex is meant to replace what its destination has, as in OpenSearch.
 
-**Test.** `LongOperationsIT.aDeleteByQuerySparesWhatIsWrittenWhileItRuns` and `TwoRoutersIT.norDoesOneThatWaitedInAFrozenRoutersSocket` failed without it. `HeldUpWritesTest.aHorizonPartsTheVersionsOfEarlierAndLaterRequests` has a change of leader, and the five tests after it have the testers' cases.
+**Test.** `LongOperationsIT.aDeleteByQuerySparesWhatIsWrittenWhileItRuns` and `TwoRoutersIT.norDoesOneThatWaitedInAFrozenRoutersSocket` failed without it. `WritesByQueryTest` has a change of leader, and the testers' cases. [Stored stamps](../stamps.md) have since replaced the horizon, and removed the last two costs below.
 
 **Cost.** A match that is edited during the delete is a conflict, where it used to be deleted. So is a listing that an edit makes match, or a new one with an external version or over a tombstone, which OpenSearch would not see. A listing does not record when it was made.
 A leader that started after the request came cannot date its versions, so all its matches are conflicts. A write by query logs one empty entry for each index and group, and not just for each group.
