@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,6 +58,37 @@ class MendingTest {
     assertThat(ids).filteredOn(id -> !rig.get(id).startsWith(id)).containsExactly("id4");
     assertThat(requireNonNull(rig.stored(0, "id4")).version()).isEqualTo(9);
     assertThat(List.of(rig.get("id1"), rig.get("new"))).containsExactly("id1 again", "text");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aListingThatOnlyADiskFromBeforeTheUpgradeHasIsSetAside(int behind) {
+    var rig = new Rig();
+    List<String> ids = rig.load("id", 100);
+    rig.run(1);
+    MemoryDisk old = rig.disk(behind).backup();
+    rig.coordinator.apply(new Command.Upgrade());
+    rig.run(1);
+    rig.put("id1", "id1 again");
+    rig.run(1);
+    Listing forgotten = requireNonNull(rig.stored(0, "id0"));
+    for (int server : ALL) {
+      rig.kill(server);
+      rig.disk(server).tamper(0, forgotten, false);
+      rig.disk(server).loseLogAndSpare(0);
+    }
+    rig.disks.put(behind, old);
+    ALL.forEach(rig::start);
+    rig.run(30);
+
+    declareEachLostAndStartItAgain(rig);
+
+    assertThat(ids).filteredOn(id -> !rig.get(id).startsWith(id)).containsExactly("id0");
+    assertThat(rig.get("id1")).isEqualTo("id1 again");
+    assertThat(ALL.stream().flatMap(server -> rig.disk(server).beside.toString(UTF_8).lines()))
+        .singleElement()
+        .asString()
+        .startsWith("{\"_id\":\"id0\"");
   }
 
   @Test

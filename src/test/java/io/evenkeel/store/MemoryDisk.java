@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.DurableFiles;
 import io.evenkeel.runtime.Loop;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -144,6 +147,9 @@ public final class MemoryDisk {
     }
   }
 
+  /** The files that were written beside it, one after another. */
+  public final ByteArrayOutputStream beside = new ByteArrayOutputStream();
+
   /** What it says of its room. Writes succeed all the same. */
   public DiskSpace.Level space = DiskSpace.Level.AMPLE;
 
@@ -226,8 +232,11 @@ public final class MemoryDisk {
 
     @Override
     public void writeBeside(Path file, DurableFiles.Content content) {
-      throw new AssertionError(
-          "no earlier release has used a simulated disk, yet it wrote " + file);
+      try {
+        content.writeTo(beside);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     @Override
