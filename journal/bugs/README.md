@@ -155,7 +155,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [A server that reached no other server kept its groups of two, which refused writes](cut-off-server-keeps-its-pairs.md) | Partly fixed |
+| [A server that reached no other server kept its groups of two, which refused writes](cut-off-server-keeps-its-pairs.md) | Fixed |
 | [After every coordinator's disk was lost, a leader that missed the running servers never got their map](all-lost-leader-cut-off.md) | Fixed |
 | [Small bulks of updates ran a router out of heap](bulk-updates-kill-router.md) | Fixed |
 | [Edits were refused for good when a word's mean was 33 and a third](cap-rounded-below-its-limit.md) | Fixed |
@@ -165,6 +165,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`export` waits for ever if a router goes silent in the middle of a reply](export-hangs.md) | Fixed |
 | [A fold met a null that the code cannot make](fold-meets-a-null.md) | Fixed |
 | [A server that started on a full disk exited](full-disk.md) | Fixed |
+| [Full disks ended all searches, and health advised `declare-lost`](full-disks-end-searches.md) | Fixed |
 | [One highlighted search ended a router](highlight-kills-router.md) | Fixed |
 | [A rebuild of many indexes with large listings ran a server out of heap](indexes-analyse-large-listings-at-once.md) | Fixed |
 | [Many large updates at once stalled a router](large-updates-stall-router.md) | Fixed |

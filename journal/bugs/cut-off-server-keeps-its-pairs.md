@@ -1,6 +1,6 @@
 # A server that reached no other server kept its groups of two, which refused writes
 
-Status: partly fixed
+Status: fixed
 Kind: crash or hang
 
 **Found by** a tester of the fix for [one cut link](pair-link-cut-refuses-for-good.md).
@@ -18,11 +18,12 @@ Having the coordinators judge was considered. They cannot tell an eviction from 
 
 **Cost.** One question every quarter of a second to a silent peer in a set of two.
 
-**Still open.** The choice is made once. If the server that stayed is itself cut off before a new member has its copy, which takes over 10 s, the group's writes wait for the links.
-The evicted peer has every acknowledged write, but the map lets it take over only from a run that has provably stopped, and only after it has heard from that server.
-Relaxing either rule risks lost data to cure a stall, and was not tried. `OneWayCutsTest.norIsOneThatLosesItsOtherLinksJustAfterItHasEvictedItsPeer` is expected to fail.
+**Resigning.** That choice is made once. It was still wrong if the server that stayed was cut off afterwards, or if the coordinators were away when the cut began.
+So a group's only replica that has reached no member for 10 s asks the other holders, through a coordinator, whether their logs have its last commit. It hands the group to one that has, and that hears more servers (`Resignation`).
 
-A tester of this fix found a second way there. If the coordinators are away for 3 s when the cut begins, the question gets no answer, both members propose, and the first proposal to reach the returning leader wins.
-2 to 8 of 24 groups were left to the cut-off server. `OneWayCutsTest.norIsOneThatIsCutOffWhileTheCoordinatorsAreOutOfReach` is expected to fail.
-No fix was tried. Having a server that hears nobody always wait would delay the last survivor of three servers beyond its lease, and fail its searches.
-The better way is to withdraw a waiting proposal until the question has been put again, which changes every eviction in a set of two.
+- A set of one needs no lease, so it stops answering before it proposes. If nobody has taken over 2 s later, it asks for a new epoch of its own, which also voids the proposal.
+- After a power cut it may have forgotten what was committed. It then requires every entry that it has from the holders' epoch.
+
+Letting the group go down and recover from the other holder was rejected. If that one's disk were old, a group that could be read would lose writes or stay down.
+
+The tests are `OneWayCutsTest.norIsOneThatLosesItsOtherLinksJustAfterItHasEvictedItsPeer` and the two after it.
