@@ -18,6 +18,7 @@ import io.evenkeel.placement.counts.Inflow;
 import io.evenkeel.placement.counts.Reporter;
 import io.evenkeel.placement.counts.Scratch;
 import io.evenkeel.placement.counts.ShareCounter;
+import io.evenkeel.placement.counts.WriteQueue;
 import io.evenkeel.placement.moves.MoveDriver;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Watch;
@@ -37,7 +38,10 @@ import io.evenkeel.tree.Tree;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * A server's part in placement, on two threads: one counts words and answers the census, and one
@@ -46,6 +50,8 @@ import java.util.concurrent.Executor;
  */
 public final class PlacementService implements Placer, ChangeListener, AutoCloseable {
   private static final Duration WAITS_LOGGED_EVERY = Duration.ofSeconds(10);
+
+  private static final long RECONSIDERED_EVERY_NANOS = Duration.ofMillis(50).toNanos();
 
   /** An index keeps at most three of these threads busy, however slow its listings are. */
   private static final int ANALYSTS = 12;
@@ -71,6 +77,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Scratch scratch;
   private final ShareCounter counter;
   private final Desk desk;
+  private final WriteQueue writes;
   private final Inflow inflow;
   private final Shortages shortages;
   private final CensusRequests requests;
@@ -81,8 +88,12 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Waits waits;
   private final Admitter admitter;
 
-  // For the planning thread.
-  private boolean reconsidering;
+  /** The latest report of each server, until the planning thread takes it. */
+  private final ConcurrentNavigableMap<Integer, Reporter.Update> unread =
+      new ConcurrentSkipListMap<>();
+
+  private final AtomicBoolean reconsidering = new AtomicBoolean();
+  private volatile long reconsideredAtNanos;
 
   // For the counting thread.
   private final OwnGroups ownGroups;
@@ -98,6 +109,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     steers = cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
     ownGroups = new OwnGroups(host.server());
     loads = new Loads(host.server());
+    reconsideredAtNanos = planning.nowNanos();
     scratch = new Scratch(host.scratchFolder());
     counter =
         new ShareCounter(
@@ -133,6 +145,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
             counter.ledger(),
             () -> counter.exact().isDone(),
             requests::ask);
+    writes = new WriteQueue(counting);
     inflow = new Inflow(counter, desk::landed);
     var placing = new Placing(loads, desk, shortages, waits);
     var intents = new Intents(planning, tickets, loads, waits, placing);
@@ -147,16 +160,25 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   private void begin() {
     var leading = new Answers.Leading(moves::moved, waits::count, waits::take, requests);
-    new Answers(host.server(), counting, host.maps(), loads, counter, desk, leading, this::steered)
+    new Answers(
+            host.server(),
+            counting,
+            writes,
+            host.maps(),
+            loads,
+            counter,
+            desk,
+            leading,
+            this::steered)
         .registerWith(host.tree());
     census.start();
     if (steers) {
       reporter.start();
-      host.network().listen(Reporter.Update.class, planning, (_, update) -> reported(update));
+      host.network().listen(Reporter.Update.class, Runnable::run, (_, update) -> reported(update));
       host.network()
           .listen(
               Room.class, Runnable::run, (_, room) -> shortages.met(room.server(), room.needs()));
-      desk.serve(host.calls());
+      desk.serve(host.calls(), writes);
       counting.every(WAITS_LOGGED_EVERY, () -> waits.log(counter.counts()::nameOrHash));
     }
     host.maps().subscribe(counting, this::mapChanged);
@@ -189,34 +211,36 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     moves.applied(group, changes);
     List<Change> served = changes.stream().filter(counter::concerns).toList();
     if (!served.isEmpty()) {
-      Executor when =
-          served.size() == 1 && reporter.canWait() ? counting::executeUnhurried : counting;
-      inflow.add(when, group, point.position(), served);
+      inflow.add(executorFor(served), group, point.position(), served);
     }
+  }
+
+  /** A census that missed a move would count its listing on both servers. */
+  private Executor executorFor(List<Change> served) {
+    if (served.stream().anyMatch(Change::isMove)) {
+      return writes::executeInTurn;
+    }
+    return served.size() == 1 && reporter.canWait() ? writes::executeUnhurried : writes;
   }
 
   @Override
   public void reset(int group) {
     moves.reset(group);
-    counting.execute(() -> counter.recount(group));
+    writes.executeInTurn(() -> counter.recount(group));
   }
 
   private void promised() {
-    counting.execute(desk::startAfresh);
+    writes.executeInTurn(desk::startAfresh);
   }
 
   private void reported(Reporter.Update update) {
-    if (watcher.receive(update)) {
-      moves.hurry();
-    }
+    unread.put(update.server(), update);
     reconsider();
   }
 
   private void steered(boolean newList) {
-    if (steers && newList) {
-      reporter.sendSoon();
-    } else if (steers) {
-      reporter.sendChanges();
+    if (steers) {
+      reporter.steered(newList);
     }
     planning.execute(
         () -> {
@@ -229,17 +253,24 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
         });
   }
 
-  /** Acts after the reports that are already waiting, on all of them together. */
+  /** That goes through every word, so it takes all reports together, and is not done often. */
   private void reconsider() {
-    if (!reconsidering) {
-      reconsidering = true;
-      planning.execute(
-          () -> {
-            reconsidering = false;
-            loads.digest();
-            moves.planSoon();
-          });
+    if (!reconsidering.getAndSet(true)) {
+      long delay = reconsideredAtNanos + RECONSIDERED_EVERY_NANOS - planning.nowNanos();
+      planning.schedule(Duration.ofNanos(Math.max(0, delay)), this::takeReports);
     }
+  }
+
+  private void takeReports() {
+    reconsideredAtNanos = planning.nowNanos();
+    reconsidering.set(false);
+    for (var next = unread.pollFirstEntry(); next != null; next = unread.pollFirstEntry()) {
+      if (watcher.receive(next.getValue())) {
+        moves.hurry();
+      }
+    }
+    loads.digest();
+    moves.planSoon();
   }
 
   /** Its cost is in step with this server's own groups, unless a server has changed. */
@@ -269,7 +300,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   @Override
   public void close() {
-    counting.execute(counter::close);
+    writes.executeInTurn(counter::close);
     host.threads().close();
     scratch.close();
   }

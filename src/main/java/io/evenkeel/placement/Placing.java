@@ -40,7 +40,7 @@ final class Placing {
     int[] open = serversFor(write);
     int size = 0;
     for (int server : open) {
-      if (obstacleOn(server, write) == null) {
+      if (obstacleOn(server, write, 1) == null) {
         open[size++] = server;
       }
     }
@@ -58,9 +58,11 @@ final class Placing {
 
   /** Has the write wait under one need for each server that it could go to. */
   void park(Unplaced write, Waiter waiter) {
+    // If the write is stuck, moves must work on all that is in its way at once.
+    int most = waits.isToBeReported(write.step().idHash()) ? Integer.MAX_VALUE : 1;
     var needs = new LinkedHashSet<Long>();
     for (int server : serversFor(write)) {
-      Obstacle obstacle = obstacleOn(server, write);
+      Obstacle obstacle = obstacleOn(server, write, most);
       if (obstacle == null) {
         var _ = waiter.wake();
         return;
@@ -76,9 +78,9 @@ final class Placing {
     return kept == null ? write.candidates().clone() : new int[] {kept.server()};
   }
 
-  private @Nullable Obstacle obstacleOn(int server, Unplaced write) {
+  private @Nullable Obstacle obstacleOn(int server, Unplaced write, int most) {
     for (var claim : claimsOn(server, write).entrySet()) {
-      List<Long> unmet = shortages.unmet(claim.getKey(), claim.getValue());
+      List<Long> unmet = shortages.unmet(claim.getKey(), claim.getValue(), most);
       if (!unmet.isEmpty()) {
         return new Obstacle(claim.getKey(), unmet);
       }

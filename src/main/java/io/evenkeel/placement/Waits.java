@@ -23,7 +23,7 @@ final class Waits {
   /** A waiting write is tried again well within this time, unless its router has given up. */
   private static final long ABANDONED_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private record Wait(long firstNanos, long lastNanos) {}
+  private record Wait(long firstNanos, long lastNanos, long reportedNanos) {}
 
   private final Clock clock;
   private final Runnable hurry;
@@ -44,17 +44,25 @@ final class Waits {
     this.hurry = hurry;
   }
 
+  /** Whether the write has waited so long that what holds it next counts as stuck. */
+  synchronized boolean isToBeReported(long idHash) {
+    Wait wait = waiting.get(idHash);
+    return wait != null && clock.nowNanos() - wait.reportedNanos >= STUCK_NANOS;
+  }
+
   /** Notes that a write was held back, again or for the first time. */
   synchronized void held(long idHash, Set<Long> needs) {
     long now = clock.nowNanos();
     forgetAbandoned(now);
+    boolean stuck = isToBeReported(idHash);
     Wait earlier = waiting.remove(idHash);
     long first = earlier == null ? now : earlier.firstNanos;
-    waiting.put(idHash, new Wait(first, now));
+    waiting.put(
+        idHash, new Wait(first, now, earlier == null || stuck ? now : earlier.reportedNanos));
 
     longestNanos = Math.max(longestNanos, now - first);
     lastObstacles = needs;
-    if (now - first >= STUCK_NANOS) {
+    if (stuck) {
       wordsOf(needs).forEach(stuckWords::add);
     }
     if (earlier == null) {

@@ -1,6 +1,7 @@
 package io.evenkeel.runtime;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.evenkeel.wire.Codec;
 import java.lang.reflect.ParameterizedType;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,9 +27,12 @@ import org.slf4j.LoggerFactory;
 public final class Calls {
   private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
 
+  /** Of one family's requests that wait for its executor. */
+  private static final long MOST_QUEUED_BYTES = 16 << 20;
+
   sealed interface Envelope extends Message {}
 
-  record Ask(long id, Message request) implements Envelope, Wrapper {
+  record Ask(long id, long timeoutMillis, Message request) implements Envelope, Wrapper {
     @Override
     public Object content() {
       return request;
@@ -56,7 +61,10 @@ public final class Calls {
 
   private record Pending(Address to, CompletableFuture<Object> reply, Loop.Timer timer) {}
 
-  private record Handler(Executor executor, Function<Message, CompletableFuture<?>> function) {}
+  private record Handler(
+      Executor executor,
+      Function<Message, CompletableFuture<?>> function,
+      AtomicLong queuedBytes) {}
 
   private static final ClassValue<Class<?>> REPLY_TYPES =
       new ClassValue<>() {
@@ -110,14 +118,19 @@ public final class Calls {
       id = nextId++;
       pending.put(id, new Pending(to, reply, loop.schedule(timeout, () -> timedOut(id))));
     }
-    network.send(to, new Ask(id, request));
+    network.send(to, new Ask(id, timeout.toMillis(), request));
     return (CompletableFuture<R>) reply;
   }
 
-  /** Answers requests of one class, or of every record under a sealed interface. */
+  /**
+   * Answers requests of one class, or of every record under a sealed interface. One fails at once
+   * if too many wait for the executor, and is dropped if it has waited for longer than its caller
+   * does.
+   */
   public <R, Q extends Request<R>> void serve(
       Class<Q> family, Executor executor, Function<? super Q, CompletableFuture<R>> function) {
-    var handler = new Handler(executor, request -> function.apply(family.cast(request)));
+    var handler =
+        new Handler(executor, request -> function.apply(family.cast(request)), new AtomicLong());
     Codec.variantsOf(family).forEach(variant -> handlers.put(variant, handler));
     Codec.accept(family);
   }
@@ -151,21 +164,36 @@ public final class Calls {
       network.send(from, new Failure(ask.id, 0, "", "it does not serve this request"));
       return;
     }
+    long bytes = ((Request<?>) ask.request).queuedBytes();
+    if (handler.queuedBytes.get() >= MOST_QUEUED_BYTES) {
+      network.send(from, new Failure(ask.id, 0, "", "too many requests are waiting"));
+      return;
+    }
+    handler.queuedBytes.addAndGet(bytes);
+    long arrivedNanos = loop.nowNanos();
     handler.executor.execute(
-        () ->
-            Futures.attempt(
-                    () ->
-                        handler
-                            .function
-                            .apply(ask.request)
-                            .thenAccept(
-                                reply ->
-                                    network.send(from, new Answer(ask.id, reply, ask.bulky()))))
-                .exceptionally(
-                    failure -> {
-                      network.send(from, describe(ask, Futures.cause(failure)));
-                      return null;
-                    }));
+        () -> {
+          handler.queuedBytes.addAndGet(-bytes);
+          if (NANOSECONDS.toMillis(loop.nowNanos() - arrivedNanos) <= ask.timeoutMillis) {
+            handle(from, ask, handler);
+          }
+        });
+  }
+
+  private void handle(Address from, Ask ask, Handler handler) {
+    var _ =
+        Futures.attempt(
+                () ->
+                    handler
+                        .function
+                        .apply(ask.request)
+                        .thenAccept(
+                            reply -> network.send(from, new Answer(ask.id, reply, ask.bulky()))))
+            .exceptionally(
+                failure -> {
+                  network.send(from, describe(ask, Futures.cause(failure)));
+                  return null;
+                });
   }
 
   private static Failure describe(Ask ask, Throwable failure) {

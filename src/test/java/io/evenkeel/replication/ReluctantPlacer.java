@@ -5,10 +5,12 @@ import io.evenkeel.store.Listing;
 /**
  * Places by hash. An id that starts with "reluctant" waits at every third attempt or is passed
  * over, and one that starts with "held" at all. One that starts with "fickle" takes another server
- * whenever it may.
+ * whenever it may. Of those that start with "rationed", every second try at a part admits one.
  */
 final class ReluctantPlacer implements Placer {
   private int attempts;
+  private int rationedTries;
+  private Waiter lastTry;
   private boolean metFickle;
 
   @Override
@@ -23,6 +25,11 @@ final class ReluctantPlacer implements Placer {
     metFickle |= id.startsWith("fickle");
     if (id.startsWith("fickle") && before != null && write.step().kept() == null) {
       return (before.owner().server() + 1) % write.candidates().length;
+    }
+    if (id.startsWith("rationed")) {
+      boolean admitted = !write.waiter().equals(lastTry) && rationedTries++ % 2 == 1;
+      lastTry = write.waiter();
+      return admitted ? BY_HASH.admit(write) : PASS_OVER;
     }
     boolean waits = id.startsWith("held") || (id.startsWith("reluctant") && attempts++ % 3 == 0);
     if (waits && !id.startsWith("held")) {

@@ -118,6 +118,37 @@ class WritesTest {
   }
 
   @Test
+  void writesThatWaitOrArePassedOverTravelOnce() {
+    var sent = new ArrayList<String>();
+    rig.world.filter(
+        (_, _, message) -> {
+          if (message instanceof ClientMessage.WriteAttempt attempt) {
+            attempt.parts().forEach(part -> part.ops().forEach(op -> sent.add(op.id())));
+          }
+          return false;
+        });
+    List<String> ids = List.of("reluctant1", "reluctant2", "reluctant3", "reluctant4", "held");
+
+    rig.await(rig.router.write(ids.stream().map(id -> rig.op(id, "x")).toList()));
+
+    assertThat(sent).isEqualTo(ids);
+    assertThat(rig.get("reluctant4")).isEqualTo("x");
+  }
+
+  @Test
+  void aBulkThatGetsRoomInDropsHasOneDeadline() {
+    var ops = IntStream.range(0, 100).mapToObj(n -> rig.op("rationed" + n, "x")).toList();
+    var results = new ArrayList<WriteResult>();
+
+    Duration took = rig.time(() -> results.addAll(rig.await(rig.router.write(ops))));
+
+    assertThat(took).isBetween(Duration.ofSeconds(10), Duration.ofSeconds(11));
+    written(results.get(5));
+    assertThat(results.getLast()).isEqualTo(WriteErrors.refused(0, ClientMessage.Obstacle.UNEVEN));
+    assertThat(rig.get("rationed99")).isEqualTo("absent");
+  }
+
+  @Test
   void deletesOfLargeListingsAreLoggedAFewAtATime() {
     List<String> ids = IntStream.range(0, 8).mapToObj(n -> "large" + n).toList();
     ids.forEach(id -> rig.put(id, "x".repeat(300_000)));

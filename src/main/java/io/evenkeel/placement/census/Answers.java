@@ -22,6 +22,7 @@ import io.evenkeel.placement.census.Questions.Waiting;
 import io.evenkeel.placement.claims.Desk;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.placement.counts.WordCounts;
+import io.evenkeel.placement.counts.WriteQueue;
 import io.evenkeel.placement.limits.Deal;
 import io.evenkeel.placement.limits.Round;
 import io.evenkeel.placement.limits.Stake;
@@ -71,6 +72,7 @@ public final class Answers {
 
   private final int self;
   private final Loop loop;
+  private final WriteQueue writes;
   private final MapSource maps;
   private final Loads loads;
   private final ShareCounter counter;
@@ -84,6 +86,7 @@ public final class Answers {
   public Answers(
       int self,
       Loop loop,
+      WriteQueue writes,
       MapSource maps,
       Loads loads,
       ShareCounter counter,
@@ -92,6 +95,7 @@ public final class Answers {
       Listener listener) {
     this.self = self;
     this.loop = loop;
+    this.writes = writes;
     this.maps = maps;
     this.loads = loads;
     this.counter = counter;
@@ -123,7 +127,7 @@ public final class Answers {
   }
 
   private <A> CompletableFuture<A> whenExact(Function<WordCounts, A> answer) {
-    return whenExact(counter::caughtUp, answer);
+    return whenExact(this::caughtUp, answer);
   }
 
   private <A> CompletableFuture<A> whenExact(
@@ -138,6 +142,10 @@ public final class Answers {
         .thenApplyAsync(_ -> answer.apply(exactCounts()), loop);
   }
 
+  private CompletableFuture<Void> caughtUp() {
+    return completedFuture(counter).thenComposeAsync(ShareCounter::caughtUp, writes);
+  }
+
   private WordCounts exactCounts() {
     if (!counter.exact().isDone()) {
       throw new IllegalStateException("the words are being counted again");
@@ -146,11 +154,21 @@ public final class Answers {
   }
 
   private CompletableFuture<Counted> countOnceMapHasCome(Count count) {
-    // All indexes' writes may be waiting for a census, so it does not wait for a slow index.
     Supplier<CompletableFuture<Void>> caughtUp =
-        count.round() == null ? counter::caughtUp : counter::nearlyCaughtUp;
+        count.round() == null ? this::caughtUp : () -> departuresCounted(count.mapVersion());
     return maps.atLeast(count.mapVersion())
         .thenComposeAsync(_ -> whenExact(caughtUp, _ -> count(count)), loop);
+  }
+
+  /**
+   * Writes may be waiting for a census, and those that are not counted yet still hold their room.
+   * So it waits only for moves, of which it would have to assume the worst, and not for long.
+   */
+  private CompletableFuture<Void> departuresCounted(long mapVersion) {
+    ClusterMap asOf = maps.at(mapVersion);
+    return asOf != null && Arrays.stream(counter.departedBy(asOf)).sum() > 0
+        ? counter.nearlyCaughtUp()
+        : completedFuture(null);
   }
 
   private Polled poll(Poll poll) {
@@ -169,7 +187,9 @@ public final class Answers {
       return false;
     }
     unlevelable = new Names(steer.unlevelable());
-    desk.take(steer.deal(), words);
+    if (steer.deal() != null) {
+      desk.take(steer.deal(), words);
+    }
     loads.steer(
         Means.of(words, steer.means(), CensusTaker.pinnedIn(maps.current()))
             .withAims(steer.aims()));

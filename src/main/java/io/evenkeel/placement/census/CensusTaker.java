@@ -36,6 +36,7 @@ import io.evenkeel.tree.Question;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -56,10 +57,10 @@ public final class CensusTaker {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
-  /** The pause after a census is as long as the census took, within these bounds. */
+  /** The pause after a census is half as long as the census took, within these bounds. */
   private static final long LEAST_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
 
-  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** The words are counted once one listing in this many has changed, and this often anyway. */
   private static final int CHANGED_ONE_IN = 200;
@@ -68,6 +69,9 @@ public final class CensusTaker {
 
   /** The words of a new definition, or of a server that was missing, can come with a later poll. */
   private static final int COUNTS_AFTER_A_CHANGE = 2;
+
+  /** A running server is left out of the means once it has missed every census for this long. */
+  private static final long ABSENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final Loop loop;
   private final Tree tree;
@@ -94,6 +98,10 @@ public final class CensusTaker {
   /** The words that it found missing from the list. */
   private List<Long> common = List.of();
 
+  /** Since when every census has missed a running server. */
+  private OptionalLong partialSinceNanos = OptionalLong.empty();
+
+  private long namedVersion;
   private long changes;
   private long listings;
   private long countedAtNanos;
@@ -189,8 +197,9 @@ public final class CensusTaker {
                 LOG.warn("A census failed", failure);
               }
               long now = loop.nowNanos();
-              long pause = Math.clamp(now - began, LEAST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
+              long pause = Math.clamp((now - began) / 2, LEAST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
               restedAtNanos = now + pause;
+
               long delay = hurried ? pause : Math.clamp(patienceNanos, pause, PERIOD.toNanos());
               next = loop.schedule(Duration.ofNanos(delay), this::take);
             },
@@ -199,6 +208,7 @@ public final class CensusTaker {
 
   /** A root that has just started knows no list, and must not spread that to those who do. */
   private CompletableFuture<Void> inherit(Description newest) {
+    partialSinceNanos = OptionalLong.empty();
     list = new WordList(new SteeredWords(newest.words()));
     countedAtNanos = loop.nowNanos() - COUNT_EVERY_NANOS;
     pollNext();
@@ -239,9 +249,9 @@ public final class CensusTaker {
     ClusterMap map = maps.current();
     SteeredWords shared = otherList ? SteeredWords.NONE : current.words();
     SteeredWords counted = current.withNewcomers(news, pinnedIn(map));
-    long version = (searched.laidOut() ? searched : map).version();
+    namedVersion = Math.max(namedVersion, (searched.laidOut() ? searched : map).version());
     var round = new Round(rootInVersion, ++rounds);
-    return tree.gather(new Count(Revision.between(shared, counted), version, round), TIMEOUT)
+    return tree.gather(new Count(Revision.between(shared, counted), namedVersion, round), TIMEOUT)
         .thenComposeAsync(
             gathered -> {
               Counted answer = gathered.answer();
@@ -257,7 +267,7 @@ public final class CensusTaker {
               }
               common = answer.common();
               patienceNanos = answer.waiting().stillNanos() / 4;
-              stuck.hold(answer.waiting().stuck());
+              stuck.holdUnlessRising(answer.waiting().stuck(), census);
               CompletableFuture<Void> reviewed =
                   steers ? stuck.review(census) : completedFuture(null);
               return reviewed.thenCompose(_ -> steer(shared, census, answer, round));
@@ -286,13 +296,21 @@ public final class CensusTaker {
         new Steer(
             Revision.between(shared, means.words()),
             means.bySlot(),
-            dealer.deal(census.missing()),
+            awaitsAbsent(census) ? null : dealer.deal(census.missing()),
             means.aims(),
             stuck.unlevelable(),
             worst,
             answer.moved(),
             hurried || patienceNanos <= LEAST_PAUSE_NANOS);
     return ask(steer, _ -> completedFuture(null));
+  }
+
+  /** A deal that leaves a server out proves nothing, and that server may only have been late. */
+  private boolean awaitsAbsent(Census census) {
+    long now = loop.nowNanos();
+    long since = partialSinceNanos.orElse(now);
+    partialSinceNanos = census.isWhole() ? OptionalLong.empty() : OptionalLong.of(since);
+    return !census.isWhole() && now - since < ABSENCE_NANOS;
   }
 
   /** Whether most coordinators have just been seen working. Asking has them looked at again. */

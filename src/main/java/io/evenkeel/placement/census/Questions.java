@@ -131,13 +131,14 @@ public final class Questions {
   /**
    * Spreads the list, its means and the deal.
    *
+   * @param deal null if the servers are to go on within the bounds that they have
    * @param unlevelable the text of each word that no move can level, by its hash
    * @param continues whether the next census follows at once
    */
   record Steer(
       Revision words,
       float[] means,
-      Deal deal,
+      @Nullable Deal deal,
       Map<Long, Aim> aims,
       Map<Long, String> unlevelable,
       float worstRatio,

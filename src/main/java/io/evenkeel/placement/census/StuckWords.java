@@ -11,6 +11,7 @@ import io.evenkeel.placement.census.Questions.Names;
 import io.evenkeel.placement.limits.Deal;
 import io.evenkeel.placement.limits.Dealer;
 import io.evenkeel.placement.steering.Aim;
+import io.evenkeel.placement.steering.Growth;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.Spread;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,9 @@ final class StuckWords {
 
   /** More words than this are judged in turns. */
   private static final int JUDGED_AT_ONCE = 500;
+
+  /** Judging takes another trip through the tree, for which the deal waits. */
+  private static final long JUDGED_EVERY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** In a longer gap between two censuses, the root or a server stood still. */
   private static final long LONGEST_STEP_NANOS = Duration.ofMillis(1_500).toNanos();
@@ -59,6 +64,11 @@ final class StuckWords {
       float floor = means.pinned().contains(word) ? 0 : means.floors().trackedFrom(word);
       return Deal.capAt(
           Math.max(tally.mean(slot), Math.max(Means.FLOOR, Dealer.FLOOR_PART * floor)));
+    }
+
+    long sum(long word) {
+      int slot = counted.slotOf(word);
+      return slot < 0 ? 0 : tally.sums()[slot];
     }
 
     /** Whether every server that the map has as running was counted. */
@@ -83,6 +93,9 @@ final class StuckWords {
   private final LinkedHashMap<Long, StuckWord> words = new LinkedHashMap<>();
   private final Map<Long, String> names = new HashMap<>();
   private long reviewedAtNanos;
+  private long judgedAtNanos;
+  private final Growth growth = new Growth();
+  private @Nullable Census last;
 
   /** While {@code coordinated} is false nothing can move, which is no fault of any word. */
   StuckWords(Tree tree, Loop loop, Duration timeout, BooleanSupplier coordinated) {
@@ -90,6 +103,7 @@ final class StuckWords {
     this.loop = loop;
     this.timeout = timeout;
     this.coordinated = coordinated;
+    judgedAtNanos = loop.nowNanos() - JUDGED_EVERY_NANOS;
   }
 
   boolean isEmpty() {
@@ -112,6 +126,18 @@ final class StuckWords {
     holders.forEach(word -> listed(word).holds(loop.nowNanos()));
   }
 
+  /** The same, but for those that a load is making room for: it has just raised their sums. */
+  void holdUnlessRising(Collection<Long> holders, Census census) {
+    Census before = last;
+    last = census;
+    boolean loading =
+        growth.isFast((double) census.tally().sums()[SteeredWords.TOTAL], loop.nowNanos());
+    hold(
+        holders.stream()
+            .filter(word -> !loading || before == null || census.sum(word) <= before.sum(word))
+            .toList());
+  }
+
   private StuckWord listed(long word) {
     return words.computeIfAbsent(word, _ -> new StuckWord(loop.nowNanos()));
   }
@@ -132,9 +158,12 @@ final class StuckWords {
             .limit(JUDGED_AT_ONCE)
             .mapToLong(Map.Entry::getKey)
             .toArray();
-    if (judged.length == 0) {
+    // A named word's cap follows its judgements, so those cannot wait.
+    if (judged.length == 0
+        || (names.isEmpty() && loop.nowNanos() - judgedAtNanos < JUDGED_EVERY_NANOS)) {
       return name(census);
     }
+    judgedAtNanos = loop.nowNanos();
     return tree.gather(new CountGroups(judged), timeout)
         .thenComposeAsync(
             counts -> {

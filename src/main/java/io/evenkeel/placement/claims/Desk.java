@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
 
@@ -56,6 +57,7 @@ public final class Desk {
   private final Refusals refusals;
 
   private volatile IntToLongFunction passed = _ -> 0;
+  private long passedVersion = Long.MIN_VALUE;
 
   public Desk(
       int self,
@@ -73,9 +75,11 @@ public final class Desk {
     this.askForDeal = askForDeal;
   }
 
-  public void serve(Calls calls) {
-    calls.serve(Ask.class, loop, ask -> completedFuture(answer(ask)));
-    network.listen(Cancel.class, loop, (_, cancel) -> cancel.tickets().forEach(this::cancel));
+  /** {@code inOrder} runs tasks on the loop, after the changes that have landed so far. */
+  public void serve(Calls calls, Executor inOrder) {
+    loop.every(Duration.ofSeconds(1), () -> inOrder.execute(this::forgetOld));
+    calls.serve(Ask.class, inOrder, ask -> completedFuture(answer(ask)));
+    network.listen(Cancel.class, inOrder, (_, cancel) -> cancel.tickets().forEach(this::cancel));
   }
 
   /** Gives up the room that was dealt while changes were made without claims. */
@@ -96,13 +100,16 @@ public final class Desk {
 
   /** Answers a census that names that map. */
   public Stake stake(Round round, SteeredWords words, ClusterMap map) {
-    while (!granted.isEmpty()
-        && loop.nowNanos() - granted.firstEntry().getValue().atNanos > FORGOTTEN_NANOS) {
-      cancel(granted.firstEntry().getKey());
+
+    if (map.version() < passedVersion) {
+      // Only a new root can name one. Moves that have passed can no longer be taken out of the
+      // counts.
+      throw new IllegalStateException("an earlier census named a later map");
     }
     refusals.current().forEach(ledger::want);
     Stake stake = ledger.stake(round, self, words, generationsIn(map));
     passed = generationsIn(map);
+    passedVersion = map.version();
     return stake;
   }
 
@@ -186,6 +193,13 @@ public final class Desk {
       ticketsOf.computeIfAbsent(item.subject(), _ -> new ArrayList<>(1)).add(item.ticket());
     }
     return unmet;
+  }
+
+  private void forgetOld() {
+    while (!granted.isEmpty()
+        && loop.nowNanos() - granted.firstEntry().getValue().atNanos > FORGOTTEN_NANOS) {
+      cancel(granted.firstEntry().getKey());
+    }
   }
 
   private void cancel(Long ticket) {

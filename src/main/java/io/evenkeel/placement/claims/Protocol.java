@@ -23,6 +23,15 @@ public final class Protocol {
   /** Asks for room. Earlier items have the first call on it. */
   public record Ask(Address leader, List<Item> items) implements Request<Answer> {
     @Override
+    public long queuedBytes() {
+      return Request.super.queuedBytes()
+          + items.stream()
+              .map(Item::claim)
+              .mapToLong(claim -> (long) Long.BYTES * (claim.gained().length + claim.lost().length))
+              .sum();
+    }
+
+    @Override
     public boolean bulky() {
       return true;
     }

@@ -63,8 +63,8 @@ public final class Shortages {
     this.loop = loop;
   }
 
-  /** The claim's needs that the server is known to lack. */
-  public synchronized List<Long> unmet(int id, Claim claim) {
+  /** The first so many of the claim's needs that the server is known to lack. */
+  public synchronized List<Long> unmet(int id, Claim claim, int most) {
     Server server = server(id);
     if (server.lines.size() == server.open.size()) {
       return List.of();
@@ -72,7 +72,7 @@ public final class Shortages {
     if (server.lacks(Needs.ANY)) {
       return List.of(Needs.ANY);
     }
-    return claim.needs(server::lacks);
+    return claim.needs(server::lacks, most);
   }
 
   /** Has the waiter woken when the server may meet that need. */

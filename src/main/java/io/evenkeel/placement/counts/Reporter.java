@@ -28,6 +28,9 @@ public final class Reporter {
   private static final long USUAL_GAP_NANOS = Duration.ofMillis(100).toNanos();
   private static final long CENSUS_GAP_NANOS = Duration.ofMillis(40).toNanos();
 
+  /** So a server sends at most 100 reports a second, however many watch it. */
+  private static final long NANOS_PER_WATCHER = Duration.ofMillis(10).toNanos();
+
   /** Writes had better wait for a recount that takes less than this. */
   private static final long BRIEF_RECOUNT_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -89,15 +92,19 @@ public final class Reporter {
   }
 
   /** Sends a report as soon as it may. */
-  public void sendSoon() {
+  private void sendSoon() {
     sendAfter(LEAST_GAP_NANOS);
   }
 
-  /** Sends a report if anything has changed, so that it goes with a census's new means. */
-  public void sendChanges() {
-    if (counter.changes() != changesSent) {
-      sendAfter(CENSUS_GAP_NANOS);
+  /** Follows a census with a report, if that has a new list or anything has changed. */
+  public void steered(boolean newList) {
+    if (newList || counter.changes() != changesSent) {
+      sendAfter(spaced(CENSUS_GAP_NANOS));
     }
+  }
+
+  private long spaced(long gapNanos) {
+    return Math.max(gapNanos, NANOS_PER_WATCHER * watchers.size());
   }
 
   /** Whether a few more changes would not bring a report forward. Any thread may ask. */
@@ -114,7 +121,7 @@ public final class Reporter {
     if (!sentCounts) {
       sendSoon();
     } else if (counter.changes() - changesSent > enough) {
-      sendAfter(USUAL_GAP_NANOS);
+      sendAfter(spaced(USUAL_GAP_NANOS));
     }
   }
 

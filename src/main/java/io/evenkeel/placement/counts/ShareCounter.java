@@ -121,6 +121,11 @@ public final class ShareCounter implements Ledger.Counts {
   }
 
   @Override
+  public int atMost(long word) {
+    return counts.atMost(word);
+  }
+
+  @Override
   public int[] counts(SteeredWords list) {
     return counts.counts(list);
   }

@@ -78,6 +78,9 @@ public final class WordCounts {
   /** How many rare words each word space has of each total from 1 up. */
   private final int[] rare = new int[WordKeys.SPACES * COMMON_FROM];
 
+  /** The sums of the common words' totals, by the low bits of their keys. */
+  private final int[] commonSums = new int[1 << 16];
+
   // The last list that was counted, with each word's present number or UNKNOWN.
   private SteeredWords listed = SteeredWords.NONE;
   private int[] listedNumbers = {UNKNOWN};
@@ -157,6 +160,11 @@ public final class WordCounts {
 
   public int count(long word) {
     return rows.total(rows.find(word));
+  }
+
+  /** A bound on the count, which takes one look at a small array. */
+  int atMost(long word) {
+    return Math.max(COMMON_FROM - 1, commonSums[(char) word]);
   }
 
   /** The counts by slot. The same long list comes again and again, so its numbers are kept. */
@@ -310,10 +318,12 @@ public final class WordCounts {
     int before = rows.total(number);
     int total = before + amount;
     rows.setTotal(number, total);
+    long word = rows.word(number);
+    commonSums[(char) word] +=
+        (total < COMMON_FROM ? 0 : total) - (before < COMMON_FROM ? 0 : before);
     if (Math.min(before, total) >= NAMED_FROM) {
       return total;
     }
-    long word = rows.word(number);
     rows.dropName(number);
     addIfRare(rare, word, before, -1);
     addIfRare(rare, word, total, 1);

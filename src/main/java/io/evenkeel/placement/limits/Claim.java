@@ -29,15 +29,19 @@ public record Claim(long[] gained, long[] lost) {
 
   /** Those of its {@linkplain Needs needs} that pass the test. */
   public List<Long> needs(LongPredicate which) {
+    return needs(which, Integer.MAX_VALUE);
+  }
+
+  /** The first so many of them. */
+  public List<Long> needs(LongPredicate which, int most) {
     var needs = new ArrayList<Long>();
-    for (long word : gained) {
-      if (which.test(word)) {
-        needs.add(word);
-      }
-    }
-    for (long word : lost) {
-      if (which.test(Needs.toLose(word))) {
-        needs.add(Needs.toLose(word));
+    for (int i = 0; i < gained.length + lost.length; i++) {
+      long need = i < gained.length ? gained[i] : Needs.toLose(lost[i - gained.length]);
+      if (which.test(need)) {
+        needs.add(need);
+        if (needs.size() == most) {
+          break;
+        }
       }
     }
     return needs;

@@ -123,7 +123,8 @@ public final class Dealer {
     }
     int highest = capOf(sum);
     int lowest = Math.min(stake.busiest()[slot], highest);
-    int cap = lowest + (int) Math.round(part * (highest - lowest));
+    double room = part * (highest - lowest);
+    int cap = lowest + (int) (stake.losers() == 0 ? Math.ceil(room) : Math.rint(room));
     // A small room cannot serve both sides. Deletes need credit on every server, and a cap stops
     // only the busiest, so deletes come first. If writes wait for both, they take turns.
     if (stake.losers() > 0) {

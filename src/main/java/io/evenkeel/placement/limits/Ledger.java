@@ -30,6 +30,11 @@ public final class Ledger {
   public interface Counts {
     int count(long word);
 
+    /** No less than the count, and perhaps quicker to find. */
+    default int atMost(long word) {
+      return count(word);
+    }
+
     /** A new array, by slot. */
     int[] counts(SteeredWords list);
 
@@ -115,7 +120,8 @@ public final class Ledger {
     if (Needs.isCredit(need)) {
       return slot < 0 || credit[slot] > 0;
     }
-    return counts.count(word) + claimedGains.get(word) < (slot < 0 ? unlistedCap(word) : caps[slot])
+    int most = (slot < 0 ? unlistedCap(word) : caps[slot]) - claimedGains.get(word);
+    return (counts.atMost(word) < most || counts.count(word) < most)
         && (barred.isEmpty() || !barred.contains(word));
   }
 

@@ -331,6 +331,10 @@ public final class MoveDriver {
     }
     if (count == 0) {
       tools.loads().abandonMoves(group);
+      LedGroup still = led.get(group);
+      if (still != null) {
+        still.planner.refused(tools.loop().nowNanos());
+      }
     } else {
       planSoon();
     }

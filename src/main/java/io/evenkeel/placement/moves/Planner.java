@@ -39,6 +39,7 @@ public final class Planner<M extends Movable> {
   private static final int MOST_BYTES = 1 << 20;
 
   private static final long FIRST_REST_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long REFUSED_REST_NANOS = Duration.ofMillis(200).toNanos();
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(8).toNanos();
 
   /** The group's listings. */
@@ -101,6 +102,12 @@ public final class Planner<M extends Movable> {
   /** Cuts a rest short, because writes are waiting. */
   public void hurry() {
     restNanos = Math.min(restNanos, FIRST_REST_NANOS);
+  }
+
+  /** Notes that no move of the last batch was made. The same would be planned again at once. */
+  public void refused(long nowNanos) {
+    restNanos = REFUSED_REST_NANOS;
+    restingSinceNanos = nowNanos;
   }
 
   /** Plans moves for balance. It reads nothing if all is level. */

@@ -121,9 +121,19 @@ final class Levels {
       level[slot] = mean[slot] + UNTRACKED_ALLOWANCE * distance;
       step[slot] = 1 / scale;
     }
+    Arrays.fill(aims, null);
+    census
+        .aims()
+        .forEach(
+            (word, aim) -> {
+              int slot = census.words().slotOf(word);
+              if (slot > TOTAL) {
+                aims[slot] = aim;
+              }
+            });
     warm.clear();
     for (int slot = 1; slot < mean.length; slot++) {
-      aims[slot] = census.aimAt(slot);
+
       if (aims[slot] != null || most[slot] > WARM * scale(slot)) {
         warm.add(slot);
       }

@@ -1,6 +1,7 @@
 package io.evenkeel.placement.rule;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import io.evenkeel.placement.steering.Growth;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.ArrayList;
@@ -29,6 +30,11 @@ public final class Loads {
   private float[] atCensus = {0};
 
   private boolean outdated = true;
+  private final Growth growth = new Growth();
+
+  // The list before this one, by which reports may still be on their way, and each slot's there.
+  private SteeredWords formerList = SteeredWords.NONE;
+  private int[] formerSlots = {0};
 
   public Loads(int self) {
     this.self = self;
@@ -85,6 +91,8 @@ public final class Loads {
       int[] oldSlots = next.words().slotsIn(means.words());
       watched.forEach(view -> view.relist(next, oldSlots));
       recent.relist(next.words());
+      formerList = means.words();
+      formerSlots = oldSlots;
       levels = new Levels(oldSlots.length);
       float[] before = atCensus;
       atCensus = levels.average(watched);
@@ -101,15 +109,24 @@ public final class Loads {
     outdated = true;
   }
 
-  /** Takes a report, unless it is by another list or from a server that is not watched. */
+  /** Takes a report, unless it is by an unknown list or from a server that is not watched. */
   public synchronized void take(Report report) {
     View view = byServer.get(report.server());
-    SteeredWords words = means.words();
-    if (view == null || report.listId() != words.id() || report.counts().length != words.size()) {
+    if (view == null) {
       return;
     }
+    int[] counts = report.counts();
+    if (!report.isBy(means.words())) {
+      if (!view.known || !report.isBy(formerList)) {
+        return;
+      }
+      counts = view.counts.clone();
+      for (int slot = 0; slot < counts.length; slot++) {
+        counts[slot] = formerSlots[slot] < 0 ? counts[slot] : report.counts()[formerSlots[slot]];
+      }
+    }
     boolean first = !view.known;
-    view.take(report, self);
+    view.take(report, counts, self);
     outdated = true;
     if (first) {
       rebase();
@@ -232,5 +249,12 @@ public final class Loads {
   /** Whether the writes being taken now have the word far more often than listings do. */
   boolean isBursting(int slot) {
     return recent.rate(slot) >= CONTENDED_RATE + 2 * levels.mean[slot] * levels.perListing;
+  }
+
+  /** Whether this leader has a part in fast {@link Growth}. */
+  boolean isLoading(long nowNanos) {
+    return growth.isFast(levels().mean[SteeredWords.TOTAL], nowNanos)
+        && promised
+        && recent.onlyAdd();
   }
 }

@@ -27,6 +27,11 @@ final class RecentWords {
     return (float) (uses[slot] - BY_CHANCE) / RECENT;
   }
 
+  /** Whether all the latest changes brought whole listings. */
+  boolean onlyAdd() {
+    return recent.size() == RECENT && recent.stream().allMatch(WordChange::addsListing);
+  }
+
   void relist(SteeredWords next) {
     list = next;
     uses = new int[next.size()];

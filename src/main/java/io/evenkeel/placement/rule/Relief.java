@@ -104,7 +104,8 @@ public final class Relief {
           targets.add(view);
         }
       }
-      targets.forEach(this::survey);
+      boolean loading = loads.isLoading(nowNanos);
+      targets.forEach(view -> survey(view, loading));
     }
   }
 
@@ -171,7 +172,7 @@ public final class Relief {
     return best;
   }
 
-  private void survey(View view) {
+  private void survey(View view, boolean loading) {
     Levels levels = loads.levels();
     long[] words = loads.means().words().hashes();
     var source = new Source(view, new IntIntHashMap(), new long[256]);
@@ -188,7 +189,9 @@ public final class Relief {
       // The moves for a burst are decided with its writes, before any report shows them.
       boolean bursting = loads.isBursting(slot);
       float over = view.counts[slot] + (bursting ? view.gains[slot] : 0) - hot;
-      if ((over > 0 || isFull(view, slot))
+      if (loading && !isFull(view, slot)) {
+        allLevel &= over <= 0;
+      } else if ((over > 0 || isFull(view, slot))
           && want(
               source,
               slot,

@@ -1,5 +1,6 @@
 package io.evenkeel.placement.rule;
 
+import io.evenkeel.placement.steering.SteeredWords;
 import java.util.List;
 import java.util.Map;
 
@@ -20,5 +21,9 @@ public record Report(
     public boolean covers(Progress other) {
       return position >= other.position && generation >= other.generation;
     }
+  }
+
+  boolean isBy(SteeredWords list) {
+    return listId == list.id() && counts.length == list.size();
   }
 }

@@ -48,9 +48,9 @@ final class View {
     }
   }
 
-  void take(Report report, int self) {
+  void take(Report report, int[] bySlot, int self) {
     known = true;
-    counts = report.counts();
+    counts = bySlot;
     seat = (int) report.leaders().stream().filter(other -> other < self).count();
     leaders = report.leaders().size() + (report.leaders().contains(self) ? 0 : 1);
     removeIf(

@@ -59,6 +59,10 @@ public final class WordChange {
     return claims;
   }
 
+  boolean addsListing() {
+    return listings > 0;
+  }
+
   /** Finds the words' slots in that list, unless they are known. */
   WordChange resolve(SteeredWords list) {
     if (listId != list.id()) {

@@ -42,7 +42,7 @@ class DeskTest {
           0, node, node, new Ledger(new OneWord()), () -> true, () -> node.execute(this::census));
 
   DeskTest() {
-    desk.serve(calls);
+    desk.serve(calls, node);
     node.listen(Room.class, node, (_, room) -> announced.add(room.needs()));
     desk.startAfresh();
   }
@@ -79,7 +79,6 @@ class DeskTest {
     assertThat(granted(3, 4)).containsExactly(3L);
 
     world.runFor(Duration.ofSeconds(11));
-    census();
     assertThat(granted(5, 6)).containsExactly(5L, 6L);
   }
 
@@ -102,7 +101,6 @@ class DeskTest {
     desk.landed(0, List.of(new Change(null, listing)), counted);
     node.send(node.self(), new Cancel(List.of(1L)));
     world.runFor(Duration.ofSeconds(11));
-    census();
     assertThat(granted(2, 3)).containsExactly(2L);
 
     counted.complete(null);

@@ -336,7 +336,16 @@ class ShareCounterTest {
             () -> 0,
             () -> Questions.Waiting.NONE,
             new CensusRequests(loop, trees.get(self), maps, loop));
-    new Answers(self, loop, maps, new Loads(self), counter, desk, leading, _ -> {})
+    new Answers(
+            self,
+            loop,
+            new WriteQueue(loop),
+            maps,
+            new Loads(self),
+            counter,
+            desk,
+            leading,
+            _ -> {})
         .registerWith(trees.get(self));
     return trees.get(self);
   }

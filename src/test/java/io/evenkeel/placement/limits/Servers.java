@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
 /** Some servers' counts and ledgers, and a census of them. Word n has the hash n, from 1. */
 final class Servers {
   /** By server and word. */
-  final int[][] counts;
+  int[][] counts;
 
   final List<Ledger> ledgers = new ArrayList<>();
   SteeredWords list;
@@ -26,6 +26,16 @@ final class Servers {
     this.counts = counts;
     list = listOf(LongStream.range(1, counts[0].length));
     Arrays.stream(counts).map(Own::new).map(Ledger::new).forEach(ledgers::add);
+  }
+
+  void restart(int server) {
+    ledgers.set(server, new Ledger(new Own(counts[server])));
+  }
+
+  void add(int[] own) {
+    counts = Arrays.copyOf(counts, counts.length + 1);
+    counts[counts.length - 1] = own;
+    ledgers.add(new Ledger(new Own(own)));
   }
 
   static SteeredWords listOf(LongStream words) {
