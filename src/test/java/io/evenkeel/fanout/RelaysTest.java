@@ -8,9 +8,13 @@ import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Ranges;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -106,12 +110,29 @@ class RelaysTest {
             id ->
                 rig.guards.put(
                     id, (group, _, _) -> rig.map.group(group).members().get(group % 3) != id));
+    rig.servers.get(0).crash(false);
     for (int search = 0; search < 50; search++) {
-      rig.assertComplete(rig.search(QUICKLY));
+      rig.search(1, QUICKLY);
       rig.world.runFor(Duration.ofMillis(10));
     }
 
-    assertThat(rig.cheap.credit().grant(rig.router.nowNanos()).part()).isOne();
+    for (int server = 1; server < 36; server++) {
+      SimNode node = rig.world.boot(new Address("another-router", server));
+      var asker = new FanOut(node, node.calls(), rig.maps, Lane.CHEAP, RELAYED);
+      var answer =
+          asker.search(
+              Job.inFull(Plan.of(Node.ALL, 1)),
+              rig.indexId,
+              rig.map,
+              Scope.of(Set.of(server)),
+              node.nowNanos() + QUICKLY.toNanos());
+      rig.guards.remove(server);
+      rig.search(1, QUICKLY);
+      rig.world.runFor(Duration.ofMillis(10));
+
+      assertThat(answer).isDone();
+      assertThat(asker.credit().load().others().routers()).as("at server %d", server).isOne();
+    }
   }
 
   @Test
