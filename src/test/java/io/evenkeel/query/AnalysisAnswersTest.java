@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.schema.Schema;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,33 @@ class AnalysisAnswersTest {
     OpenSearchAnswersTest.assertSame(search, recorded, cluster.search(Fixture.complete(search)));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '^',
+      textBlock =
+          """
+          {'multi_match':{'query':'night','fields':['t','off'],'lenient':%s}}
+          {'simple_query_string':{'query':'night','fields':['t','off'],'lenient':%s}}
+          {'query_string':{'query':'off:[a TO z] OR night','lenient':%s}}
+          {'bool':{'must_not':{'match':{'off':{'query':'night','lenient':%s}}},'must':{'match':{'t':'night'}}}}
+          """)
+  void aLenientSearchPassesOverAFieldThatIsNotIndexed(String query) throws IOException {
+    String index =
+        """
+        {"mappings": {"properties": {"t": {"type": "text"}, "off": {"type": "text", "index": false}}}}
+        """;
+    var two =
+        new SmallCluster(
+            Schema.parse(Schema.define(index.getBytes(UTF_8))),
+            List.of("{\"t\": \"night\", \"off\": \"night\"}", "{\"off\": \"night\"}"),
+            1);
+    String search = "{\"query\":" + query.replace('\'', '"') + "}";
+
+    assertThat(two.search(search.formatted(true)).findValuesAsText("_id")).containsExactly("0");
+    assertThat(two.search(search.formatted(false)).toString()).contains("not indexed");
+  }
+
   /** OpenSearch matches the other value too. */
   @ParameterizedTest
   @CsvSource(
@@ -44,6 +72,10 @@ class AnalysisAnswersTest {
           trim         | [^A-Za-z ] | * Care* | A. Care  | Daycare
           lowercase    | ^0+        | *007*   | 1007     | 17
           lowercase    | Ltd$       | *ALtd*  | ALtd UK  | Acme
+          elision      | #          | *l'or*  | L'Oreal  | Doctor
+          elision      | #          | *l'or*  | A L'Or   | Doctor
+          lowercase    | ^0+        | *007*   | 0071     | 17
+          lowercase    | Ltd$       | *ALtd*  | ALtd     | Acme
           asciifolding | #          | 5＊*    | 5* Hotel | 50 Hotels
           """)
   void aNormalizerTakesNoOperatorForTheEndOfAValueAndMakesNone(

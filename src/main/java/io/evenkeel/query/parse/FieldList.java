@@ -3,6 +3,7 @@ package io.evenkeel.query.parse;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Glob;
+import io.evenkeel.schema.json.Options;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,15 @@ import java.util.TreeMap;
 
 /** The {@code fields} option: names and patterns, each with an optional {@code ^boost}. */
 record FieldList(Map<Mapped.Leaf, Float> boosts, boolean everyField) {
-  static FieldList of(ParseContext context, List<String> entries) {
+  static FieldList of(ParseContext context, Options options) {
+    return of(context, options.texts("fields"), options.flag("lenient", false));
+  }
+
+  /**
+   * A named field that is not indexed is refused, unless the query itself says {@code lenient}.
+   * Negated, it matches every listing, and a delete by query must not come to that by default.
+   */
+  static FieldList of(ParseContext context, List<String> entries, boolean lenient) {
     if (entries.size() > ParseContext.MAX_CLAUSES) {
       throw ParseContext.tooManyClauses();
     }
@@ -20,7 +29,7 @@ record FieldList(Map<Mapped.Leaf, Float> boosts, boolean everyField) {
       float boost =
           ParseContext.boost(1, caret < 0 ? 1 : Double.parseDouble(entry.substring(caret + 1)));
       for (Mapped.Leaf field :
-          resolve(context, new Glob(caret < 0 ? entry : entry.substring(0, caret)))) {
+          resolve(context, new Glob(caret < 0 ? entry : entry.substring(0, caret)), lenient)) {
         boosts.merge(field, boost, ParseContext::boost);
       }
     }
@@ -31,9 +40,9 @@ record FieldList(Map<Mapped.Leaf, Float> boosts, boolean everyField) {
     return boosts.size() == 1 && boosts.containsValue(1f);
   }
 
-  private static List<Mapped.Leaf> resolve(ParseContext context, Glob glob) {
+  private static List<Mapped.Leaf> resolve(ParseContext context, Glob glob, boolean lenient) {
     if (glob.isLiteral()) {
-      Mapped.Leaf field = context.searchable(glob.pattern());
+      Mapped.Leaf field = context.searchable(glob.pattern(), lenient);
       return field == null ? List.of() : List.of(field);
     }
     return context.schema().leaves().stream()

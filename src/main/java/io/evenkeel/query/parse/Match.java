@@ -105,7 +105,7 @@ final class Match {
       }
     }
     float boost = ParseContext.boost(options, outer);
-    Mapped.Leaf field = context.searchable(path);
+    Mapped.Leaf field = context.searchable(path, match.lenient);
     return field == null ? Node.NONE : match.orZeroTerms(match.in(field, boost), boost);
   }
 

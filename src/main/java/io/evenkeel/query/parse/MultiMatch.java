@@ -41,7 +41,7 @@ final class MultiMatch {
     if (type == Type.BOOL_PREFIX) {
       options.allowOnly("slop", "0");
     }
-    FieldList fields = FieldList.of(context, options.texts("fields"));
+    FieldList fields = FieldList.of(context, options);
     var match = new Match(context, type.kind, options, fields.everyField());
     float boost = ParseContext.boost(options, outer);
     float tieBreaker = QueryParser.tieBreaker(options, type.tieBreaker);

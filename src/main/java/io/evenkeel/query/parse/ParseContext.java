@@ -114,13 +114,20 @@ public final class ParseContext {
 
   /** A field to search, or null if it is not mapped, in which case nothing matches. */
   Mapped.@Nullable Leaf searchable(String path) {
+    return searchable(path, false);
+  }
+
+  /** With {@code lenient}, nothing matches in a field that is not indexed, either. */
+  Mapped.@Nullable Leaf searchable(String path, boolean lenient) {
     Mapped.Leaf field = schema.field(path);
     if (field == null) {
       return MetadataFields.searchable(path);
-    } else if (!field.searchable()) {
-      throw unfit("Cannot search on field [" + path + "] since it is not indexed.");
+    } else if (field.searchable()) {
+      return used(field);
+    } else if (lenient) {
+      return null;
     }
-    return used(field);
+    throw unfit("Cannot search on field [" + path + "] since it is not indexed.");
   }
 
   /** Notes that the search reads the field, and returns it. */

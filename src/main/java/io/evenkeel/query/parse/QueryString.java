@@ -1,7 +1,6 @@
 package io.evenkeel.query.parse;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
@@ -10,6 +9,7 @@ import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.json.Surrogates;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -57,6 +57,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   private final @Nullable String defaultField;
 
   private final boolean lenient;
+  private final boolean saysLenient;
   private final boolean analyzeWildcard;
 
   private QueryString(ParseContext context, Options options) {
@@ -66,6 +67,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     defaultField = fields.isEmpty() ? options.text("default_field", "*") : null;
     defaults = defaultField == null ? fields : List.of(defaultField);
     lenient = options.flag("lenient", defaults.contains("*"));
+    saysLenient = options.flag("lenient", false);
     setDefaultOperator(options.choice("default_operator", Operator.OR));
     analyzeWildcard = options.flag("analyze_wildcard", false);
     FIXED_OPTIONS.forEach(options::allowOnly);
@@ -205,7 +207,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   private boolean hasOnlyStopWords(String field, String text) {
-    Set<Mapped.Leaf> leaves = FieldList.of(context, fields(field)).boosts().keySet();
+    Set<Mapped.Leaf> leaves = FieldList.of(context, fields(field), saysLenient).boosts().keySet();
     return !leaves.isEmpty() && leaves.stream().noneMatch(leaf -> hasTerms(leaf, text));
   }
 
@@ -275,18 +277,22 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     if (lenient && !holdsStrings(field)) {
       return null;
     }
-    String value =
+    Set<String> values =
         type.equals("wildcard")
             ? Wildcards.normalized(text, part -> normalized(field, part))
-            : normalized(field, text);
-    return query(type, object().set(field.path(), options.put("value", value)));
+            : Set.of(normalized(field, text));
+    return best(
+        values.stream()
+            .<JsonNode>map(
+                value ->
+                    query(type, object().set(field.path(), options.deepCopy().put("value", value))))
+            .toList());
   }
 
   /** The best match among the fields that a name stands for. A null leaves a field out. */
   private Query best(String field, BiFunction<Mapped.Leaf, Float, @Nullable JsonNode> inField) {
-    ObjectNode best = object();
-    ArrayNode choices = best.putArray("queries");
-    FieldList.of(context, fields(field))
+    List<JsonNode> choices = new ArrayList<>();
+    FieldList.of(context, fields(field), saysLenient)
         .boosts()
         .forEach(
             (leaf, boost) -> {
@@ -296,7 +302,13 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
                 choices.add(choice);
               }
             });
-    return new Carrier(choices.size() == 1 ? choices.get(0) : query("dis_max", best));
+    return new Carrier(best(choices));
+  }
+
+  private static JsonNode best(List<JsonNode> choices) {
+    ObjectNode best = object();
+    best.putArray("queries").addAll(choices);
+    return choices.size() == 1 ? choices.getFirst() : query("dis_max", best);
   }
 
   private List<String> fields(String field) {

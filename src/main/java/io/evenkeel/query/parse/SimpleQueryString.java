@@ -55,7 +55,7 @@ final class SimpleQueryString extends SimpleQueryParser {
   private SimpleQueryString(ParseContext context, Options options, float outer) {
     super(context.schema().analyzers().analyzer("standard"), Map.of(), flags(options));
     this.context = context;
-    fields = FieldList.of(context, options.texts("fields"));
+    fields = FieldList.of(context, options);
     boost = ParseContext.boost(options, outer);
     Match.Operator operator = options.choice("default_operator", Match.Operator.OR);
     setDefaultOperator(operator.occur());

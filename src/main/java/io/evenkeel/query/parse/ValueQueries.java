@@ -17,6 +17,8 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
 
 /** Queries on values as they are indexed, without analysis. */
 final class ValueQueries {
@@ -50,10 +52,9 @@ final class ValueQueries {
     if (field.path().equals(MetadataFields.INDEX)) {
       return context.inIndex(List.of(value.toLowerCase(Locale.ROOT) + ending));
     }
-    context.countAutomaton();
-    String pattern =
-        (literal ? Wildcards.literal(pattern(field, value)) : wildcard(field, value)) + ending;
-    return context.automata().count(new Node.Caseless(field.path(), pattern));
+    return fittingAny(
+        literal ? Set.of(Wildcards.literal(pattern(field, value))) : wildcards(field, value),
+        pattern -> context.automata().count(new Node.Caseless(field.path(), pattern + ending)));
   }
 
   Node equalTo(Mapped.Leaf field, String value, float boost) {
@@ -189,14 +190,21 @@ final class ValueQueries {
     } else if (path.equals(MetadataFields.INDEX)) {
       return context.inIndex(List.of(value));
     }
-    context.countAutomaton();
-    return context.automata().count(new Node.Wildcard(path, wildcard(field, value)));
+    return fittingAny(
+        wildcards(field, value),
+        pattern -> context.automata().count(new Node.Wildcard(path, pattern)));
   }
 
-  private static String wildcard(Mapped.Leaf field, String value) {
+  private Node fittingAny(Set<String> patterns, Function<String, Node> node) {
+    patterns.forEach(_ -> context.countAutomaton());
+    List<Node> choices = patterns.stream().map(node).toList();
+    return choices.size() == 1 ? choices.getFirst() : Nodes.anyOf(choices);
+  }
+
+  private static Set<String> wildcards(Mapped.Leaf field, String value) {
     return field.type() instanceof FieldType.Keyword type && type.normalizer() != null
         ? Wildcards.normalized(Surrogates.mended(value), type::term)
-        : pattern(field, value);
+        : Set.of(pattern(field, value));
   }
 
   Node fuzzy(String path, Options options, float outer) {
