@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.evenkeel.runtime.FieldNames;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.Set;
@@ -55,7 +56,7 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
 
   private void convertFields(String prefix, ObjectNode object) throws Misread {
     for (Map.Entry<String, JsonNode> field : object.properties()) {
-      field.setValue(convert(prefix + field.getKey(), field.getValue()));
+      field.setValue(convert(prefix + FieldNames.of(field.getKey()), field.getValue()));
     }
   }
 

@@ -33,9 +33,9 @@ enum DateOrder {
               + "(?:Z|(?:[-+](?:0\\d|1[0-2])|\\+1[34]):[0-5]\\d)?)?");
   private static final Pattern HAS_YEAR = Pattern.compile("(?<!\\d)\\d{4}(?!\\d)");
 
-  /** Hours such as 08:00-12:00, or what would be an offset further west than any zone. */
+  /** Hours such as 08:00-12:00, or what would be an offset west of every inhabited zone. */
   private static final Pattern SPAN =
-      Pattern.compile(" \\d\\d?:\\d\\d(-| -\\d\\d(?!\\d))|:\\d\\d(\\.\\d+)? ?-1[3-8]");
+      Pattern.compile(" \\d\\d?:\\d\\d(-| -\\d\\d(?!\\d))|:\\d\\d(\\.\\d+)? ?-1[2-8]");
 
   @SuppressWarnings("ImmutableEnumChecker") // An unmodifiable list of immutable formatters.
   private final List<DateTimeFormatter> spellings;

@@ -12,7 +12,8 @@ import java.util.Set;
 
 /**
  * Tells whether a JSON file's objects are listings, or wrap them as an API's reply does: {@code
- * {"total": 3, "jobs": [...]}}. The first object with a list, an id or a title decides.
+ * {"total": 3, "jobs": [...]}}. The first object with a list, an id or a title decides, but until
+ * one has a title, a later one can put that in doubt: the first may be an error or an empty page.
  */
 final class Envelope {
   /** The value of {@code --rows} for objects that are the listings themselves. */
@@ -27,6 +28,7 @@ final class Envelope {
           "total count page pages paging pagination next prev previous offset limit cursor more"
               + " meta metadata links status success ok errors took timed shards scroll schema"
               + " version type crs context");
+  private static final int BOTH_SIGNS = 2;
   private static final int DEEPEST = 4;
   private static final int PREAMBLE_CHARS = 4096;
 
@@ -34,7 +36,7 @@ final class Envelope {
    * An array of objects, by its path and the length of its text.
    *
    * @param titled whether its first object has a title
-   * @param inner the lists in its first object, if that may be a group of listings
+   * @param inner the lists in the first of its objects that may be a group of listings
    */
   private record Candidate(List<String> path, long chars, boolean titled, List<String> inner) {
     String dotted() {
@@ -99,8 +101,36 @@ final class Envelope {
         }
         alone = true;
       }
-      return envelope.decide(alone);
+      String rows = envelope.decide(alone);
+      if (rows.equals(NONE) && !alone) {
+        envelope.requireNoLaterPage();
+      }
+      return rows;
     }
+  }
+
+  private void requireNoLaterPage() throws IOException {
+    try {
+      List<String> lists = listsOfLaterWrapper();
+      if (!lists.isEmpty()) {
+        throw ambiguous(lists, NONE);
+      }
+    } catch (JacksonException cutOrBroken) {
+      // The reader of rows says what is wrong.
+    }
+  }
+
+  /** Reads the objects after this one, until one is plainly a listing or plainly wraps some. */
+  private List<String> listsOfLaterWrapper() throws IOException {
+    Envelope last = this;
+    while (!last.titled && !last.isFromCluster() && parser.nextToken() == JsonToken.START_OBJECT) {
+      last = new Envelope(parser);
+      last.readObject(List.of());
+      if (last.signsOfWrapping() == BOTH_SIGNS) {
+        return last.paths();
+      }
+    }
+    return List.of();
   }
 
   private String decide(boolean alone) {
@@ -143,9 +173,16 @@ final class Envelope {
 
   /** One sign raises the doubt, unless the object is one of several that look like listings. */
   private boolean mayWrap(boolean alone) {
+    return signsOfWrapping() >= ((identified && !alone) ? BOTH_SIGNS : 1);
+  }
+
+  /**
+   * Counts these: a list has the name or the titles of listings, and lists are most of the text.
+   */
+  private int signsOfWrapping() {
     boolean named = candidates.stream().anyMatch(list -> list.namedLikeList() || list.titled());
     boolean mostlyLists = 2 * candidates.stream().mapToLong(Candidate::chars).sum() > chars;
-    return (identified && !alone) ? (named && mostlyLists) : (named || mostlyLists);
+    return isFromCluster() ? 0 : (named ? 1 : 0) + (mostlyLists ? 1 : 0);
   }
 
   private List<String> paths() {
@@ -200,17 +237,20 @@ final class Envelope {
     long from = offset();
     JsonToken first = parser.nextToken();
     var element = new Envelope(parser);
+    List<String> later = List.of();
     try {
       if (first == JsonToken.START_OBJECT) {
         element.readObject(List.of());
+        later = element.listsOfLaterWrapper();
       }
-      for (JsonToken token = first; token != JsonToken.END_ARRAY; token = parser.nextToken()) {
+      for (JsonToken token = parser.currentToken();
+          token != JsonToken.END_ARRAY;
+          token = parser.nextToken()) {
         parser.skipChildren();
       }
     } finally {
-      boolean group = !element.isFromCluster() && element.mayWrap(false);
-      var candidate =
-          new Candidate(path, offset() - from, element.titled, group ? element.paths() : List.of());
+      List<String> inner = element.mayWrap(false) ? element.paths() : later;
+      var candidate = new Candidate(path, offset() - from, element.titled, inner);
       if (first == JsonToken.START_ARRAY) {
         tableChars = Math.max(tableChars, candidate.chars());
       } else if (first == JsonToken.START_OBJECT

@@ -3,6 +3,7 @@ package io.evenkeel.load;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Terminal;
+import io.evenkeel.runtime.FieldNames;
 import java.io.PrintStream;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -141,7 +142,8 @@ final class FieldPlan {
 
   private Optional<String> asked(String path) {
     return choices.types().entrySet().stream()
-        .filter(choice -> survey.requireField("--type", choice.getKey()).equals(path))
+        .filter(
+            choice -> FieldNames.of(survey.requireField("--type", choice.getKey())).equals(path))
         .map(Map.Entry::getValue)
         .findFirst();
   }

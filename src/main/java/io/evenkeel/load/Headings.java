@@ -1,11 +1,13 @@
 package io.evenkeel.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.client.CommandException;
 import java.text.Normalizer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -35,20 +37,35 @@ final class Headings {
   }
 
   /** The index's own name for the heading if it has exactly one, and otherwise the usual name. */
-  private static String fieldName(String heading, Set<String> mapped) {
-    if (mapped.contains(heading)) {
+  private static String fieldName(String heading, Map<String, JsonNode> mapped) {
+    if (mapped.containsKey(heading)) {
       return heading;
     }
     String usual = fieldName(heading);
-    List<String> alike = mapped.stream().filter(field -> fieldName(field).equals(usual)).toList();
+    List<String> alike =
+        mapped.keySet().stream().filter(field -> fieldName(field).equals(usual)).toList();
     return alike.size() == 1 && !usual.isEmpty() ? alike.getFirst() : usual;
   }
 
+  /** Whether it is one of two headings such as at.lat and at.lon, which alone fill a point. */
+  private static boolean isCoordinate(
+      String heading, List<String> headings, Map<String, JsonNode> mapped) {
+    String point = heading.substring(0, Math.max(0, heading.lastIndexOf('.')));
+    List<String> pair = List.of(point + ".lat", point + ".lon");
+    JsonNode mapping = mapped.get(point);
+    return mapping != null
+        && mapping.path("type").asText().equals("geo_point")
+        && pair.contains(heading)
+        && headings.containsAll(pair)
+        && !headings.contains(point);
+  }
+
   /** A distinct field name for each heading, given the fields that the index has. */
-  static List<String> fieldNames(List<String> headings, Set<String> mapped) {
+  static List<String> fieldNames(List<String> headings, Map<String, JsonNode> mapped) {
     var names = new LinkedHashSet<String>();
     for (String heading : headings) {
-      String wanted = fieldName(heading, mapped);
+      String wanted =
+          isCoordinate(heading, headings, mapped) ? heading : fieldName(heading, mapped);
       // A field goes to the heading that spells it exactly, wherever that stands.
       boolean reserved =
           !wanted.equals(heading)

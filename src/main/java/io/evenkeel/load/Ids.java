@@ -5,10 +5,12 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.Json;
+import io.evenkeel.runtime.FieldNames;
 import io.evenkeel.wire.Hashes;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -140,9 +142,18 @@ final class Ids {
     }
     JsonNode value = fields;
     for (String name : path.split("\\.", -1)) {
-      value = value.path(name);
+      value = value.has(name) ? value.get(name) : underKeyFor(name, value);
     }
     return value;
+  }
+
+  private static JsonNode underKeyFor(String name, JsonNode object) {
+    return object
+        .propertyStream()
+        .filter(field -> FieldNames.of(field.getKey()).equals(name))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(object.path(name));
   }
 
   private static boolean isId(JsonNode value) {

@@ -22,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -156,7 +155,7 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private ListingFile file(JsonNode definition) {
-    Set<String> mapped = Mappings.fieldsOf(definition.path("mappings")).keySet();
+    Map<String, JsonNode> mapped = Mappings.fieldsOf(definition.path("mappings"));
     return new ListingFile(
         path,
         encoding,

@@ -1,7 +1,8 @@
 package io.evenkeel.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ record Shape(
     boolean headings,
     @Nullable Boolean quotes,
     List<String> rows,
-    Set<String> mapped) {
+    Map<String, JsonNode> mapped) {
   static final Shape DETECTED =
-      new Shape(null, null, 0, List.of(), false, null, List.of(), Set.of());
+      new Shape(null, null, 0, List.of(), false, null, List.of(), Map.of());
 }

@@ -3,6 +3,7 @@ package io.evenkeel.load;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Terminal;
+import io.evenkeel.runtime.FieldNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -101,7 +102,7 @@ final class Survey implements Consumer<Row> {
   String requireField(String option, String name) {
     int column = columns.headings().indexOf(name);
     String path = column >= 0 ? columns.fields().get(column) : name;
-    if (column < 0 && !fields.containsKey(name) && !name.equals(Ids.OWN)) {
+    if (column < 0 && !has(name) && !name.equals(Ids.OWN)) {
       String respelled = Headings.fieldName(name);
       List<String> usual = columns.headings().stream().map(Headings::fieldName).toList();
       int alike = usual.indexOf(respelled);
@@ -109,7 +110,7 @@ final class Survey implements Consumer<Row> {
         path = alike < 0 ? respelled : columns.fields().get(alike);
       }
     }
-    if (!fields.containsKey(path)) {
+    if (!has(path)) {
       throw new CommandException(
           "%s names %s, but the file's fields are: %s."
               .formatted(
@@ -118,16 +119,18 @@ final class Survey implements Consumer<Row> {
     return path;
   }
 
+  private boolean has(String key) {
+    return fields.containsKey(FieldNames.of(key));
+  }
+
   List<String> notes() {
     return notes;
   }
 
   private void addFields(Row.Listing row, String prefix, JsonNode object) {
     for (Map.Entry<String, JsonNode> field : object.properties()) {
-      String name = field.getKey();
-      for (int dot = name.indexOf('.');
-          dot > 0 && dot < name.length() - 1;
-          dot = name.indexOf('.', dot + 1)) {
+      String name = FieldNames.of(field.getKey());
+      for (int dot = name.indexOf('.'); dot > 0; dot = name.indexOf('.', dot + 1)) {
         addObject(row, prefix + name.substring(0, dot)); // To a cluster, "a.b" is b inside a.
       }
       add(row, prefix + name, field.getValue());

@@ -3,6 +3,7 @@ package io.evenkeel.schema;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.FieldNames;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.value.DateFormat;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ final class DynamicFields implements ListingReader.UnknownFields {
       merge.merge(inferred, update);
       value
           .properties()
-          .forEach(entry -> infer(path, Mapped.nameOf(entry.getKey()), entry.getValue()));
+          .forEach(entry -> infer(path, FieldNames.of(entry.getKey()), entry.getValue()));
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.FieldNames;
 import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.value.GeoPoint;
@@ -80,7 +81,7 @@ final class ListingReader {
       }
       value
           .properties()
-          .forEach(entry -> readChild(object, Mapped.nameOf(entry.getKey()), entry.getValue()));
+          .forEach(entry -> readChild(object, FieldNames.of(entry.getKey()), entry.getValue()));
       holder = outer;
     } else if (strict) {
       throw error(

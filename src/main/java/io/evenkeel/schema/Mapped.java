@@ -59,15 +59,6 @@ public sealed interface Mapped {
     STRICT
   }
 
-  /** The name that a key stands for: as in OpenSearch, {@code Ref No.} is {@code Ref No}. */
-  static String nameOf(String key) {
-    int end = key.length();
-    while (end > 0 && key.charAt(end - 1) == '.') {
-      end--;
-    }
-    return key.substring(0, end);
-  }
-
   /** Joins a parent's path, which is empty for the root, and a name. */
   static String join(String parent, String name) {
     return parent.isEmpty() ? name : parent + "." + name;

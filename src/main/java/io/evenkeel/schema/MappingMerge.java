@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.FieldNames;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.json.Surrogates;
@@ -90,7 +91,7 @@ final class MappingMerge {
       if (key.equals("properties") || key.equals("fields")) {
         Options children = options.object(key);
         for (String name : children.remaining()) {
-          mergeChild(target, key, Mapped.nameOf(name), children.require(name), path);
+          mergeChild(target, key, FieldNames.of(name), children.require(name), path);
         }
       } else if (!existed || CHANGEABLE.contains(key) || key.equals("type")) {
         target.set(

@@ -119,6 +119,32 @@ class FeedsIT {
   }
 
   @Test
+  void twoColumnsFillAMappedPoint() throws Exception {
+    String definition = "{\"mappings\": {\"properties\": {\"at\": {\"type\": \"geo_point\"}}}}";
+    Path file = Files.writeString(folder.resolve("definition"), definition);
+
+    load("id;at.lat;at.lon\n1;51,5;-0,1\n2;;\n", "--definition=" + file);
+    load("id,at.lat,at.lng\n3,51.5,-0.1\n");
+
+    assertThat(source("1")).contains("\"at\":{\"lat\":51.5,\"lon\":-0.1}");
+    assertThat(source("3")).contains("\"at_lat\":51.5");
+  }
+
+  @Test
+  void keysThatEndInADotAreTypedAndRespelled() throws Exception {
+    load(
+        """
+        {"Ref No.":"2024-01-15","Sal.":"n/a","Publ.":"31.01.2024","Dept.":{"Tel.":"1"}}
+        {"Ref No.":"A7","Sal.":"10,5","Publ.":"15.02.2024","Dept.":{"Tel.":"2"}}
+        """,
+        "--id-field=Ref No",
+        "--type=Dept.Tel.=keyword");
+
+    assertThat(source("A7").replace('"', '\''))
+        .isEqualTo("{'Ref No.':'A7','Sal.':10.5,'Publ.':'2024-02-15','Dept.':{'Tel.':'2'}}");
+  }
+
+  @Test
   void noGuessedTypeCostsARow() throws Exception {
     String second =
         """

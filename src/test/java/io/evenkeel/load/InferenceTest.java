@@ -88,6 +88,7 @@ class InferenceTest {
         "2026-03-15 22:00-06:00",
         "March 15, 2026 08:00 -11:30",
         "2026-03-15T08:00-16:00",
+        "2026-03-15 08:00:00-12:00",
         "2026-03-15 08:00:00-16:00"
       })
   void aSpanOfHoursStaysText(String shift) throws IOException {

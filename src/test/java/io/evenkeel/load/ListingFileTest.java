@@ -12,7 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -91,7 +91,7 @@ class ListingFileTest {
         "a1\tNurse\t\\N\nb2\tCook\t12\n"
       })
   void aTableWithoutHeadingsLosesNoRow(String text) throws IOException {
-    var named = new Shape(null, null, 0, List.of("x", "y", "z"), false, null, List.of(), Set.of());
+    var named = new Shape(null, null, 0, List.of("x", "y", "z"), false, null, List.of(), Map.of());
 
     assertRefused(text, "--columns");
     assertThat(Sample.read(folder, text, named).rows()).hasSize(2);
@@ -99,18 +99,18 @@ class ListingFileTest {
 
   @Test
   void headingsThatLookLikeValuesCanBeVouchedFor() throws IOException {
-    var vouched = new Shape(null, null, 0, List.of(), true, null, List.of(), Set.of());
+    var vouched = new Shape(null, null, 0, List.of(), true, null, List.of(), Map.of());
 
     assertThat(Sample.read(folder, "2023,2024\n5,6\n", vouched).rows())
         .containsExactly("2: {'2023':5,'2024':6}");
   }
 
   private static Shape rowsIn(String... paths) {
-    return new Shape(null, null, 0, List.of(), false, null, List.of(paths), Set.of());
+    return new Shape(null, null, 0, List.of(), false, null, List.of(paths), Map.of());
   }
 
   private static Shape quotes(boolean enclose) {
-    return new Shape(null, null, 0, List.of(), false, enclose, List.of(), Set.of());
+    return new Shape(null, null, 0, List.of(), false, enclose, List.of(), Map.of());
   }
 
   private static String json(String text) {
@@ -170,6 +170,9 @@ class ListingFileTest {
         "{'id':'r1','ads':%1$s}\n{'id':'r2','ads':%1$s}",
         "{'stellen':%1$s,'seite':1}\n{'stellen':%1$s,'seite':2}",
         "{'message':'try again'}\n{'items':%1$s,'found':4}",
+        "{'errors':[{'code':429}],'message':'Too many requests'}\n{'items':%1$s,'found':2}",
+        "{'id':'r1','items':[]}\n{'id':'r2','items':%1$s}",
+        "{'data':[{'id':1,'jobs':[]},{'id':2,'jobs':%1$s}]}",
         "{'data':[{'firm':'Acme','jobs':%1$s},{'firm':'Initech','jobs':%1$s}]}"
       })
   void pagesAndGroupsAreNotTakenForListings(String pages) {
