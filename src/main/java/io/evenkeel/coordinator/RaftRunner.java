@@ -8,7 +8,6 @@ import io.evenkeel.map.MapState;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
-import io.evenkeel.runtime.SharedCall;
 import io.microraft.MembershipChangeMode;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
@@ -48,7 +47,6 @@ final class RaftRunner implements Transport {
   private final RaftNode node;
   private final Map<Member, Long> heardNanos = new HashMap<>();
   private final Map<Member, Position> acknowledged = new HashMap<>();
-  private final SharedCall<Ordered<Object>> queries = new SharedCall<>(this::query);
   private int spentTerm = -1;
   private Position floor;
   private long leaderCommitIndex;
@@ -247,16 +245,8 @@ final class RaftRunner implements Transport {
     return Roster.of(members.getLogIndex(), members.getMembers(), members.getVotingMembers());
   }
 
-  /**
-   * Completes once a quorum has confirmed, after this call, that this node still leads. MicroRaft
-   * adds a query to the round of heartbeats that is under way, whose replies may be older than the
-   * query. So it is given one at a time.
-   */
+  /** Completes once a quorum has confirmed, after this call, that this node still leads. */
   CompletableFuture<?> confirmLead() {
-    return queries.get();
-  }
-
-  private CompletableFuture<Ordered<Object>> query() {
     return node.query(
         Operation.Batch.EMPTY, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
   }

@@ -7,6 +7,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.ShapeCache;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
@@ -59,6 +60,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   private static final Duration AFTERLIFE = MapSource.KEPT.plusSeconds(1);
 
   private final Indexer.Parts parts;
+  private final ShapeCache<List<Group>> servedGroups = new ShapeCache<>(this::groupsServedIn);
   private final List<Runnable> progressTasks = new CopyOnWriteArrayList<>();
   private final Set<Integer> groups = new HashSet<>();
   private final Set<Edition> retiring = new HashSet<>();
@@ -141,10 +143,13 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     return parts.clock().nowNanos() - feed.startedNanos < NEW_NANOS && !firstIds.contains(indexId);
   }
 
+  private List<Group> groupsServedIn(ClusterMap map) {
+    return map.groups().stream().filter(each -> map.serves(parts.self(), each)).toList();
+  }
+
   /** What this server is taken to answer for, and cannot. Searches wait for a new index. */
-  Unsearchable unsearchable() {
-    ClusterMap map = parts.maps().current();
-    List<Group> own = map.groups().stream().filter(each -> map.serves(parts.self(), each)).toList();
+  public Unsearchable unsearchable() {
+    List<Group> own = servedGroups.in(parts.maps().current());
     List<Unsearchable.Copy> copies = new ArrayList<>();
     searched.forEach(
         (indexId, feed) -> {

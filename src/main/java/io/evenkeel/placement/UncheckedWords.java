@@ -11,12 +11,15 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.runtime.SharedCall;
+import io.evenkeel.tree.Question;
+import io.evenkeel.tree.SharedWork;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Tells a router's health whether the words are level again after writes that claimed no room for
@@ -29,12 +32,16 @@ import java.util.concurrent.CompletableFuture;
 public final class UncheckedWords {
   private static final double PROMISED_RATIO = 1.3;
   private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(10);
+  private static final int FEW_WORDS = 100;
 
   /** For the map that ends the unchecked writes to reach the leaders, and the last to land. */
   private static final Duration LANDING = Duration.ofMillis(500);
 
   private static final String UNCOUNTED =
       "The words have yet to be counted since a server or an index changed. They may be uneven.";
+
+  private record CountUneven() implements Question<Balance> {}
 
   private final SharedCall<Balance> reports;
   private final Set<Edition> redefinitions = new HashSet<>();
@@ -45,9 +52,38 @@ public final class UncheckedWords {
   private long doubtedAt;
   private long levelAt;
 
-  public UncheckedWords(BalanceClient client, MapSource maps) {
-    reports = new SharedCall<>(() -> client.balance(Tally.TRACKED_WORDS));
+  /** {@code counting} reports at least the words that are above the promised ratio. */
+  UncheckedWords(Supplier<CompletableFuture<Balance>> counting, MapSource maps) {
+    reports = new SharedCall<>(counting);
     maps.subscribe(Runnable::run, this::follow);
+  }
+
+  /** For a router. The root counts once for all the routers that are in doubt. */
+  public static UncheckedWords askingTheRoot(SharedWork shared, MapSource maps) {
+    return new UncheckedWords(
+        () ->
+            shared
+                .askAsOf(maps.current().version(), new CountUneven(), COUNT_TIMEOUT)
+                .thenApply(root -> Optional.ofNullable(root.answer()).orElseThrow()),
+        maps);
+  }
+
+  /** Makes this server count for routers. */
+  public static void serve(SharedWork shared, BalanceClient client) {
+    var counts = new SharedCall<>(() -> countUneven(client));
+    shared.serve(new CountUneven(), counts::get);
+  }
+
+  /** Naming thousands of words is the costly part, and usually few are uneven. */
+  private static CompletableFuture<Balance> countUneven(BalanceClient client) {
+    return client
+        .balance(FEW_WORDS)
+        .thenCompose(
+            worst ->
+                worst.words().size() == FEW_WORDS
+                        && worst.words().getLast().ratio() > PROMISED_RATIO
+                    ? client.balance(Tally.TRACKED_WORDS)
+                    : CompletableFuture.completedFuture(worst));
   }
 
   /**

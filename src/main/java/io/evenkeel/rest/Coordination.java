@@ -1,7 +1,6 @@
 package io.evenkeel.rest;
 
 import io.evenkeel.config.ClusterConfig;
-import io.evenkeel.index.Unsearchable;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls.Standing;
@@ -11,6 +10,7 @@ import io.evenkeel.map.Health;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.ShapeCache;
 import io.evenkeel.placement.TreeBalanceClient;
 import io.evenkeel.placement.UncheckedWords;
 import io.evenkeel.runtime.ApiException;
@@ -19,8 +19,11 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.SharedCall;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.RollCall;
+import io.evenkeel.tree.RollCalls;
+import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.vitals.DiskReport;
+import io.evenkeel.vitals.Troubles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +37,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The router's map, and changes to it that this router has seen by the time they return. */
 public final class Coordination {
@@ -75,9 +79,11 @@ public final class Coordination {
   private final Tree tree;
   private final CoordinatorClient coordinators;
   private final Supplier<CompletableFuture<List<Standing>>> standings;
-  private final SharedCall<RollCall> rollCalls;
-  private final SharedCall<Unsearchable> unsearchable;
-  private final SharedCall<List<DiskReport>> diskReports;
+  private final SharedWork shared;
+  private final RollCalls rollCalls;
+  private final SharedCall<List<DiskReport>> waitingServers;
+  private final ShapeCache<Health> ofMap =
+      new ShapeCache<>(map -> healthOfServers(map, List.of(), Set.of()));
   private final CatchUp catchUp;
   private final UncheckedWords unchecked;
   private volatile boolean warmingUp;
@@ -92,17 +98,20 @@ public final class Coordination {
       CoordinatorClient coordinators,
       Supplier<CompletableFuture<List<Standing>>> standings,
       Tree tree,
+      SharedWork shared,
       Calls calls) {
-    diskReports = new SharedCall<>(() -> DiskReport.notable(tree, calls, maps.current()));
+    waitingServers =
+        new SharedCall<>(() -> DiskReport.ofWaiting(calls, maps.current(), each -> !each.live()));
+    this.shared = shared;
     this.tree = tree;
     this.cluster = cluster;
     this.maps = maps;
     this.coordinators = coordinators;
     this.standings = standings;
-    rollCalls = new SharedCall<>(() -> RollCall.take(tree, maps));
-    unsearchable = new SharedCall<>(() -> Unsearchable.gather(tree));
-    unchecked = new UncheckedWords(new TreeBalanceClient(tree, maps), maps);
-    catchUp = new CatchUp(maps, coordinators, this::isCoordinated, rollCalls::get);
+    Troubles.expect();
+    rollCalls = new RollCalls(tree, shared, maps);
+    unchecked = UncheckedWords.askingTheRoot(shared, maps);
+    catchUp = new CatchUp(maps, coordinators, this::isCoordinated, rollCalls::take);
   }
 
   public ClusterConfig cluster() {
@@ -114,9 +123,8 @@ public final class Coordination {
    * failure, and whoever sees green may be about to stop the next node.
    */
   public Checkup checkup() {
-    CompletableFuture<RollCall> asked = rollCalls.get();
-    CompletableFuture<Unsearchable> unready = unsearchable.get();
-    CompletableFuture<List<DiskReport>> reports = diskReports.get();
+    CompletableFuture<RollCall> asked = rollCalls.take();
+    CompletableFuture<List<DiskReport>> waiting = waitingServers.get();
     if (health(maps.current(), List.of(), Set.of()).status() == Health.Status.GREEN) {
       askCoordinators().join();
     }
@@ -125,9 +133,12 @@ public final class Coordination {
     ClusterMap map = maps.current();
     // Word from a server counts only for the run that the servers' own map names.
     List<ServerInfo> silent = (current ? roll : new RollCall(Set.of(), 0)).absent(map);
+    Troubles troubles = Troubles.in(roll);
     List<String> partial =
-        unready.join().partialIndexes(map, silent.stream().map(ServerInfo::id).toList());
-    var disks = new DiskProblems(reports.join());
+        troubles.unsearchable().partialIndexes(map, silent.stream().map(ServerInfo::id).toList());
+    var disks =
+        new DiskProblems(
+            Stream.concat(waiting.join().stream(), troubles.disks().stream()).toList());
     Health health = health(map, silent, disks.waiting()).withPartialIndexes(partial);
     return new Checkup(map, withUnlevelWords(health, map), disks);
   }
@@ -164,11 +175,9 @@ public final class Coordination {
    */
   private Health health(ClusterMap map, List<ServerInfo> silent, Set<String> running) {
     Health known =
-        Health.of(map, cluster.initialServers(), running)
-            .withFilling(map)
-            .withZones(map)
-            .withSilent(map, silent)
-            .withShrunkGroups(map, cluster.groupSize());
+        silent.isEmpty() && running.isEmpty()
+            ? ofMap.in(map)
+            : healthOfServers(map, silent, running);
     boolean coordinated = isCoordinated();
     var problems = new ArrayList<String>(coordinated ? List.of() : List.of(UNCOORDINATED));
     boolean stuck = !coordinated && !silent.isEmpty();
@@ -198,6 +207,21 @@ public final class Coordination {
         known.wholeGroups(),
         known.unwritableGroups(),
         known.unreadableGroups());
+  }
+
+  private Health healthOfServers(ClusterMap map, List<ServerInfo> silent, Set<String> running) {
+    return Health.of(map, cluster.initialServers(), running)
+        .withFilling(map)
+        .withZones(map)
+        .withSilent(map, silent)
+        .withShrunkGroups(map, cluster.groupSize());
+  }
+
+  /** The words that no move can level, or none if the root takes longer than that to say. */
+  public CompletableFuture<List<String>> unlevelable(Duration patience) {
+    return shared.spaced(
+        List.of("unlevelable", patience),
+        () -> new TreeBalanceClient(tree, maps).unlevelable(patience));
   }
 
   /** Says whether this router is still getting ready for a full load, and so is not green. */
@@ -324,7 +348,7 @@ public final class Coordination {
       }
       case Outcome.Unknown _ ->
           throw unknown(
-              heldChanges(new DiskProblems(diskReports.get().join()).waiting())
+              heldChanges(new DiskProblems(waitingServers.get().join()).waiting())
                   .map(why -> "the change may yet be applied. " + why)
                   .orElse(
                       "no majority of the coordinators answered; the change may yet be applied"));

@@ -51,7 +51,8 @@ import io.evenkeel.runtime.SystemThreads;
 import io.evenkeel.runtime.Threads;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.tasks.Tasks;
-import io.evenkeel.tree.RollCall;
+import io.evenkeel.tree.RollCalls;
+import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.vitals.Reporter;
 import io.evenkeel.vitals.SlowLog;
@@ -150,8 +151,10 @@ public final class RouterNode implements AutoCloseable {
     RemoteDocuments documents = wiring.documents();
     SearchService searchService = wiring.searches();
     var balance = new TreeBalanceClient(tree, maps);
+    var shared = new SharedWork(tree, loop, calls, maps);
+    var rollCalls = new RollCalls(tree, shared, maps);
     var coordination =
-        new Coordination(cluster, maps, coordinators, coordinators::standings, tree, calls);
+        new Coordination(cluster, maps, coordinators, coordinators::standings, tree, shared, calls);
     var indexes = new Indexes(coordination, InstantSource.system());
     var searcher = new Searcher(indexes, searchService, coordination, InstantSource.system(), null);
     var refresher = new Refresher(documents, searchService, coordination);
@@ -168,7 +171,7 @@ public final class RouterNode implements AutoCloseable {
     loop.every(COORDINATOR_CHECK_PERIOD, coordination::checkCoordinators);
     var slowLog = new SlowLog(SLOW_SEARCH);
     var log = new SearchLog(node.name(), searches, slowLog, coordination, InstantSource.system());
-    var vitals = new VitalsClient(calls, tree, maps);
+    var vitals = new VitalsClient(calls, shared, maps);
     Reporter.start(
         loop,
         network,
@@ -182,7 +185,7 @@ public final class RouterNode implements AutoCloseable {
     rehearse(settings, searcher, searches);
     var contact =
         new Contact(
-            loop, coordinators::answers, () -> someGroupsAnswers(tree, maps.current(), loop));
+            loop, coordinators::answers, () -> someGroupsAnswers(rollCalls, maps.current(), loop));
     loop.every(Contact.TICK, contact::tick);
     BooleanSupplier ready =
         () -> !departure.hasBegun() && maps.current().laidOut() && !contact.isLost();
@@ -205,7 +208,7 @@ public final class RouterNode implements AutoCloseable {
                 ByQuery.routes(searcher, refresher, tasks),
                 new TaskEndpoints(tasks).routes(),
                 new Scrolls(searcher).routes(),
-                new ClusterHealth(coordination, indexes, balance).routes(),
+                new ClusterHealth(coordination, indexes).routes(),
                 new Cat(coordination, searcher).routes(),
                 new Status(
                         node.name(), coordination, coordinators, balance, vitals, searches, writes)
@@ -220,12 +223,12 @@ public final class RouterNode implements AutoCloseable {
   }
 
   private static List<CompletableFuture<Boolean>> someGroupsAnswers(
-      Tree tree, ClusterMap map, Loop loop) {
+      RollCalls rollCalls, ClusterMap map, Loop loop) {
     if (!map.laidOut()) {
       return List.of();
     }
     return map.group(loop.random().nextInt(map.groups().size())).members().stream()
-        .map(member -> RollCall.answers(tree, map.server(member)))
+        .map(member -> rollCalls.answers(map.server(member)))
         .toList();
   }
 

@@ -5,7 +5,6 @@ import io.evenkeel.config.NodeConfig;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.index.ServerIndexes;
-import io.evenkeel.index.Unsearchable;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.LogPosition;
@@ -29,6 +28,7 @@ import io.evenkeel.store.StoreException;
 import io.evenkeel.tasks.TaskBoard;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.vitals.DiskReport;
+import io.evenkeel.vitals.Troubles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -165,8 +165,8 @@ public final class ServerNode implements AutoCloseable {
     Tree tree = wiring.tree();
     Replication replication = wiring.replication();
     TaskBoard board = TaskBoard.serve(calls, loop, maps, tree);
-    Unsearchable.serve(tree, index);
-    DiskReport.serve(tree, loop, node.name(), records(node));
+    wiring.findTroublesWith(
+        () -> new Troubles(index.unsearchable(), DiskReport.notable(node.name(), records(node))));
     Redefiner.start(
         new Redefiner.Parts(
             loop("redefiner"),

@@ -10,6 +10,8 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.Replica;
 import io.evenkeel.placement.PlacementService;
+import io.evenkeel.placement.TreeBalanceClient;
+import io.evenkeel.placement.UncheckedWords;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.ReplicationParts;
@@ -26,14 +28,19 @@ import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.tree.MapBarrier;
-import io.evenkeel.tree.RollCall;
+import io.evenkeel.tree.RollCalls;
+import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.vitals.Logbook;
 import io.evenkeel.vitals.Resources;
+import io.evenkeel.vitals.Troubles;
 import io.evenkeel.vitals.VitalsMeter;
 import io.evenkeel.wire.Codec;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 
 /**
@@ -78,10 +85,12 @@ public final class ServerWiring implements AutoCloseable {
   private final Host host;
   private final Index index;
   private final Tree tree;
+  private final SharedWork shared;
   private final PlacementService placement;
   private final Replication replication;
   private final Loop vitals;
   private final ShareServer shares;
+  private volatile Supplier<Troubles> troubles = () -> Troubles.NONE;
 
   /** The server takes no part in its groups until {@link #start}. */
   public ServerWiring(ClusterConfig cluster, Replica run, Host host, Index index) {
@@ -89,7 +98,9 @@ public final class ServerWiring implements AutoCloseable {
     this.host = host;
     this.index = index;
     tree = new Tree(host.network.self(), host.maps, host.calls);
-    RollCall.serve(tree, host.maps, host.network.self());
+    vitals = host.threads.loop("vitals");
+    shared = new SharedWork(tree, vitals, host.calls, host.maps);
+    serveHealth();
     placement =
         PlacementService.start(
             cluster,
@@ -122,9 +133,24 @@ public final class ServerWiring implements AutoCloseable {
                 host.headroom,
                 host.limits));
     MapBarrier.serve(tree, host.maps, replication::outwaitRemoved);
-    vitals = host.threads.loop("vitals");
     shares = serveSearches();
     publishStatistics();
+  }
+
+  /** A look at the disk may block, and the other threads may be busy. */
+  private void serveHealth() {
+    Executor looking = host.threads.pool("roll-call", 1);
+    Troubles.expect();
+    new RollCalls(tree, shared, host.maps)
+        .serve(
+            host.maps.current().server(self),
+            () -> CompletableFuture.supplyAsync(() -> troubles.get().told(), looking));
+    UncheckedWords.serve(shared, new TreeBalanceClient(tree, host.maps));
+  }
+
+  /** Says where roll calls learn what is wrong here. To be called before {@link #start}. */
+  void findTroublesWith(Supplier<Troubles> finder) {
+    troubles = finder;
   }
 
   private ShareServer serveSearches() {
@@ -145,6 +171,7 @@ public final class ServerWiring implements AutoCloseable {
         self,
         vitals,
         tree,
+        shared,
         new VitalsMeter.Sources(server::work, ranges::figures, () -> Resources.of(host.folder)));
     Logbook.start(vitals, host.network, host.calls);
     return server;

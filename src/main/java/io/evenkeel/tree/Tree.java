@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /** One node's place in the tree. Any node may ask; servers also register how they answer. */
 public final class Tree {
-  private static final int FAN_IN = 16;
+  static final int FAN_IN = 16;
   private static final Logger LOG = LoggerFactory.getLogger(Tree.class);
 
   /** Asks the server {@code head} to answer for the ids from {@code first} up to {@code last}. */
@@ -117,6 +117,13 @@ public final class Tree {
     return gather(question, serversBetween(0, Integer.MAX_VALUE), timeout);
   }
 
+  /** The same, with this server at the head in place of the root. */
+  public <A> CompletableFuture<Gathered<A>> gatherFrom(
+      int ownId, Question<A> question, Duration timeout) {
+    int last = maps.current().servers().size() - 1;
+    return answer(new Descend(question, ownId, 0, last, timeout.toMillis())).thenApply(Tree::typed);
+  }
+
   /** Puts the question to the {@link #root} alone, in the same way. */
   public <A> CompletableFuture<Gathered<A>> askRoot(Question<A> question, Duration timeout) {
     ServerInfo root = root();
@@ -129,12 +136,15 @@ public final class Tree {
     return gather(question, List.of(server), timeout);
   }
 
-  @SuppressWarnings("unchecked") // The question's declaration names its answer type.
   private <A> CompletableFuture<Gathered<A>> gather(
       Question<A> question, List<ServerInfo> servers, Duration timeout) {
     Calls.expectRepliesTo(question.getClass());
-    return ask(question, servers, timeout.toMillis())
-        .thenApply(reply -> new Gathered<A>((A) reply.answer, reply.missing));
+    return ask(question, servers, timeout.toMillis()).thenApply(Tree::typed);
+  }
+
+  @SuppressWarnings("unchecked") // The question's declaration names its answer type.
+  private static <A> Gathered<A> typed(Reply reply) {
+    return new Gathered<>((A) reply.answer, reply.missing);
   }
 
   /** The server that does once-per-cluster duties. For a moment, two may think that they are it. */

@@ -4,13 +4,12 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.SharedCall;
-import io.evenkeel.tree.Tree;
+import io.evenkeel.tree.SharedWork;
 import io.evenkeel.vitals.Logbook.Contents;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads the cluster's vitals from any router. It never fails. Thread-safe. */
@@ -32,13 +31,13 @@ public final class VitalsClient {
   }
 
   private final Calls calls;
-  private final Tree tree;
+  private final SharedWork shared;
   private final MapSource maps;
   private final SharedCall<Overview> overviews = new SharedCall<>(this::gather);
 
-  public VitalsClient(Calls calls, Tree tree, MapSource maps) {
+  public VitalsClient(Calls calls, SharedWork shared, MapSource maps) {
     this.calls = calls;
-    this.tree = tree;
+    this.shared = shared;
     this.maps = maps;
   }
 
@@ -52,10 +51,10 @@ public final class VitalsClient {
   }
 
   private CompletableFuture<Overview> gather() {
-    var none = new VitalsMeter.Answer(Map.of(), Map.of());
     CompletableFuture<Contents> logbooks = logbook();
-    return tree.gather(new VitalsMeter.Ask(), TIMEOUT)
-        .thenApply(gathered -> Objects.requireNonNullElse(gathered.answer(), none))
+    return shared
+        .ask(new VitalsMeter.Ask(), TIMEOUT)
+        .thenApply(VitalsMeter.Answer::in)
         .thenCompose(
             servers ->
                 DiskReport.ofWaiting(

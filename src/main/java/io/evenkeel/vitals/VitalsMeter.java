@@ -6,12 +6,15 @@ import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.PeerFigures;
 import io.evenkeel.fanout.SearchWork;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Question;
+import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -26,6 +29,7 @@ public final class VitalsMeter {
   private static final Duration IDLE_TICK = Duration.ofMillis(500);
 
   private static final Duration READING_PERIOD = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofMillis(1_500);
 
   /** Where the figures come from. {@code peers} are those that this server asks as a relay. */
   public record Sources(
@@ -37,6 +41,10 @@ public final class VitalsMeter {
 
   /** By server id. The delays are those that relays see. */
   record Answer(Map<Integer, Vitals> vitals, Map<Integer, Delay> delays) {
+    static Answer in(Gathered<Answer> gathered) {
+      return Objects.requireNonNullElse(gathered.answer(), new Answer(Map.of(), Map.of()));
+    }
+
     Answer plus(Answer other) {
       var all = new HashMap<>(vitals);
       all.putAll(other.vitals);
@@ -64,7 +72,7 @@ public final class VitalsMeter {
   }
 
   /** The loop must have little else to do, or its own backlog would count as a stall. */
-  public static void start(int self, Loop loop, Tree tree, Sources sources) {
+  public static void start(int self, Loop loop, Tree tree, SharedWork shared, Sources sources) {
     var meter = new VitalsMeter(loop, sources);
     meter.keepTicking();
     loop.every(READING_PERIOD, meter::read);
@@ -73,6 +81,7 @@ public final class VitalsMeter {
         loop,
         _ -> completedFuture(new Answer(Map.of(self, meter.vitals()), Delay.in(meter.peers))),
         Answer::plus);
+    shared.serve(new Ask(), () -> tree.gatherFrom(self, new Ask(), TIMEOUT).thenApply(Answer::in));
   }
 
   private void keepTicking() {

@@ -14,11 +14,10 @@ import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimWorld;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -126,36 +125,16 @@ class UncheckedWordsTest {
   }
 
   /** Reports one word, whose mean is 100. */
-  private static final class Counts implements BalanceClient {
+  private static final class Counts implements Supplier<CompletableFuture<Balance>> {
     volatile int most = 100;
     volatile List<String> missing = List.of();
     int taken;
 
     @Override
-    public synchronized CompletableFuture<Balance> balance(int size) {
+    public synchronized CompletableFuture<Balance> get() {
       taken++;
       var word = new Balance.Word("jobs", "nurse", 100, most, "any", false);
       return completedFuture(new Balance(1, 1, 0, 0, List.of(word), List.of(), missing, List.of()));
-    }
-
-    @Override
-    public CompletableFuture<WordBalance> word(long key) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<HeatMap> heatMap(int words, int maxRows) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<List<String>> unlevelable(Duration patience) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Map<String, Integer>> listings() {
-      throw new UnsupportedOperationException();
     }
   }
 }

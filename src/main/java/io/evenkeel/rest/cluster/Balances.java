@@ -13,6 +13,7 @@ import io.evenkeel.placement.Balance;
 import io.evenkeel.placement.BalanceClient;
 import io.evenkeel.placement.census.History;
 import io.evenkeel.placement.steering.Means;
+import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
@@ -45,10 +46,10 @@ public final class Balances {
   }
 
   /** Adds what is wrong with the cluster to a reply, with the words that no move can level. */
-  static void putProblems(ObjectNode body, Health health, BalanceClient client) {
+  static void putProblems(ObjectNode body, Health health, Coordination coordination) {
     // A green that names no word says that all are level. Otherwise the server may be silent.
     Duration patience = Duration.ofMillis(health.status() == Health.Status.GREEN ? 3_000 : 250);
-    List<String> unlevelable = client.unlevelable(patience).join();
+    List<String> unlevelable = coordination.unlevelable(patience).join();
     ArrayNode all = body.putArray("problems");
     health.problems().forEach(all::add);
     if (!unlevelable.isEmpty()) {

@@ -9,7 +9,6 @@ import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
-import io.evenkeel.placement.BalanceClient;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Coordination.Checkup;
 import io.evenkeel.rest.index.Indexes;
@@ -30,11 +29,9 @@ public final class ClusterHealth {
 
   private final Coordination coordination;
   private final Indexes indexes;
-  private final BalanceClient balance;
 
-  public ClusterHealth(Coordination coordination, Indexes indexes, BalanceClient balance) {
+  public ClusterHealth(Coordination coordination, Indexes indexes) {
     this.indexes = indexes;
-    this.balance = balance;
     this.coordination = coordination;
   }
 
@@ -140,7 +137,7 @@ public final class ClusterHealth {
             .put("number_of_in_flight_fetch", 0)
             .put("task_max_waiting_in_queue_millis", 0)
             .put("active_shards_percent_as_number", copies.activePercent());
-    Balances.putProblems(body, health, balance);
+    Balances.putProblems(body, health, coordination);
     return body;
   }
 }

@@ -67,7 +67,7 @@ public record Status(
                     .toLowerCase(Locale.ROOT)
                     .replace('_', '-'))
             .put("index", indexes.isEmpty() ? null : String.join(",", indexes));
-    Balances.putProblems(status, health, balance);
+    Balances.putProblems(status, health, coordination);
     status
         .putObject("groups")
         .put("total", health.groups())

@@ -179,7 +179,7 @@ final class PlayedCluster {
   }
 
   private Coordination coordination() {
-    return new Coordination(null, maps, (command, _) -> submit(command), null, null, null);
+    return new Coordination(null, maps, (command, _) -> submit(command), null, null, null, null);
   }
 
   private CompletableFuture<io.evenkeel.map.Outcome> submit(Command command) {
