@@ -6,9 +6,11 @@ import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.index.Edition;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.Replica;
+import io.evenkeel.map.ShapeCache;
 import io.evenkeel.placement.PlacementService;
 import io.evenkeel.placement.TreeBalanceClient;
 import io.evenkeel.placement.UncheckedWords;
@@ -84,6 +86,7 @@ public final class ServerWiring implements AutoCloseable {
   private final int self;
   private final Host host;
   private final Index index;
+  private final ShapeCache<List<Group>> ownGroups;
   private final Tree tree;
   private final SharedWork shared;
   private final PlacementService placement;
@@ -97,6 +100,7 @@ public final class ServerWiring implements AutoCloseable {
     self = run.server();
     this.host = host;
     this.index = index;
+    ownGroups = new ShapeCache<>(map -> map.groupsOf(self));
     tree = new Tree(host.network.self(), host.maps, host.calls);
     vitals = host.threads.loop("vitals");
     shared = new SharedWork(tree, vitals, host.calls, host.maps);
@@ -189,7 +193,7 @@ public final class ServerWiring implements AutoCloseable {
   }
 
   private boolean hasIndexedItsShares(Edition edition) {
-    return host.maps.current().groupsOf(self).stream()
+    return ownGroups.in(host.maps.current()).stream()
         .filter(group -> group.owners().contains(self))
         .allMatch(
             group -> index.positions.applyAsLong(edition, group.id()) != IndexProgress.NOT_READY);

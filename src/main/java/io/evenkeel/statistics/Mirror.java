@@ -10,8 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts many routers' polls to the root as one. Each is answered by a request made after it came, so
- * no router is given a version older than one that it had from the root itself. Confined to a loop.
+ * Puts many routers' fetches to the root as one. Each is answered by a request made after it came,
+ * so no router is given a version older than one that it had from the root itself. Confined to a
+ * loop.
  */
 final class Mirror {
   private static final Duration GATHERING = Duration.ofMillis(250);

@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.ShapeCache;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
@@ -15,33 +17,35 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Question;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A server's part for one edition of an index: it counts its own terms when asked and, while it is
  * the root, has the whole cluster count again when that is due. Confined to a loop.
  */
 public final class Publisher {
-  private static final Duration PERIOD = Duration.ofSeconds(1);
-  private static final Duration SIZE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration SIZE_TIMEOUT = Sizes.TIMEOUT;
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
 
   /** Lends out the listings of an index that this server serves. */
   public interface ServingIndex {
     <T> T read(Edition edition, Function<ServedListings, T> reading);
   }
-
-  record AskSize(Edition edition) implements Question<Size> {}
 
   /**
    * The stamp differs whenever any server's index does.
@@ -66,11 +70,25 @@ public final class Publisher {
     }
   }
 
+  /** What a server's publishers have in common. */
+  private record Host(
+      Loop loop,
+      Calls calls,
+      Tree tree,
+      MapSource maps,
+      Keepers keepers,
+      Sizes sizes,
+      Announcements announcements,
+      ShapeCache<Optional<Set<Integer>>> owners) {}
+
   private final Edition edition;
+  private final ShapeCache<Optional<Set<Integer>>> owners;
   private final Loop loop;
   private final Tree tree;
   private final MapSource maps;
   private final Keepers keepers;
+  private final Sizes sizes;
+  private final Announcements announcements;
   private final Calls calls;
   private final Versions versions = new Versions();
 
@@ -81,16 +99,22 @@ public final class Publisher {
   private final Recounts recounts;
   private final Mirror mirror;
   private boolean askedReviewWaits;
+  private @Nullable Size reviewed;
 
-  private Publisher(
-      Edition edition, Loop loop, Calls calls, Tree tree, MapSource maps, Keepers keepers) {
-    this.keepers = keepers;
+  /** Whether the last review found the size unchanged, and nothing to do. */
+  private boolean settled;
+
+  private Publisher(Edition edition, Host host) {
     this.edition = edition;
+    loop = host.loop;
+    calls = host.calls;
+    tree = host.tree;
+    maps = host.maps;
+    keepers = host.keepers;
+    sizes = host.sizes;
+    announcements = host.announcements;
+    owners = host.owners;
     mirror = new Mirror(edition, loop, calls, tree);
-    this.loop = loop;
-    this.calls = calls;
-    this.tree = tree;
-    this.maps = maps;
     recounts = new Recounts(loop.nowNanos());
   }
 
@@ -107,16 +131,34 @@ public final class Publisher {
       ServingIndex index,
       Predicate<Edition> ready,
       Executor counting) {
-    tree.register(
-        AskSize.class,
-        loop,
-        ask -> {
-          boolean isReady = ready.test(ask.edition);
-          return completedFuture(
-              index.read(
-                  ask.edition, served -> new Size(served.count(), served.revision(), isReady)));
-        },
-        Size::plus);
+    Function<Edition, Size> own =
+        edition -> {
+          boolean isReady = ready.test(edition);
+          return index.read(
+              edition, served -> new Size(served.count(), served.revision(), isReady));
+        };
+    startMeasuring(loop, calls, tree, maps, index, own, counting);
+  }
+
+  /** The same, given this server's size of each edition. */
+  static void startMeasuring(
+      Loop loop,
+      Calls calls,
+      Tree tree,
+      MapSource maps,
+      ServingIndex index,
+      Function<Edition, Size> own,
+      Executor counting) {
+    var host =
+        new Host(
+            loop,
+            calls,
+            tree,
+            maps,
+            new Keepers(maps),
+            new Sizes(loop, calls, tree, maps, own),
+            new Announcements(),
+            new ShapeCache<>(Publisher::ownersIfAllServe));
     Supplier<Limit> passedUp = () -> Limit.passedUp(maps.current().indexes().size());
     tree.register(
         AskCounts.class,
@@ -126,17 +168,13 @@ public final class Publisher {
                 index.read(
                     ask.edition, served -> TermCounts.of(served.segments(), passedUp.get()))),
         (some, more) -> some.plus(more, passedUp.get()));
-    var keepers = new Keepers(maps);
     var byEdition = new LinkedHashMap<Edition, Publisher>();
     Supplier<Map<Edition, Publisher>> current =
         () -> {
           ClusterMap map = maps.current();
           byEdition.keySet().removeIf(each -> each.hasEnded(map));
           Edition.all(map)
-              .forEach(
-                  each ->
-                      byEdition.computeIfAbsent(
-                          each, _ -> new Publisher(each, loop, calls, tree, maps, keepers)));
+              .forEach(each -> byEdition.computeIfAbsent(each, _ -> new Publisher(each, host)));
           return byEdition;
         };
     KeptNotes.serve(calls);
@@ -147,7 +185,24 @@ public final class Publisher {
           Publisher publisher = current.get().get(fetch.edition());
           return publisher == null ? completedFuture(Fetch.Found.NONE) : publisher.fetch(fetch);
         });
-    loop.every(PERIOD, () -> current.get().values().forEach(Publisher::tick));
+    host.announcements.serve(loop, calls, () -> newestOf(byEdition.values()));
+    loop.every(
+        Sizes.PERIOD,
+        () -> {
+          boolean polling = host.sizes.tick();
+          current.get().values().forEach(each -> each.tick(polling));
+        });
+  }
+
+  private static Announcements.Newest newestOf(Collection<Publisher> publishers) {
+    var versions = new LinkedHashMap<Edition, Integer>();
+    for (Publisher each : publishers) {
+      Published newest = each.versions.newest();
+      if (newest != null) {
+        versions.put(each.edition, newest.version());
+      }
+    }
+    return new Announcements.Newest(versions);
   }
 
   /**
@@ -160,12 +215,13 @@ public final class Publisher {
         .thenApply(found -> !found.none());
   }
 
-  private void tick() {
-    if (tree.isRoot()) {
-      share();
+  private void tick(boolean polling) {
+    if (!tree.isRoot()) {
+      return;
     }
+    share();
     // An edition that is being built is counted only when that is asked for.
-    if (lastReview.isDone() && tree.isRoot() && edition.isSearched(maps.current())) {
+    if (lastReview.isDone() && (polling || !settled) && edition.isSearched(maps.current())) {
       lastReview = review(false);
     }
   }
@@ -197,19 +253,20 @@ public final class Publisher {
   private CompletableFuture<Void> review(boolean asked) {
     askedReviewWaits = askedReviewWaits && !asked;
     CompletableFuture<?> inherited = versions.newest() == null ? inherit() : completedFuture(null);
-    return tree.gather(new AskSize(edition), SIZE_TIMEOUT)
-        .thenCombine(inherited, (gathered, _) -> gathered)
+    return sizes
+        .poll()
+        .thenCombine(inherited, (poll, _) -> poll)
         .thenComposeAsync(
-            gathered -> {
-              Size size = gathered.answer();
+            poll -> {
+              Size size = poll.sizes().get(edition);
               boolean due =
                   size != null
                       && (recounts.isDue(
-                              size, isWhole(size, gathered.missing()), asked, loop.nowNanos())
+                              size, isWhole(size, poll.missing()), asked, loop.nowNanos())
                           || versions.newest() == null);
-              return size != null && due
-                  ? recount(size, gathered.missing())
-                  : completedFuture(null);
+              settled = !due && size != null && size.equals(reviewed);
+              reviewed = size;
+              return size != null && due ? recount(size, poll.missing()) : completedFuture(null);
             },
             loop);
   }
@@ -236,19 +293,24 @@ public final class Publisher {
 
   /** Whether every listing is in the answer. An owner that is gone has some until they move. */
   private boolean isWhole(Size size, List<Integer> missing) {
-    ClusterMap map = maps.current();
-    Set<Integer> absent = Set.copyOf(missing);
     return size.ready()
-        && map.groups().stream()
-            .allMatch(
-                group ->
-                    group.owners().stream()
-                        .allMatch(owner -> map.serves(owner, group) && !absent.contains(owner)));
+        && owners.in(maps.current()).filter(all -> Collections.disjoint(all, missing)).isPresent();
+  }
+
+  private static Optional<Set<Integer>> ownersIfAllServe(ClusterMap map) {
+    var owners = new HashSet<Integer>();
+    for (Group group : map.groups()) {
+      if (!map.serving(group).containsAll(group.owners())) {
+        return Optional.empty();
+      }
+      owners.addAll(group.owners());
+    }
+    return Optional.of(owners);
   }
 
   private CompletableFuture<Void> recount(Size size, List<Integer> silent) {
     // A server that has not given its size would hold the count up for all of the longer time.
-    boolean anyIsSilent = silent.stream().anyMatch(id -> maps.current().server(id).live());
+    boolean anyIsSilent = sizes.anyIsSilent(silent);
     long startNanos = loop.nowNanos();
     return tree.gather(new AskCounts(edition), anyIsSilent ? SIZE_TIMEOUT : COUNT_TIMEOUT)
         .thenAcceptAsync(
@@ -278,6 +340,7 @@ public final class Publisher {
 
   private void keep(Published published) {
     versions.keep(published, maps.current().indexes().size());
+    announcements.announce();
   }
 
   /** Hands the newest version to each keeper that lacks it. */

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * A router's copy of one index's statistics. When no keeper can be reached, it keeps what it has.
  */
 public final class StatisticsClient {
-  private static final Duration PERIOD = Duration.ofMillis(500);
   private static final Duration TIMEOUT = Duration.ofSeconds(6);
   private static final Duration EAGER_PERIOD = Duration.ofMillis(100);
+  private static final Duration SECOND_LOOK = Duration.ofMillis(500);
 
   /** Long enough to outwait a frozen root, and ask the next. */
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(10);
@@ -44,6 +44,8 @@ public final class StatisticsClient {
       Caffeine.newBuilder().maximumSize(VERSIONS_KEPT).build();
   private volatile Statistics newest = Statistics.NONE;
   private CompletableFuture<Void> sharedRefresh = completedFuture(null);
+  private CompletableFuture<Void> lastFetch = completedFuture(null);
+  private int announced;
   private long fetchesBegun;
   private long newestFetch;
 
@@ -60,7 +62,7 @@ public final class StatisticsClient {
     this.unpacking = unpacking;
     this.calls = calls;
     this.loop = loop;
-    poll();
+    fetch();
   }
 
   /** The newest statistics, which know nothing if none have arrived. */
@@ -136,22 +138,33 @@ public final class StatisticsClient {
    */
   public CompletableFuture<Void> refresh() {
     return unpacked(askRoot(new Fetch.Newest(edition, newest.version(), true)))
-        .thenAccept(found -> found.ifPresent(statistics -> adopt(statistics, nextTicket())));
+        .thenAccept(found -> found.ifPresent(this::adoptRecount));
   }
 
-  private void poll() {
-    if (edition.hasEnded(maps.current())) {
-      return;
+  /** It is taken to be as new as its arrival. If a newer one came first, that is fetched again. */
+  private synchronized void adoptRecount(Statistics statistics) {
+    adopt(statistics, nextTicket());
+    loop.schedule(SECOND_LOOK, this::fetchIfBehind);
+  }
+
+  /** Notes a keeper's newest version, and fetches it if this router has another. */
+  synchronized void announced(int version) {
+    boolean isNews = version != announced;
+    announced = version;
+    if (version != newest.version() && (isNews || lastFetch.isDone())) {
+      fetch();
     }
-    long begun = nextTicket();
-    // A recount's result is as new as its arrival; a poll's may have been overtaken on the way.
-    unpacked(askUnless(newest.version()))
-        .thenAccept(found -> found.ifPresent(statistics -> adopt(statistics, begun)))
-        .thenRun(() -> loop.schedule(isAwaited() ? EAGER_PERIOD : PERIOD, this::poll));
   }
 
-  private boolean isAwaited() {
-    return newest.version() == 0 && edition.isSearched(maps.current());
+  private synchronized void fetchIfBehind() {
+    announced(announced);
+  }
+
+  private synchronized void fetch() {
+    long begun = nextTicket(); // Its result may be overtaken on the way.
+    lastFetch =
+        unpacked(askUnless(newest.version()))
+            .thenAccept(found -> found.ifPresent(statistics -> adopt(statistics, begun)));
   }
 
   private CompletableFuture<Fetch.Found> askUnless(int held) {

@@ -30,6 +30,14 @@ public final class StatisticsClients {
           byEdition.keySet().removeIf(each -> each.hasEnded(map));
           Edition.all(map).forEach(this::of);
         });
+    new Announcements.Watcher(loop, calls, keepers, this::announced).start();
+  }
+
+  private void announced(Edition edition, int version) {
+    StatisticsClient client = byEdition.get(edition);
+    if (client != null) {
+      client.announced(version);
+    }
   }
 
   public StatisticsClient of(Edition edition) {

@@ -18,7 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Sixty routers in a cluster that is large enough for them to poll through mirrors. */
+/** Sixty routers in a cluster that is large enough for them to fetch through mirrors. */
 class MirrorTest {
   private static final Edition INDEX = new Edition(7_000, 0);
 
@@ -50,6 +50,7 @@ class MirrorTest {
   void everyRouterGetsANewVersionThoughTheRootHearsFromFourServers() {
     requests = 0;
     newest = version(2);
+    announce(2);
     world.runFor(Duration.ofSeconds(1));
 
     assertAllHold(newest);
@@ -65,6 +66,7 @@ class MirrorTest {
     newest = null; // As when another server has just become the root.
 
     for (int step = 0; step < 40; step++) {
+      announce(1);
       world.runFor(Duration.ofMillis(50));
       assertAllHold(second);
     }
@@ -74,9 +76,14 @@ class MirrorTest {
   void routersAskTheRootThemselvesWhenTheirMirrorsCannot() {
     world.filter((from, to, _) -> to.equals(root) && from.host().startsWith("server"));
     newest = version(2);
+    announce(2);
     world.runFor(Duration.ofSeconds(5));
 
     assertAllHold(newest);
+  }
+
+  private void announce(int version) {
+    routers.forEach(router -> router.announced(version));
   }
 
   private Fetch.Found answer(Fetch.Newest fetch) {

@@ -1,7 +1,6 @@
 package io.evenkeel.statistics;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.Edition;
@@ -13,7 +12,6 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
-import io.evenkeel.statistics.Publisher.AskSize;
 import io.evenkeel.statistics.Publisher.Size;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
@@ -38,9 +36,8 @@ class PublisherTest {
     for (ServerInfo server : maps.current().servers()) {
       SimNode node = world.boot(server.address());
       var tree = new Tree(node.self(), maps, node.calls());
-      Publisher.start(node, node.calls(), tree, maps, this::count, _ -> true, node);
-      tree.register(
-          AskSize.class, node, _ -> completedFuture(new Size(listingsEach, 0, true)), Size::plus);
+      Publisher.startMeasuring(
+          node, node.calls(), tree, maps, this::count, _ -> new Size(listingsEach, 0, true), node);
     }
     assertThat(countingsInAMinute()).isEqualTo(3);
   }

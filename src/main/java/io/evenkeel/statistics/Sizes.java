@@ -1,0 +1,165 @@
+package io.evenkeel.statistics;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.index.Edition;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.ShapeCache;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.SpacedCall;
+import io.evenkeel.statistics.Publisher.Size;
+import io.evenkeel.tree.Gathered;
+import io.evenkeel.tree.Question;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * How the root learns the indexes' sizes. One poll of the servers covers all editions. The root
+ * polls once a period while the answers change, and otherwise waits for a server to say that it has
+ * changed. Confined to a loop.
+ */
+final class Sizes {
+  static final Duration PERIOD = Duration.ofSeconds(1);
+  static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** For a server whose word cannot reach the root, and for counts that are due by their age. */
+  private static final Duration LONGEST_QUIET = Duration.ofMinutes(1);
+
+  /** A refresh makes a request for each index, and those share a poll or two. */
+  private static final Duration GAP = Duration.ofMillis(10);
+
+  /** When writes begin everywhere, the first few servers to say so are enough. */
+  private static final int TELLERS_PER_PERIOD = 64;
+
+  record Ask(List<Edition> editions) implements Question<Answer> {}
+
+  record Answer(Map<Edition, Size> sizes) {
+    Answer plus(Answer other) {
+      var sum = new LinkedHashMap<>(sizes);
+      other.sizes.forEach((edition, size) -> sum.merge(edition, size, Size::plus));
+      return new Answer(sum);
+    }
+  }
+
+  /** A server's sizes are no longer those that it last gave. */
+  record Changed() implements Request<Boolean> {}
+
+  /** The sums, and the ids of the servers that they lack. */
+  record Poll(Map<Edition, Size> sizes, List<Integer> missing) {}
+
+  private final Loop loop;
+  private final Calls calls;
+  private final Tree tree;
+  private final MapSource maps;
+  private final Function<Edition, Size> own;
+  private final SpacedCall<Poll> polls;
+
+  // As any server.
+  private Answer given = new Answer(Map.of());
+  private long givenNanos;
+  private int turn;
+
+  // As the root.
+  private Poll last = new Poll(Map.of(), List.of());
+  private ClusterMap polledIn = ClusterMap.EMPTY;
+  private boolean unsettled;
+
+  Sizes(Loop loop, Calls calls, Tree tree, MapSource maps, Function<Edition, Size> own) {
+    this.loop = loop;
+    this.calls = calls;
+    this.tree = tree;
+    this.maps = maps;
+    this.own = own;
+    givenNanos = loop.nowNanos();
+    polls = new SpacedCall<>(loop, () -> GAP, this::gather);
+    loop.execute(() -> turn = loop.random().nextInt());
+    tree.register(Ask.class, loop, this::answer, Answer::plus);
+    calls.serve(
+        Changed.class,
+        loop,
+        _ -> {
+          unsettled = true;
+          return completedFuture(true);
+        });
+  }
+
+  /** From a poll that begins after this call. */
+  CompletableFuture<Poll> poll() {
+    return polls.get();
+  }
+
+  /** To be called once a period. Says whether this server, as the root, is about to poll. */
+  boolean tick() {
+    ClusterMap map = maps.current();
+    ServerInfo root = tree.root();
+    if (root == null || map.indexes().isEmpty()) {
+      return false;
+    }
+    if (!tree.isRoot()) {
+      int turns = Math.ceilDiv(map.servers().size(), TELLERS_PER_PERIOD);
+      boolean unasked = wasAskedOver(PERIOD.multipliedBy(3).dividedBy(2));
+      if (Math.floorMod(turn++, turns) == 0 && unasked && hasChanged(map)) {
+        var _ = calls.call(root.address(), new Changed(), TIMEOUT);
+      }
+      return false;
+    }
+    boolean due =
+        unsettled
+            || !ShapeCache.isSame(polledIn, map)
+            || wasAskedOver(LONGEST_QUIET)
+            || hasChanged(map);
+    unsettled = false;
+    polledIn = map;
+    if (due) {
+      var _ = poll();
+    }
+    return due;
+  }
+
+  private boolean wasAskedOver(Duration ago) {
+    return loop.nowNanos() - givenNanos > ago.toNanos();
+  }
+
+  private boolean hasChanged(ClusterMap map) {
+    return !measure(Edition.all(map)).equals(given);
+  }
+
+  private CompletableFuture<Answer> answer(Ask ask) {
+    given = measure(ask.editions);
+    givenNanos = loop.nowNanos();
+    return completedFuture(given);
+  }
+
+  private Answer measure(List<Edition> editions) {
+    var sizes = new LinkedHashMap<Edition, Size>();
+    editions.forEach(edition -> sizes.put(edition, own.apply(edition)));
+    return new Answer(sizes);
+  }
+
+  private CompletableFuture<Poll> gather() {
+    return tree.gather(new Ask(Edition.all(maps.current())), TIMEOUT)
+        .thenApplyAsync(this::note, loop);
+  }
+
+  private Poll note(Gathered<Answer> gathered) {
+    Answer answer = gathered.answer();
+    var poll = new Poll(answer == null ? Map.of() : answer.sizes, gathered.missing());
+    unsettled |= !poll.equals(last) || anyIsSilent(poll.missing);
+    last = poll;
+    return poll;
+  }
+
+  /** Whether any of these servers is taken to be running. */
+  boolean anyIsSilent(List<Integer> missing) {
+    return missing.stream().anyMatch(id -> maps.current().server(id).live());
+  }
+}
