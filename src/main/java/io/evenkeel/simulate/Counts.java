@@ -56,6 +56,20 @@ final class Counts {
     return counts;
   }
 
+  /** Picks words out of a tally by rank. One too rare to be counted has a count of 0. */
+  static Tally select(Tally byRank, long[] words) {
+    int size = words.length;
+    var picked = new Tally(byRank.servers(), new long[size], new int[size], new int[size]);
+    for (int i = 0; i < size; i++) {
+      int rank = Texts.rankOf(words[i]);
+      if (rank < Texts.COUNTED) {
+        picked.sums()[i] = byRank.sums()[rank];
+        picked.max()[i] = byRank.max()[rank];
+      }
+    }
+    return picked;
+  }
+
   /** All the counted words over these servers, by rank. */
   Tally tally(int[] servers) {
     long[] sums = new long[Texts.COUNTED];

@@ -1,5 +1,7 @@
 package io.evenkeel.simulate;
 
+import java.time.Duration;
+import io.evenkeel.placement.limits.Needs;
 import com.carrotsearch.hppc.LongArrayList;
 import io.evenkeel.placement.limits.Claim;
 import io.evenkeel.placement.limits.Ledger;
@@ -28,22 +30,27 @@ import org.apache.datasketches.frequencies.FrequentLongsSketch;
 /** One server as the leader of its groups: it decides their writes, and plans their moves. */
 final class Leader {
   private static final long[] NO_WORDS = {};
+  private static final long STUCK_NANOS = Duration.ofMillis(400).toNanos();
 
   /**
    * What every leader is told at the start of a round.
    *
-   * @param means those of a census taken just now
    * @param reports by server, or empty under hashing
    * @param mostWrites how many writes a group can take in the round
    */
   record Briefing(
       long nowNanos,
       long publicationNanos,
-      Means means,
+      Census census,
       Report[] reports,
       int mostWrites,
       boolean pressed,
       boolean sketches) {}
+
+  /** The last census, and the servers' reports of that instant. */
+  record Census(long atNanos, Means means, Report[] reports) {
+    static final Census NONE = new Census(-1, Means.NONE, new Report[0]);
+  }
 
   /** A group that it leads. */
   record Duty(GroupRun group, Roster roster) {}
@@ -51,6 +58,10 @@ final class Leader {
   final int id;
   final List<Duty> duties = new ArrayList<>();
   final Loads loads;
+
+  /** The words that have held its writes up for long. */
+  final List<Long> stuck = new ArrayList<>();
+
   long written;
   long waited;
   long longestWaitNanos;
@@ -65,7 +76,13 @@ final class Leader {
   private final Map<Integer, Planner<GroupRun.Entry>> planners = new HashMap<>();
   private List<Integer> watched = List.of();
   private final LongArrayList unsteeredWritten = new LongArrayList();
+
+  /** The needs that stopped the last claim. */
+  private List<Long> unmet = List.of();
+
   private long writesSinceNews;
+  private long writtenAtNews;
+  private long censusAtNanos = Census.NONE.atNanos;
 
   Leader(int id, World world, List<Ledger> ledgers, Method method, SplittableRandom random) {
     this.world = world;
@@ -98,17 +115,21 @@ final class Leader {
   static News takeNews(List<Leader> subtree) {
     FrequentLongsSketch written = Sketch.open();
     long writes = 0;
+    long changes = 0;
     for (Leader leader : subtree) {
       Arrays.stream(leader.unsteeredWritten.toArray()).forEach(written::update);
       writes += leader.writesSinceNews;
       leader.unsteeredWritten.elementsCount = 0;
       leader.writesSinceNews = 0;
+      changes += leader.written - leader.writtenAtNews;
+      leader.writtenAtNews = leader.written;
     }
-    return new News(0, writes, Sketch.of(written), List.of());
+    return new News(changes, writes, Sketch.of(written), List.of());
   }
 
   /** Decides a round's writes. Leaders must take turns at this. */
   void write(Briefing briefing) {
+    stuck.clear();
     // As on a real server, the group that has gone longest without a write is tried first.
     duties.sort(Comparator.comparingLong(duty -> duty.group().wroteAtNanos));
     duties.forEach(duty -> write(duty.group(), duty.roster().sortedCandidates(), briefing));
@@ -146,12 +167,19 @@ final class Leader {
     planned.clear();
   }
 
-  /** Takes a round's census and reports, which are of the same instant. */
+  /** Takes the last census if it is new to this leader, and the round's reports. */
   void listen(Briefing briefing) {
-    loads.steer(briefing.means());
-    watched.forEach(server -> loads.take(briefing.reports()[server]));
-    loads.censusTaken();
-    loads.steer(briefing.means());
+    Census census = briefing.census;
+    if (census.atNanos > censusAtNanos) {
+      censusAtNanos = census.atNanos;
+      loads.steer(census.means);
+      watched.forEach(server -> loads.take(census.reports[server]));
+      loads.censusTaken();
+      loads.steer(census.means);
+    }
+    if (briefing.nowNanos > census.atNanos) {
+      watched.forEach(server -> loads.take(briefing.reports[server]));
+    }
   }
 
   private List<Planner.Planned<GroupRun.Entry>> plan(
@@ -198,6 +226,9 @@ final class Leader {
           waited++;
         }
         longestWaitNanos = Math.max(longestWaitNanos, briefing.nowNanos() - write.refusedAtNanos);
+        if (briefing.nowNanos() - write.refusedAtNanos >= STUCK_NANOS) {
+          unmet.stream().filter(need -> need != Needs.ANY).map(Needs::wordOf).forEach(stuck::add);
+        }
         return;
       }
       group.waiting.removeFirst();
@@ -288,7 +319,8 @@ final class Leader {
     var granted = new HashMap<Integer, Claim>();
     for (var each : claims.entrySet()) {
       if (loads.binds(each.getKey())) {
-        if (!how.apply(ledgers.get(each.getKey()), each.getValue()).isEmpty()) {
+        unmet = how.apply(ledgers.get(each.getKey()), each.getValue());
+        if (!unmet.isEmpty()) {
           granted.forEach((server, claim) -> ledgers.get(server).cancel(claim));
           return false;
         }
@@ -320,7 +352,7 @@ final class Leader {
   private void sketch(int[] ranks, Briefing briefing) {
     for (int i = 0; briefing.sketches() && i < ranks.length; i++) {
       long word = Texts.hashOf(ranks[i]);
-      if (briefing.means().words().slotOf(word) < 0) {
+      if (briefing.census.means.words().slotOf(word) < 0) {
         unsteeredWritten.add(word);
       }
     }

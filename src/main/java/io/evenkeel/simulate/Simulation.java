@@ -6,7 +6,6 @@ import io.evenkeel.map.Publications;
 import io.evenkeel.placement.limits.Ledger;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.rule.Watch;
-import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.Tally;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,12 +36,14 @@ final class Simulation {
 
   private static final int FASTEST_LOAD = 8;
 
-  private static final int REVISED_EVERY_TICKS = 5;
+  /** Every counted word's hash, in the order that the steered list requires. */
+  private static final long[] ALL_WORDS =
+      IntStream.range(0, Texts.COUNTED).mapToLong(Texts::hashOf).sorted().toArray();
 
   /** The census hears of risers from this many sketches. */
   private static final int SUBTREES = 24;
 
-  /** The list is revised at most this often, and so are rounds in a large cluster. */
+  /** In a large cluster, a round takes as long as a census does. */
   private static final long CENSUS_NANOS = Duration.ofMillis(200).toNanos();
 
   private static final long SMALL_ROUND_NANOS = Duration.ofMillis(25).toNanos();
@@ -56,21 +57,22 @@ final class Simulation {
   private final World world;
   private final Method method;
   private final SplittableRandom random;
-  private final CensusModel census;
+  private final Servers servers;
   private final List<GroupRun> groups;
   private final List<Leader> leaders = new ArrayList<>();
 
   /** By server, or empty under a method that makes no claims. */
-  private final List<Ledger> ledgers = new ArrayList<>();
+  private final List<Ledger> ledgers;
 
   private final List<Double> ratios = new ArrayList<>();
   private final Set<Integer> fillingTicks = new HashSet<>();
   private final long roundNanos;
   private List<List<Integer>> leadersOf = List.of();
   private Tally truth;
-  private News news = News.NONE;
+  private Leader.Census census = Leader.Census.NONE;
   private int tick;
   private int rounds;
+  private boolean writesWait;
   private Turns turns = new Turns(List.of());
   private long busyUntilNanos;
   private int tracked;
@@ -81,14 +83,19 @@ final class Simulation {
     this.method = method;
     random = new SplittableRandom(world.seed());
     membership = new Membership(world.map(), world.shelves(), random.split());
+    servers =
+        new Servers(
+            world.counts(),
+            membership,
+            method == Method.FIXED_LIST,
+            new SplittableRandom(world.seed()));
+    ledgers = method == Method.EVENKEEL ? servers.ledgers : List.of();
     groups =
         IntStream.range(0, world.shelves().size())
             .mapToObj(id -> new GroupRun(world, ledgers, id))
             .toList();
     roundNanos = isSmall() ? SMALL_ROUND_NANOS : CENSUS_NANOS;
-    census = new CensusModel(world.counts());
     truth = world.counts().tally(membership.up());
-    census.take(truth, News.NONE, /* frozen= */ false, /* due= */ true, 0);
     ratios.add(0.0);
     observe();
   }
@@ -129,9 +136,6 @@ final class Simulation {
     membership.step(tick, group -> groups.get(group).isMoving());
     world.counts().growTo(membership.servers());
     while (leaders.size() < membership.servers()) {
-      if (method == Method.EVENKEEL) {
-        ledgers.add(new Ledger(census.countsOn(leaders.size())));
-      }
       leaders.add(new Leader(leaders.size(), world, ledgers, method, random.split()));
     }
     truth = world.counts().tally(membership.up());
@@ -147,7 +151,8 @@ final class Simulation {
       work(brief(now, pressed, sketches));
       now += roundNanos;
       busyUntilNanos = now;
-      now = anyWaiting() ? now : end;
+      writesWait = anyWaiting();
+      now = writesWait ? now : end;
       for (GroupRun group : groups) {
         if ((now == end && !anyLeft(group)) || random.nextBoolean()) {
           group.landWrites();
@@ -175,8 +180,8 @@ final class Simulation {
 
   /** Keeps the tick's worst ratio. */
   private void observe() {
-    Tally all = CensusModel.ofAllWords(truth);
-    int[] positions = CensusModel.trackedIn(all);
+    Tally all = Counts.select(truth, ALL_WORDS);
+    int[] positions = all.tracked(ALL_WORDS, Set.of());
     tracked = positions.length;
     int last = ratios.size() - 1;
     if (membership.anyFilling()) {
@@ -242,31 +247,26 @@ final class Simulation {
   }
 
   private Leader.Briefing brief(long nowNanos, boolean pressed, boolean sketches) {
-    boolean steers = method != Method.HASHING;
-
-    if (steers) {
-      boolean due =
-          !sketches || tick % REVISED_EVERY_TICKS == 0 || (pressed && nowNanos % CENSUS_NANOS == 0);
-      census.take(truth, news, method == Method.FIXED_LIST, due, nowNanos);
-      news = News.NONE;
+    Report[] reports = {};
+    if (method != Method.HASHING) {
       long searchedNanos = nowNanos - Publications.namedWithin(membership.servers()).toNanos();
       long[] passed = groups.stream().mapToLong(group -> group.pass(searchedNanos)).toArray();
-      if (!ledgers.isEmpty()) {
-        census.deal(ledgers, membership.up(), passed);
-      }
+      boolean counted = servers.answerUntil(nowNanos, writesWait, passed);
+      var included = new HashMap<Integer, Report.Progress>();
+      groups.forEach(group -> included.put(group.id, group.included()));
+      reports = servers.reports(leadersOf, included);
+      census = counted ? new Leader.Census(nowNanos, servers.means(), reports) : census;
       if (risingSteeredAt < 0
           && census.means().words().slotOf(Texts.hashOf(Texts.RISING_WORD)) >= 0) {
         risingSteeredAt = (int) Math.ceilDiv(nowNanos, TICK_NANOS);
       }
     }
-    var included = new HashMap<Integer, Report.Progress>();
-    groups.forEach(group -> included.put(group.id, group.included()));
     long perGroup = FASTEST_WRITES * roundNanos / TICK_NANOS * leaders.size() / groups.size();
     return new Leader.Briefing(
         nowNanos,
         roundNanos + Publications.gap(membership.servers()).toNanos(),
-        census.means(),
-        steers ? census.reports(leadersOf, included) : new Report[0],
+        census,
+        reports,
         (int) perGroup,
         pressed,
         sketches);
@@ -284,14 +284,14 @@ final class Simulation {
       active.parallelStream().forEach(leader -> leader.listen(briefing));
     }
     turns.take(rounds, leader -> leader.write(briefing));
+    leaders.forEach(leader -> servers.stuck.addAll(leader.stuck));
     active.parallelStream().forEach(leader -> leader.planMoves(briefing));
     turns.take(rounds++, leader -> leader.startMoves(briefing));
     var subtrees =
         leaders.stream()
             .gather(Gatherers.windowFixed(Math.ceilDiv(leaders.size(), SUBTREES)))
             .toList();
-    news =
-        subtrees.parallelStream().map(Leader::takeNews).toList().stream().reduce(news, News::merge);
+    subtrees.parallelStream().map(Leader::takeNews).forEachOrdered(servers::note);
   }
 
   /** Sums the run up. */

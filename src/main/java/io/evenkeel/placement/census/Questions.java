@@ -30,17 +30,17 @@ public final class Questions {
     }
 
     /** The list, or null if this is a revision of another than the one given. */
-    @Nullable SteeredWords applyTo(SteeredWords own) {
+    public @Nullable SteeredWords applyTo(SteeredWords own) {
       SteeredWords from = fromListId == own.id() ? own : SteeredWords.NONE;
       return fromListId == from.id() ? from.revised(joining, leaving) : null;
     }
   }
 
   /** Asks the root for a census soon, because writes are waiting. */
-  record HurryCensus() implements Message {}
+  public record HurryCensus() implements Message {}
 
   /** Takes the servers' news away with it. */
-  record Poll(long listId) implements Question<Polled> {}
+  public record Poll(long listId) implements Question<Polled> {}
 
   /**
    * The answer to a {@link Poll}.
@@ -48,7 +48,7 @@ public final class Questions {
    * @param otherList whether some server has another list than the root
    * @param lacksRoom whether some server has had to refuse a claim
    */
-  record Polled(News news, boolean otherList, boolean lacksRoom) {
+  public record Polled(News news, boolean otherList, boolean lacksRoom) {
     Polled merge(Polled other) {
       return new Polled(
           news.merge(other.news), otherList || other.otherList, lacksRoom || other.lacksRoom);
@@ -135,7 +135,7 @@ public final class Questions {
    * @param unlevelable the text of each word that no move can level, by its hash
    * @param continues whether the next census follows at once
    */
-  record Steer(
+  public record Steer(
       Revision words,
       float[] means,
       @Nullable Deal deal,
@@ -155,7 +155,7 @@ public final class Questions {
   public record CountEach(long[] words) implements Question<CountsBy> {}
 
   /** Asks for a few words' counts, group by group. */
-  record CountGroups(long[] words) implements Question<CountsBy> {}
+  public record CountGroups(long[] words) implements Question<CountsBy> {}
 
   /** Some words' counts, by server or by group. */
   public record CountsBy(Map<Integer, int[]> byId) {
