@@ -1,10 +1,9 @@
 package io.evenkeel.simulate;
 
-import java.time.Duration;
-import io.evenkeel.placement.limits.Needs;
 import com.carrotsearch.hppc.LongArrayList;
 import io.evenkeel.placement.limits.Claim;
 import io.evenkeel.placement.limits.Ledger;
+import io.evenkeel.placement.limits.Needs;
 import io.evenkeel.placement.moves.Planner;
 import io.evenkeel.placement.rule.Choice;
 import io.evenkeel.placement.rule.Loads;
@@ -14,6 +13,7 @@ import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.Sketch;
 import io.evenkeel.store.Owner;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,12 +1,11 @@
 package io.evenkeel.simulate;
 
-import io.evenkeel.placement.census.Questions.CountGroups;
-import io.evenkeel.placement.census.Questions.CountsBy;
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.placement.census.Questions.Count;
+import io.evenkeel.placement.census.Questions.CountGroups;
 import io.evenkeel.placement.census.Questions.Counted;
+import io.evenkeel.placement.census.Questions.CountsBy;
 import io.evenkeel.placement.census.Questions.Describe;
 import io.evenkeel.placement.census.Questions.Description;
 import io.evenkeel.placement.census.Questions.Poll;
@@ -21,12 +20,14 @@ import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.Sketch;
 import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.schema.WordKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -102,7 +103,8 @@ final class Servers {
     News taken = news;
     news = News.NONE;
     Sketch written = namesNewWords() ? taken.written() : Sketch.EMPTY;
-    return new News(taken.changes(), taken.writes(), written, commonOutside(counts.tally(membership.up())));
+    return new News(
+        taken.changes(), taken.writes(), written, commonOutside(counts.tally(membership.up())));
   }
 
   private boolean namesNewWords() {
@@ -147,7 +149,9 @@ final class Servers {
     SteeredWords words = follow(requireNonNull(steer.words().applyTo(means.words())));
     ledgers.parallelStream().forEach(ledger -> ledger.take(steer.deal(), words));
     // A real root sees in its map when groups are changing hands, and then waits with its aims.
-    means = Means.of(words, steer.means(), Set.of()).withAims(membership.isSettled() ? steer.aims() : Map.of());
+    means =
+        Means.of(words, steer.means(), Set.of())
+            .withAims(membership.isSettled() ? steer.aims() : Map.of());
     censuses++;
     return true;
   }

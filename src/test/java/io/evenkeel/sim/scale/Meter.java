@@ -53,6 +53,10 @@ final class Meter {
     figures.put(
         "map shares-to-move",
         seen.groups().stream().mapToDouble(group -> group.leavingOwners().size()).sum());
+    for (StandInIndex index : cluster.indexes) {
+      figures.merge("copies written/s", index.writes / seconds, Double::sum);
+      figures.merge("copies moved/s", index.moves / seconds, Double::sum);
+    }
     for (String role : List.of("server", "router", "coordinator")) {
       var nodes = new Role(role, figures, seconds);
       nodes.add("messages/s", port -> port.traffic, traffic -> (double) traffic.messages);
@@ -70,6 +74,10 @@ final class Meter {
 
   private void restart() {
     evicted.clear();
+    for (StandInIndex index : cluster.indexes) {
+      index.writes = 0;
+      index.moves = 0;
+    }
     firstVersion = seen.version();
     for (Port port : cluster.ports) {
       port.traffic.clear();

@@ -98,12 +98,22 @@ public final class Preload {
       return numbers.length;
     }
 
-    public int number(int row) {
-      return numbers[row];
+    /**
+     * The number of a listing for that owner's n-th hit, or -1. No other owner's hit is the same,
+     * nor another of its own from the same start.
+     */
+    int findable(int owner, int start, int n) {
+      int place = owners.indexOf(Owner.of(owner));
+      int each = size() / owners.size();
+      return place < 0 || n >= each ? -1 : numbers[place * each + (start + n) % each];
     }
 
     public TextPool.Text text(int row) {
       return ownTexts[row];
+    }
+
+    public int number(int row) {
+      return numbers[row];
     }
 
     public long hash(int row) {

@@ -71,6 +71,7 @@ final class ScaleCluster {
   final List<Machine> serverMachines = new ArrayList<>();
   final List<Port> ports = new ArrayList<>();
   final List<Router> routers = new ArrayList<>();
+  final List<StandInIndex> indexes = new ArrayList<>();
   final Preload preload;
 
   private final Settings settings;
@@ -199,6 +200,7 @@ final class ScaleCluster {
     var store = new RecordStore(disk, config.clusterId());
     var headroom = new Headroom();
     var index = new StandInIndex(own.node, preload, disk, store, headroom, groups);
+    indexes.add(index);
     new ServerWiring(
             config,
             run,

@@ -36,6 +36,11 @@ final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.
     int toReconcile;
   }
 
+  /** The writes and moves that the store has applied since these were last reset. */
+  long writes;
+
+  long moves;
+
   private final Scheduler scheduler;
   private final Loop indexer;
   private final Executor folds;
@@ -71,6 +76,8 @@ final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.
   public void applied(int id, LogPoint point, List<Change> changes) {
     Group group = groups.get(id);
     behind += changes.size();
+    moves += changes.stream().filter(Change::isMove).count();
+    writes += changes.stream().filter(each -> each.after() != null && !each.isMove()).count();
     indexer.execute(
         () -> {
           for (Change change : changes) {

@@ -36,10 +36,10 @@ record StandInKernel(int self, Scheduler scheduler, Preload preload, RandomGener
 
   private void writeHits(Plan plan, List<Share> shares, AnswerWriter answer) {
     double rank = 0;
+    int start = random.nextInt(1 << 30);
     for (int hits = 0, tries = 0; hits < plan.topN() && tries < 10 * plan.topN(); tries++) {
       Share share = shares.get(random.nextInt(shares.size()));
-      Preload.Rows rows = preload.of(share.group());
-      int number = rows.size() == 0 ? -1 : rows.number(random.nextInt(rows.size()));
+      int number = preload.of(share.group()).findable(share.owner(), start, hits);
       if (number >= 0 && !preload.written.get(number)) {
         // The best of many matches arrive as a Poisson process, the faster for more shares.
         rank += 1e-6 + random.nextExponential() / shares.size();
