@@ -12,6 +12,7 @@ import io.evenkeel.placement.census.Questions.Poll;
 import io.evenkeel.placement.census.Questions.Polled;
 import io.evenkeel.placement.census.Questions.Steer;
 import io.evenkeel.placement.census.Questions.Waiting;
+import io.evenkeel.placement.limits.Deal;
 import io.evenkeel.placement.limits.Ledger;
 import io.evenkeel.placement.limits.Round;
 import io.evenkeel.placement.limits.Stake;
@@ -147,7 +148,10 @@ final class Servers {
 
   private boolean steer(Steer steer) {
     SteeredWords words = follow(requireNonNull(steer.words().applyTo(means.words())));
-    ledgers.parallelStream().forEach(ledger -> ledger.take(steer.deal(), words));
+    Deal deal = steer.deal();
+    if (deal != null) {
+      ledgers.parallelStream().forEach(ledger -> ledger.take(deal, words));
+    }
     // A real root sees in its map when groups are changing hands, and then waits with its aims.
     means =
         Means.of(words, steer.means(), Set.of())
