@@ -16,11 +16,10 @@ import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.wire.Codec;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /** A server's side of a search: answers the shares that it may, and refuses the rest. */
 public final class ShareServer {
   private static final Logger LOG = LoggerFactory.getLogger(ShareServer.class);
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private static final Counter FRAMES =
       Counter.builder()
           .name("evenkeel_share_frames")
@@ -206,7 +205,7 @@ public final class ShareServer {
       Desk desk,
       AnswerWriter writer,
       long deadlineNanos) {
-    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+    long startCpuNanos = Platform.threadCpuNanos();
     int owners = owners(shares);
     int searches = 0;
     for (var plans = new PlanReader(frame.packedJobs()); plans.hasNext(); searches++) {
@@ -217,7 +216,7 @@ public final class ShareServer {
       run(plans.next(), owners, snapshot, writer);
     }
     boolean covers = shares.stream().anyMatch(share -> share.owner() != self);
-    long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+    long cpuNanos = Platform.threadCpuNanos() - startCpuNanos;
     desk.count(new SearchWork(searches, covers ? searches : 0, cpuNanos, 0));
     SEARCHES.inc(searches);
     FRAMES.inc();

@@ -5,6 +5,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.runtime.Platform;
 import java.util.concurrent.Executor;
 
 /**
@@ -13,7 +14,7 @@ import java.util.concurrent.Executor;
  * @param role that of its credentials, which may be more than the route needs
  * @param params the URL's parameters and the path's placeholders
  * @param body whole and decompressed; empty if there was none
- * @param startNanos when its first line was read, on {@link System#nanoTime}
+ * @param startNanos when its first line was read, on {@link Platform#nanoTime}
  * @param arrived when it reached this machine, on the node's clock
  * @param memory what it holds of the budget until the response is sent. A refusal must end it
  * @param permit ends when the client hangs up, or may have done so unseen
@@ -60,6 +61,6 @@ public record RestRequest(
 
   /** The value of a response's {@code took}. */
   public long elapsedMillis() {
-    return (System.nanoTime() - startNanos) / 1_000_000;
+    return (Platform.nanoTime() - startNanos) / 1_000_000;
   }
 }

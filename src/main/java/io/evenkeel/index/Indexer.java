@@ -4,12 +4,14 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Headroom;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -60,7 +62,8 @@ final class Indexer implements AutoCloseable {
   private final Rehearsal rehearsal;
   private final Patrol patrol;
   private final Consumer<Snapshot> publisher;
-  private final Thread thread = new Thread(this::run, "indexer");
+  private volatile @Nullable Thread thread;
+  private volatile CompletableFuture<?> ended = CompletableFuture.completedFuture(null);
   private volatile boolean closed;
   private volatile boolean foldEnded;
   private volatile boolean folding;
@@ -98,8 +101,17 @@ final class Indexer implements AutoCloseable {
   }
 
   void start() {
-    thread.setDaemon(true);
-    thread.start();
+    var end = new CompletableFuture<Void>();
+    ended = end;
+    Platform.threads(Thread.ofPlatform().name("indexer").daemon()::start)
+        .execute(
+            () -> {
+              try {
+                run();
+              } finally {
+                end.complete(null);
+              }
+            });
   }
 
   void wake() {
@@ -134,9 +146,10 @@ final class Indexer implements AutoCloseable {
   }
 
   private void run() {
+    thread = Thread.currentThread();
     while (!closed) {
       try {
-        LockSupport.parkNanos(Math.min(work(), NAP_NANOS));
+        Platform.parkNanos(Math.min(work(), NAP_NANOS));
       } catch (IOException | RuntimeException | InternalError e) {
         failed(e);
       }
@@ -294,12 +307,7 @@ final class Indexer implements AutoCloseable {
   public void close() {
     closed = true;
     wake();
-    try {
-      thread.join();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return;
-    }
+    ended.join();
     if (checkpoints != null) {
       checkpoints.save();
     }

@@ -3,6 +3,7 @@ package io.evenkeel.index;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.runtime.Background;
+import io.evenkeel.runtime.Platform;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -46,7 +47,8 @@ final class Patrol {
       running = true;
       suspect = false;
       startedNanos = nowNanos;
-      Background.threads("patrol").newThread(this::run).start();
+      Platform.threads(task -> Background.threads("patrol").newThread(task).start())
+          .execute(this::run);
     }
     return false;
   }

@@ -9,6 +9,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ShapeCache;
 import io.evenkeel.runtime.Headroom;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
@@ -31,9 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -100,7 +99,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
       RecordReader records,
       MapSource maps,
       Headroom headroom) {
-    var never = new AtomicLong(System.nanoTime() - Duration.ofDays(1).toNanos());
+    var never = new AtomicLong(Platform.nanoTime() - Duration.ofDays(1).toNanos());
     return start(
         new Indexer.Parts(
             folder,
@@ -109,7 +108,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
             records,
             maps,
             new Backlog.Room(BACKLOG_BYTES),
-            System::nanoTime,
+            Platform::nanoTime,
             headroom,
             never));
   }
@@ -135,7 +134,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   public void awaitNew(long indexId) {
     Feed feed = searched().get(indexId);
     while (feed != null && isNew(indexId, feed) && !feed.isReady()) {
-      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+      Platform.parkNanos(Duration.ofMillis(1).toNanos());
     }
   }
 
@@ -390,8 +389,9 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
 
   private void retire(Edition edition, boolean replaced) {
     if (replaced) {
-      CompletableFuture.delayedExecutor(AFTERLIFE.toMillis(), TimeUnit.MILLISECONDS)
-          .execute(() -> remove(edition));
+      var _ =
+          Platform.after(AFTERLIFE)
+              .thenRunAsync(() -> remove(edition), Platform.threads(Thread::startVirtualThread));
     } else {
       remove(edition);
     }
@@ -411,15 +411,16 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
 
   private CompletableFuture<?> after(CompletableFuture<?> earlier, Runnable task) {
     var ended = new CompletableFuture<Void>();
-    janitor.execute(
-        () -> {
-          try {
-            earlier.join();
-            task.run();
-          } finally {
-            ended.complete(null);
-          }
-        });
+    Platform.threads(janitor)
+        .execute(
+            () -> {
+              try {
+                earlier.join();
+                task.run();
+              } finally {
+                ended.complete(null);
+              }
+            });
     return ended;
   }
 

@@ -1,7 +1,5 @@
 package io.evenkeel.placement;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
@@ -10,6 +8,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.runtime.SharedCall;
 import io.evenkeel.tree.Question;
 import io.evenkeel.tree.SharedWork;
@@ -46,7 +45,7 @@ public final class UncheckedWords {
   private final SharedCall<Balance> reports;
   private final Set<Edition> redefinitions = new HashSet<>();
   private ClusterMap last = ClusterMap.EMPTY;
-  private long changedAtNanos = System.nanoTime();
+  private long changedAtNanos = Platform.nanoTime();
 
   // Versions of the map. The words are in doubt while the first is the later.
   private long doubtedAt;
@@ -95,13 +94,13 @@ public final class UncheckedWords {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     long waitNanos = nanosUntilLanded();
-    return CompletableFuture.runAsync(
-            () -> {}, CompletableFuture.delayedExecutor(waitNanos, NANOSECONDS, Runnable::run))
-        .thenCompose(_ -> reports.get())
-        .thenApply(report -> judge(green, report))
-        .copy() // A count that comes too late for this caller still ends the doubt.
-        .orTimeout(waitNanos + PATIENCE.toNanos(), NANOSECONDS)
-        .exceptionally(_ -> Optional.of(UNCOUNTED));
+    CompletableFuture<Optional<String>> verdict =
+        Platform.after(Duration.ofNanos(waitNanos))
+            .thenCompose(_ -> reports.get())
+            .thenApply(report -> judge(green, report))
+            .exceptionally(_ -> Optional.of(UNCOUNTED));
+    // A count that comes too late for this caller still ends the doubt.
+    return Platform.orElse(verdict, Optional.of(UNCOUNTED), PATIENCE.plusNanos(waitNanos));
   }
 
   /** A handover is no cause for doubt, because claims go on. */
@@ -112,7 +111,7 @@ public final class UncheckedWords {
     List<Group> changed = map.groupsChangedSince(last);
     boolean serversChanged = !map.serversChangedSince(last).isEmpty();
     if (serversChanged || !changed.isEmpty()) {
-      changedAtNanos = System.nanoTime();
+      changedAtNanos = Platform.nanoTime();
     }
     if (serversChanged
         || changed.stream().anyMatch(group -> map.serving(group).size() < group.members().size())) {
@@ -129,7 +128,7 @@ public final class UncheckedWords {
       redefinitions.removeIf(edition -> edition.hasEnded(map));
       if (redefinitions.addAll(redefined)) {
         doubtedAt = Math.max(doubtedAt, map.version());
-        changedAtNanos = System.nanoTime();
+        changedAtNanos = Platform.nanoTime();
       }
       if (map.indexes().isEmpty()) {
         foundLevel(map);
@@ -139,7 +138,7 @@ public final class UncheckedWords {
   }
 
   private synchronized long nanosUntilLanded() {
-    return Math.max(0, changedAtNanos + LANDING.toNanos() - System.nanoTime());
+    return Math.max(0, changedAtNanos + LANDING.toNanos() - Platform.nanoTime());
   }
 
   private synchronized void foundLevel(ClusterMap map) {

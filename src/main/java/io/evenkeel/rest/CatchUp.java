@@ -8,11 +8,11 @@ import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.runtime.SharedCall;
 import io.evenkeel.tree.RollCall;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -110,6 +110,6 @@ final class CatchUp {
   }
 
   private static CompletableFuture<Boolean> within(Duration time, CompletableFuture<Boolean> yes) {
-    return yes.copy().completeOnTimeout(false, time.toMillis(), TimeUnit.MILLISECONDS);
+    return Platform.orElse(yes.copy(), false, time);
   }
 }

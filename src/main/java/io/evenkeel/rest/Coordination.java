@@ -16,6 +16,7 @@ import io.evenkeel.placement.UncheckedWords;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.runtime.SharedCall;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.RollCall;
@@ -34,7 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -89,7 +89,7 @@ public final class Coordination {
   private volatile boolean warmingUp;
   private final AtomicInteger failedChecks = new AtomicInteger();
   private final AtomicReference<Poll> lastPoll =
-      new AtomicReference<>(new Poll(System.nanoTime(), List.of()));
+      new AtomicReference<>(new Poll(Platform.nanoTime(), List.of()));
 
   /** {@code standings} asks each coordinator how it is. */
   public Coordination(
@@ -154,18 +154,18 @@ public final class Coordination {
 
   /** Blocks until a checkup meets the condition or the time is up, and returns the last one. */
   public Checkup awaitHealth(Predicate<Checkup> condition, Duration timeout) {
-    long startNanos = System.nanoTime();
+    long startNanos = Platform.nanoTime();
     while (true) {
       await(
           map ->
               condition.test(new Checkup(map, health(map, List.of(), Set.of()), DiskProblems.NONE)),
-          timeout.minusNanos(System.nanoTime() - startNanos));
+          timeout.minusNanos(Platform.nanoTime() - startNanos));
       Checkup checkup = checkup();
       if (condition.test(checkup)
-          || !timeout.minusNanos(System.nanoTime() - startNanos).isPositive()) {
+          || !timeout.minusNanos(Platform.nanoTime() - startNanos).isPositive()) {
         return checkup;
       }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETEST_MILLIS));
+      Platform.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETEST_MILLIS));
     }
   }
 
@@ -273,7 +273,7 @@ public final class Coordination {
   }
 
   private CompletableFuture<List<Standing>> askCoordinators() {
-    long begunNanos = System.nanoTime();
+    long begunNanos = Platform.nanoTime();
     return standings
         .get()
         .thenApply(
@@ -371,21 +371,19 @@ public final class Coordination {
 
   /** Blocks until the map meets the condition or the time is up, and returns the map then. */
   public ClusterMap await(Predicate<ClusterMap> condition, Duration timeout) {
-    long startNanos = System.nanoTime();
+    long startNanos = Platform.nanoTime();
     ClusterMap map = maps.current();
     CompletableFuture<ClusterMap> next = CompletableFuture.completedFuture(map);
     while (!condition.test(map)) {
-      Duration left = timeout.minusNanos(System.nanoTime() - startNanos);
+      Duration left = timeout.minusNanos(Platform.nanoTime() - startNanos);
       if (!left.isPositive()) {
         break;
       }
       if (next.isDone()) {
         next = maps.atLeast(map.version() + 1);
       }
-      next.copy()
-          .completeOnTimeout(
-              map, Math.min(RETEST_MILLIS, left.toMillis() + 1), TimeUnit.MILLISECONDS)
-          .join();
+      Duration pause = Duration.ofMillis(Math.min(RETEST_MILLIS, left.toMillis() + 1));
+      Platform.orElse(next.copy(), map, pause).join();
       map = maps.current();
     }
     return map;
@@ -393,7 +391,7 @@ public final class Coordination {
 
   private void awaitVersion(long version) {
     var arrived = maps.atLeast(version).thenApply(_ -> true);
-    if (!arrived.completeOnTimeout(false, MAP_WAIT.toMillis(), TimeUnit.MILLISECONDS).join()) {
+    if (!Platform.orElse(arrived, false, MAP_WAIT).join()) {
       throw unknown("the coordinators decided on the change, but their map has not arrived");
     }
   }

@@ -1,5 +1,6 @@
 package io.evenkeel.rest;
 
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.vitals.Tally;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -30,11 +31,11 @@ public final class Traffic {
     failed = OPERATIONS.labelValues(kind, "failed");
   }
 
-  /** Notes one request, which began at that {@link System#nanoTime}. */
+  /** Notes one request, which began at that {@link Platform#nanoTime}. */
   public void record(int successes, int failures, long startNanos) {
     succeeded.inc(successes);
     failed.inc(failures);
-    micros.recordValue(Math.min(MAX_MICROS, (System.nanoTime() - startNanos) / 1000));
+    micros.recordValue(Math.min(MAX_MICROS, (Platform.nanoTime() - startNanos) / 1000));
   }
 
   /** Ends the window that {@link #recentMillis} reports on, and starts the next. For one thread. */

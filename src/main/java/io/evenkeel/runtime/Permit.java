@@ -1,7 +1,6 @@
 package io.evenkeel.runtime;
 
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Whether anybody still expects some work to be done. A client that has hung up, or been told that
@@ -39,7 +38,7 @@ public interface Permit {
         throw ApiException.unanswered(
             "the request stopped, since its client has hung up or this router was cut off or is stopping");
       }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+      Platform.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
     }
   }
 }

@@ -4,7 +4,6 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.forward.ForwardingNetwork;
-import io.evenkeel.index.ServerIndexes;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.LogPosition;
@@ -13,7 +12,6 @@ import io.evenkeel.map.Registration;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.Replica;
 import io.evenkeel.net.NettyNetwork;
-import io.evenkeel.redefine.Redefiner;
 import io.evenkeel.replication.ReplicationParts;
 import io.evenkeel.replication.server.Replication;
 import io.evenkeel.runtime.Calls;
@@ -21,14 +19,10 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.SystemThreads;
 import io.evenkeel.runtime.ThreadLoop;
-import io.evenkeel.statistics.Publisher;
 import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
-import io.evenkeel.tasks.TaskBoard;
-import io.evenkeel.tree.Tree;
 import io.evenkeel.vitals.DiskReport;
-import io.evenkeel.vitals.Troubles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -128,58 +122,29 @@ public final class ServerNode implements AutoCloseable {
     if (closed) {
       return;
     }
-    var headroom = new Headroom();
-    var index =
-        ServerIndexes.start(
-            node.data().resolve("index"),
-            cluster.clusterId(),
-            self.server(),
-            store,
-            maps,
-            headroom);
-    closers.push(index::close);
-    var wiring =
-        new ServerWiring(
-            cluster,
-            self,
-            new ServerWiring.Host(
-                new SystemThreads(),
-                loop,
-                network,
-                calls,
-                maps,
-                coordinators,
-                store,
-                headroom,
-                ReplicationParts.Limits.DEFAULT,
-                node.data()),
-            new ServerWiring.Index(
-                index,
-                index,
-                new ServedShares(index),
-                index::readHeld,
-                index::readServed,
-                index::position));
-    closers.push(wiring::close);
-    wiring.lowerCompilerOnceWarm();
-    Tree tree = wiring.tree();
-    Replication replication = wiring.replication();
-    TaskBoard board = TaskBoard.serve(calls, loop, maps, tree);
-    wiring.findTroublesWith(
-        () -> new Troubles(index.unsearchable(), DiskReport.notable(node.name(), records(node))));
-    Redefiner.start(
-        new Redefiner.Parts(
-            loop("redefiner"),
-            tree,
+    var host =
+        new ServerWiring.Host(
+            new SystemThreads(),
+            loop,
+            network,
+            calls,
             maps,
             coordinators,
-            board,
-            edition -> Publisher.count(edition, calls, node.address()),
-            InstantSource.system()),
-        new Redefiner.Local(
-            index::build,
-            index::position,
-            edition -> replication.cutoffs(edition.indexId(), edition.number())));
+            store,
+            new Headroom(),
+            ReplicationParts.Limits.DEFAULT,
+            node.data());
+    var parts =
+        IndexedServer.of(
+            cluster,
+            self,
+            host,
+            () -> DiskReport.notable(node.name(), records(node)),
+            InstantSource.system());
+    closers.push(parts::close);
+    ServerWiring wiring = parts.wiring();
+    wiring.lowerCompilerOnceWarm();
+    Replication replication = wiring.replication();
     replication.failure().thenAccept(failure::complete);
     commits = replication::commits;
     wiring.start();

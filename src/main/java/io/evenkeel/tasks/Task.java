@@ -3,9 +3,9 @@ package io.evenkeel.tasks;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.runtime.Platform;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +68,7 @@ public final class Task {
     for (long left = time.toNanos();
         left > 0 && !cancelled.isDone() && client.state() != Permit.State.ENDED;
         left = endNanos - clock.nowNanos()) {
-      LockSupport.parkNanos(Math.min(left, LOOK_AGAIN.toNanos()));
+      Platform.parkNanos(Math.min(left, LOOK_AGAIN.toNanos()));
     }
   }
 

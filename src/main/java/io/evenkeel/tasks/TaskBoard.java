@@ -5,13 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.runtime.Request;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** What routers have said of their tasks. Every server has one, and only the root's is used. */
 public final class TaskBoard {
@@ -53,7 +53,7 @@ public final class TaskBoard {
   private record Posted(TaskState state, long heardNanos, boolean cancel, boolean shownLost) {}
 
   private final Clock clock;
-  private final long number = ThreadLocalRandom.current().nextLong();
+  private final long number = Platform.random().nextLong();
 
   /** By id, the longest unreported first. */
   private final LinkedHashMap<String, Posted> posted = new LinkedHashMap<>();

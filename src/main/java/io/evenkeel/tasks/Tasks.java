@@ -5,6 +5,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.runtime.Request;
 import io.evenkeel.tasks.TaskBoard.Entry;
 import io.evenkeel.tasks.TaskBoard.Lookup;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -92,10 +92,7 @@ public final class Tasks {
     Task task = begin(operation, true);
     report();
     try {
-      if (!task.posted
-          .copy()
-          .completeOnTimeout(false, PATIENCE.toSeconds(), TimeUnit.SECONDS)
-          .join()) {
+      if (!Platform.orElse(task.posted.copy(), false, PATIENCE).join()) {
         throw noBoard();
       }
       client.require();
@@ -104,7 +101,7 @@ public final class Tasks {
       forget(task);
       throw notStarted;
     }
-    Thread.startVirtualThread(() -> finish(task, operation));
+    Platform.threads(Thread::startVirtualThread).execute(() -> finish(task, operation));
     return task.id();
   }
 

@@ -4,6 +4,7 @@ import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.runtime.Platform;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,7 +57,8 @@ final class BaseFolder {
   }
 
   Path newFile() {
-    return path.resolve(UUID.randomUUID() + ".base");
+    return path.resolve(
+        new UUID(Platform.random().nextLong(), Platform.random().nextLong()) + ".base");
   }
 
   /** Deletes a base's file and lets go of it. Searches that still hold it read on. */

@@ -6,6 +6,7 @@ import io.evenkeel.index.base.Seating;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.runtime.Background;
+import io.evenkeel.runtime.Platform;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,7 +56,7 @@ final class FoldJob {
   FoldJob(List<LiveSegment> sources, Path file, boolean urgent, Runnable whenDone) {
     this.urgent = urgent;
     this.sources = List.copyOf(sources);
-    (urgent ? URGENT : BACKGROUND)
+    Platform.threads(urgent ? URGENT : BACKGROUND)
         .execute(
             () -> {
               try {

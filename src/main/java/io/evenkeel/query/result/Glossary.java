@@ -1,10 +1,10 @@
 package io.evenkeel.query.result;
 
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -34,7 +34,7 @@ public final class Glossary {
     }
   }
 
-  private final long id = ThreadLocalRandom.current().nextLong() | 1;
+  private final long id = Platform.random().nextLong() | 1;
   private final int serial = SERIALS.incrementAndGet();
   private final Map<FacetValue, Integer> numbers = new HashMap<>();
   private volatile FacetValue[] values = new FacetValue[64];

@@ -5,6 +5,7 @@ import io.evenkeel.http.Json;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.WordKeys;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,7 @@ final class CatalogChange {
                 space ->
                     before.all().stream().noneMatch(index -> index.schema().wordSpace() == space))
             .toArray();
-    return free[ThreadLocalRandom.current().nextInt(free.length)];
+    return free[Platform.random().nextInt(free.length)];
   }
 
   void delete(OpenIndex index) {
@@ -95,7 +95,7 @@ final class CatalogChange {
       }
     }
     return new Command.ChangeIndexes(
-        ThreadLocalRandom.current().nextLong(),
+        Platform.random().nextLong(),
         IndexInfo.mappingVersions(before.infos()),
         created,
         redefined,

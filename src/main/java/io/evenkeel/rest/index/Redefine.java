@@ -12,6 +12,7 @@ import io.evenkeel.redefine.RedefinitionTask;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Editions;
 import io.evenkeel.schema.Redefinition;
 import io.evenkeel.schema.Schema;
@@ -20,7 +21,6 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 
 /** {@code _redefine}: changes the analysis or the fields of an index in place. */
 public record Redefine(
@@ -87,10 +87,10 @@ public record Redefine(
 
   /** The redefinition goes on whether or not it is listed, so its id is given in any case. */
   private void awaitListing(String id) {
-    long untilNanos = System.nanoTime() + LISTING_WAIT.toNanos();
+    long untilNanos = Platform.nanoTime() + LISTING_WAIT.toNanos();
     try {
-      while (tasks.find(id, Duration.ZERO).isEmpty() && System.nanoTime() - untilNanos < 0) {
-        LockSupport.parkNanos(POLL.toNanos());
+      while (tasks.find(id, Duration.ZERO).isEmpty() && Platform.nanoTime() - untilNanos < 0) {
+        Platform.parkNanos(POLL.toNanos());
       }
     } catch (ApiException _) {
       // No server lists tasks just now.

@@ -7,6 +7,7 @@ import io.evenkeel.http.Json;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.rest.document.Rewrites;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Platform;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ final class ByQueryTally {
   private static final int MOST_FAILURES_KEPT = 10;
 
   private final ByQueryRequest request;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos = Platform.nanoTime();
   private final ArrayNode failures = Json.MAPPER.createArrayNode();
   private int status = 200;
   private @Nullable ApiException refusal;
@@ -84,7 +85,7 @@ final class ByQueryTally {
   /** Notes a pause that the client's limit on the rate calls for. */
   synchronized void throttle(Duration pause) {
     throttledNanos += pause.toNanos();
-    pausedUntilNanos = System.nanoTime() + pause.toNanos();
+    pausedUntilNanos = Platform.nanoTime() + pause.toNanos();
   }
 
   synchronized void cancel() {
@@ -157,11 +158,11 @@ final class ByQueryTally {
   }
 
   private ObjectNode report() {
-    long tookMillis = (System.nanoTime() - startNanos) / 1_000_000;
+    long tookMillis = (Platform.nanoTime() - startNanos) / 1_000_000;
     return Json.object().put("took", tookMillis).put("timed_out", false).setAll(progress());
   }
 
   private long pauseLeftNanos() {
-    return Math.max(0, pausedUntilNanos - System.nanoTime());
+    return Math.max(0, pausedUntilNanos - Platform.nanoTime());
   }
 }

@@ -13,6 +13,7 @@ import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Lines;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Platform;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -96,7 +97,7 @@ final class MultiSearch {
     var bytes = new AtomicLong((long) Searches.PARSED_BYTES_PER_BYTE * item.body().length());
     request.memory().add(bytes.get());
     byte[] body = item.body().toArray();
-    var entry = log.new Entry(System.nanoTime(), item.params(), body);
+    var entry = log.new Entry(Platform.nanoTime(), item.params(), body);
     var size = new AtomicInteger();
     CompletableFuture<Answer> answer =
         runner.run(

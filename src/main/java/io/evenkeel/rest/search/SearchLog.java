@@ -10,6 +10,7 @@ import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Traffic;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.search.PlanCost;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.vitals.SlowLog;
@@ -74,7 +75,7 @@ public record SearchLog(
     private void end(String outcome, int lastServer) {
       int complete = outcome.equals("ok") ? 1 : 0;
       traffic.record(complete, 1 - complete, startNanos);
-      long tookMillis = (System.nanoTime() - startNanos) / 1_000_000;
+      long tookMillis = (Platform.nanoTime() - startNanos) / 1_000_000;
       if (slowLog.isSlow(tookMillis)) {
         boolean costly = isCostly();
         String server = lastServer < 0 ? "" : coordination.map().server(lastServer).name();

@@ -1,0 +1,161 @@
+package io.evenkeel.router;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.http.Departure;
+import io.evenkeel.http.Route;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapFollower;
+import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.placement.TreeBalanceClient;
+import io.evenkeel.replication.client.RemoteDocuments;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Refresher;
+import io.evenkeel.rest.Traffic;
+import io.evenkeel.rest.cluster.Balances;
+import io.evenkeel.rest.cluster.Cat;
+import io.evenkeel.rest.cluster.ClusterHealth;
+import io.evenkeel.rest.cluster.ClusterMetrics;
+import io.evenkeel.rest.cluster.Identity;
+import io.evenkeel.rest.cluster.Monitoring;
+import io.evenkeel.rest.cluster.Operations;
+import io.evenkeel.rest.cluster.Status;
+import io.evenkeel.rest.cluster.TaskEndpoints;
+import io.evenkeel.rest.document.Export;
+import io.evenkeel.rest.document.Reads;
+import io.evenkeel.rest.document.Writes;
+import io.evenkeel.rest.index.Admin;
+import io.evenkeel.rest.index.Aliases;
+import io.evenkeel.rest.index.Analyze;
+import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.rest.index.Inspection;
+import io.evenkeel.rest.index.Redefine;
+import io.evenkeel.rest.index.Upkeep;
+import io.evenkeel.rest.search.ByQuery;
+import io.evenkeel.rest.search.Scrolls;
+import io.evenkeel.rest.search.SearchLog;
+import io.evenkeel.rest.search.Searcher;
+import io.evenkeel.rest.search.Searches;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.runtime.Network;
+import io.evenkeel.runtime.Threads;
+import io.evenkeel.search.SearchService;
+import io.evenkeel.tasks.Tasks;
+import io.evenkeel.tree.RollCalls;
+import io.evenkeel.tree.SharedWork;
+import io.evenkeel.tree.Tree;
+import io.evenkeel.vitals.Reporter;
+import io.evenkeel.vitals.SlowLog;
+import io.evenkeel.vitals.VitalsClient;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * A router's endpoints and all that is behind them, without its sockets. A real router and a
+ * simulated one are wired by the same code.
+ */
+public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traffic searches) {
+  private static final Duration SLOW_SEARCH =
+      Duration.ofMillis(Long.getLong("evenkeel.slowSearchMillis", 100));
+
+  private static final Duration COORDINATOR_CHECK_PERIOD = Duration.ofSeconds(1);
+
+  /**
+   * What the router's process provides.
+   *
+   * @param loop that of the map and of writes
+   */
+  public record Host(
+      Threads threads,
+      Loop loop,
+      Network network,
+      Calls calls,
+      MapFollower maps,
+      MemoryBudget memory) {}
+
+  public static RouterApi start(
+      ClusterConfig cluster, String name, Host host, Departure departure, InstantSource time) {
+    Loop loop = host.loop;
+    Network network = host.network;
+    Calls calls = host.calls;
+    MapFollower maps = host.maps;
+    var wiring = RouterWiring.start(cluster, host.threads, loop, network, calls, maps, host.memory);
+    RemoteCoordinators coordinators = wiring.coordinators();
+    Tree tree = wiring.tree();
+    RemoteDocuments documents = wiring.documents();
+    SearchService searchService = wiring.searches();
+    var balance = new TreeBalanceClient(tree, maps);
+    var shared = new SharedWork(tree, loop, calls, maps);
+    var rollCalls = new RollCalls(tree, shared, maps);
+    var coordination =
+        new Coordination(cluster, maps, coordinators, coordinators::standings, tree, shared, calls);
+    var indexes = new Indexes(coordination, time);
+    var searcher = new Searcher(indexes, searchService, coordination, time, null);
+    var refresher = new Refresher(documents, searchService, coordination);
+    var tasks =
+        new Tasks(name, loop, calls, tree, () -> coordination.latest().join().version(), time);
+    var searches = new Traffic("search");
+    var writes = new Traffic("write");
+    loop.every(COORDINATOR_CHECK_PERIOD, coordination::checkCoordinators);
+    var slowLog = new SlowLog(SLOW_SEARCH);
+    var log = new SearchLog(name, searches, slowLog, coordination, time);
+    var vitals = new VitalsClient(calls, shared, maps);
+    Reporter.start(
+        loop,
+        network,
+        maps,
+        new Reporter.Sources(
+            name, searches::closeWindow, writes::closeWindow, searchService::peers, slowLog));
+    var contact =
+        new Contact(
+            loop, coordinators::answers, () -> someGroupsAnswers(rollCalls, maps.current(), loop));
+    loop.every(Contact.TICK, contact::tick);
+    BooleanSupplier ready =
+        () -> !departure.hasBegun() && maps.current().laidOut() && !contact.isLost();
+    List<Route> routes =
+        Stream.of(
+                List.of(
+                    Route.probe("live", "/_evenkeel/live", () -> true),
+                    Route.probe("ready", "/_evenkeel/ready", ready)),
+                Identity.routes(cluster, name),
+                new Admin(indexes, coordination, refresher).routes(),
+                new Redefine(indexes, coordination, tasks, time).routes(),
+                new Upkeep(indexes, coordination, tasks).routes(),
+                new Inspection(indexes).routes(),
+                new Aliases(indexes, coordination).routes(),
+                new Analyze(indexes).routes(),
+                new Writes(indexes, documents, refresher, writes).routes(),
+                new Reads(indexes, documents, refresher).routes(),
+                new Export(indexes, documents, coordination).routes(),
+                new Searches(searcher, log).routes(),
+                ByQuery.routes(searcher, refresher, tasks),
+                new TaskEndpoints(tasks).routes(),
+                new Scrolls(searcher).routes(),
+                new ClusterHealth(coordination, indexes).routes(),
+                new Cat(coordination, searcher).routes(),
+                new Status(name, coordination, coordinators, balance, vitals, searches, writes)
+                    .routes(),
+                new Balances(balance, indexes).routes(),
+                new Operations(coordination, coordinators).routes(),
+                Monitoring.routes(new ClusterMetrics(coordination, vitals)))
+            .flatMap(List::stream)
+            .map(route -> route.within(age -> contact.permit(age).and(departure.permit())))
+            .toList();
+    return new RouterApi(routes, tasks, searcher, searches);
+  }
+
+  private static List<CompletableFuture<Boolean>> someGroupsAnswers(
+      RollCalls rollCalls, ClusterMap map, Loop loop) {
+    if (!map.laidOut()) {
+      return List.of();
+    }
+    return map.group(loop.random().nextInt(map.groups().size())).members().stream()
+        .map(member -> rollCalls.answers(map.server(member)))
+        .toList();
+  }
+}
