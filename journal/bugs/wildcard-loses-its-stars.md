@@ -12,6 +12,10 @@ Kind: lost data
 **Fix.** `Wildcards` normalizes the text between operators, and escapes any operator that the normalizer makes. OpenSearch normalizes each piece
 as a whole value, so `trim` makes `care*` of `care *`. Here a character that the normalizer keeps stands in for the operator meanwhile.
 
-**Test.** `AnalysisAnswersTest`.
+That alone made `*l'or*` miss "L'Oréal" under `elision`, and `*00123*` miss "00123" where leading zeros are dropped: 9 of 252 pairs of pattern and normalizer
+lacked a listing that OpenSearch finds. So a pattern is also read without its outer stars, and with its operators as other words, and any reading may fit.
+Now none lacks one, but for "Doctor", which OpenSearch finds by `*or*`.
 
-**Cost.** A piece after a leading `*` is never taken for a value's start. Under `elision`, `*l'or*` misses "L'Oréal", which OpenSearch finds.
+**Tests.** `AnalysisAnswersTest` and `WildcardsTest`.
+
+**Cost.** An automaton for each distinct reading, which is one under most normalizers and at most eight.

@@ -9,6 +9,7 @@ import io.evenkeel.client.Json;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Terminal;
 import io.evenkeel.load.Mappings;
+import io.evenkeel.runtime.FieldNames;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -187,6 +188,7 @@ final class SearchCommand implements Runnable {
     }
     return value
         .propertyStream()
+        .map(field -> Map.entry(FieldNames.of(field.getKey()), field.getValue()))
         .filter(field -> pathAndDot.startsWith(field.getKey() + "."))
         .flatMap(
             field -> textsAt(field.getValue(), pathAndDot.substring(field.getKey().length() + 1)));

@@ -99,13 +99,14 @@ class LoadAndExportIT {
             "/jobs/_doc/a", "{'role': 'Ward nurse'}",
             "/jobs/_doc/b", "{'shifts': [{'note': 'Night nurse'}]}",
             "/jobs/_doc/c", "{'shifts': [{'wards': [{'name': 'Nurse station'}]}]}",
-            "/other/_doc/d", "{'grade': 'Head nurse'}")
+            "/other/_doc/d", "{'grade': 'Head nurse', 'Dept.': 'Surgery'}")
         .forEach(
             (path, listing) ->
                 cluster.send("PUT", path + "?refresh", listing.replace('\'', '"')).orThrow());
 
     assertThat(Launcher.succeed("search", "nurse", url))
-        .contains("4 matches", "Ward nurse", "Night nurse", "Nurse station", "Head nurse");
+        .contains(
+            "4 matches", "Ward nurse", "Night nurse", "Nurse station", "Head nurse", "Surgery");
     assertThat(Launcher.succeed("search", "nurse", url, "--fields=shifts.note^2"))
         .contains("1 matches");
 

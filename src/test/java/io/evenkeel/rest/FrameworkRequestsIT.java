@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.testing.TestCluster;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -104,6 +105,19 @@ class FrameworkRequestsIT {
   @Test
   void theNumberOfReplicasIsThatWhichIsKept() {
     cluster.send("PUT", "/jobs/_settings", "{\"number_of_replicas\":7}").orThrow();
+    cluster
+        .send(
+            "PUT",
+            "/jobs,absent/_settings?ignore_unavailable=true",
+            "{\"refresh_interval\":\"7s\"}")
+        .orThrow();
+    for (String names :
+        List.of("", "/_all", "/*", "/index.number_of_replicas,index.refresh_interval")) {
+      for (String index : List.of("", "/jobs")) {
+        assertThat(json("GET", index + "/_settings" + names).at("/jobs/settings/index").toString())
+            .contains("number_of_replicas", "\"refresh_interval\":\"7s\"");
+      }
+    }
     JsonNode row = json("GET", "/_cat/indices/jobs?format=json").get(0);
     int copies = json("GET", "/_cat/shards/jobs?format=json").size() / row.get("pri").asInt();
 

@@ -213,6 +213,19 @@ class SchemaTest {
   }
 
   @Test
+  void aDateMayHaveTheSpacesThatItsFormatHas() {
+    String stored =
+        """
+        {'format':1,'settings':{},'mappings':{'properties':{'tidy':{'type':'date','format':'yyyy MM'},
+        'd':{'type':'date','format':'yyyy || MM/yyyy','null_value':'2020 '}}}}
+        """;
+    Schema schema = Schema.parse(json(stored).toString());
+
+    assertThat(schema.check(bytes("{'d':['2026','2026 ',' 03/2026']}")).newFields()).isNull();
+    assertRefused(() -> schema.check(bytes("{'tidy':'2026 03 '}")), "failed to parse");
+  }
+
+  @Test
   void aKeyThatEndsInADotMapsTheFieldWithoutIt() {
     assertThat(JOBS.check(bytes("{'No.':1,'Dept.':[{'Tel..':2}],'a.b.':3}")).newFields())
         .isEqualTo(JOBS.check(bytes("{'No':1,'Dept':{'Tel':2},'a':{'b':3}}")).newFields())

@@ -6,6 +6,7 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DateFormat {
   private static final int MAX_LENGTH = 256;
+  private static final Pattern PADDING = Pattern.compile("(^|\\|\\|)\\s|\\s($|\\|\\|)");
   private static final LoadingCache<String, DateFormat> CACHE =
       Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build(DateFormat::build);
 
@@ -24,10 +26,14 @@ public final class DateFormat {
   private final List<DateSpelling> spellings;
   private final DateSpelling printer;
 
+  /** Whether a part has spaces around it. Dates that follow it to the letter have them too. */
+  private final boolean padded;
+
   private DateFormat(String name, List<DateSpelling> spellings, DateSpelling printer) {
     this.name = name;
     this.spellings = spellings;
     this.printer = printer;
+    padded = name.indexOf(' ') >= 0 && PADDING.matcher(name).find();
   }
 
   private static DateFormat build(String name) {
@@ -85,7 +91,7 @@ public final class DateFormat {
     }
     for (DateSpelling spelling : spellings) {
       try {
-        Long millis = spelling.parse(text, zone, roundUp);
+        Long millis = spelling.parse(padded ? text.trim() : text, zone, roundUp);
         if (millis != null) {
           return millis;
         }
