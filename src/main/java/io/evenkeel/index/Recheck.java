@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Searches a single listing, for a hit that was edited after it was indexed. */
+/**
+ * Searches a single listing, to see whether it matches before it is deleted, or which named queries
+ * do.
+ */
 public final class Recheck {
   private Recheck() {}
 

@@ -91,12 +91,6 @@ public record SearchRequest(
         newestField);
   }
 
-  /** A search for only the total and the aggregations' results of another plan. */
-  public SearchRequest withoutHits(Plan other) {
-    return new SearchRequest(
-        other, 0, 0, source, shown, List.of(), null, Aggregations.NONE, timeout, null, newestField);
-  }
-
   /** The best score of all matches if it was sought apart from the hits, and otherwise NaN. */
   public float bestScore(Partial merged) {
     Integer hidden = extras == null ? null : extras.bestScore();

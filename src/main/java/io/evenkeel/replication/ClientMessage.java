@@ -176,20 +176,6 @@ public sealed interface ClientMessage extends Message {
       implements ClientMessage {}
 
   /**
-   * An id, and the epoch and position of the router's last finding for it; epoch 0 if it has none.
-   */
-  record Wanted(String id, long epoch, long position) {}
-
-  /**
-   * What a member found, and the group's epoch and commit at the time.
-   *
-   * @param result null if the listing that the router has is still the newest
-   */
-  record Finding(@Nullable ReadResult result, long epoch, long position) {
-    public static final Finding UNCONFIRMED = new Finding(ReadResult.UNCONFIRMED, 0, 0);
-  }
-
-  /**
    * One finding for each id asked for, or null for an id that the reply had no room for or holds.
    *
    * @param held the places of the ids whose last edit some index may lack. Their findings follow,
@@ -198,7 +184,7 @@ public sealed interface ClientMessage extends Message {
   record ReadReply(
       long number,
       long mapVersion,
-      List<@Nullable Finding> findings,
+      List<@Nullable ReadResult> findings,
       List<Integer> held,
       boolean bulky)
       implements ClientMessage {

@@ -71,6 +71,17 @@ public interface DocumentClient {
   }
 
   /**
+   * As {@link #read}, but of versions that a search has found, which may come from this router's
+   * cache. For one that is no longer kept, it reads the newest.
+   */
+  CompletableFuture<List<ReadResult>> fetch(
+      long indexId,
+      List<Wanted> versions,
+      Excerpt excerpt,
+      Duration timeout,
+      MemoryBudget.@Nullable Claim payer);
+
+  /**
    * Reads about {@code limit} listings in order of unsigned hash, from a range within one group. It
    * fails with a 503 if no member of the group answers.
    */

@@ -60,6 +60,9 @@ public final class Timing {
   /** How long such a read waits for a silent member, once another has answered. */
   public static final long UNHEARD = 50 * MILLI;
 
+  /** How long a member keeps a replaced version, for the searches that found it. */
+  public static final long REPLACED_LIFE = 30 * SECOND;
+
   /** How long a disk or a follower may make no progress before its server is evicted. */
   public static final long STALL = 8 * SECOND;
 

@@ -18,8 +18,6 @@ import io.evenkeel.tree.Tree;
  */
 public record RouterWiring(
     RemoteCoordinators coordinators, Tree tree, RemoteDocuments documents, SearchService searches) {
-  private static final int AMENDING_THREADS = 2;
-
   /**
    * Cheap searches, costly searches and reads by id each get a thread.
    *
@@ -45,8 +43,7 @@ public record RouterWiring(
             calls,
             maps,
             documents,
-            threads.pool("statistics", threads.cores()),
-            threads.backgroundPool("amending", AMENDING_THREADS));
+            threads.pool("statistics", threads.cores()));
     return new RouterWiring(coordinators, tree, documents, searches);
   }
 }

@@ -46,6 +46,7 @@ final class Cursors {
             hit.id(),
             hit.hash(),
             hit.seqNo(),
+            hit.term(),
             hit.server(),
             hit.score(),
             marked(plan, hit.sort(), mark));

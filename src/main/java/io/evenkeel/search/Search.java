@@ -1,31 +1,25 @@
 package io.evenkeel.search;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.fanout.Answer;
 import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Job;
 import io.evenkeel.fanout.Scope;
-import io.evenkeel.index.Recheck;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.query.Collapse;
+import io.evenkeel.query.Extras;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.render.SourceFilter;
-import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
-import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
-import io.evenkeel.schema.Schema;
-import io.evenkeel.search.SearchResult.Shown;
-import io.evenkeel.store.Excerpt;
-import io.evenkeel.store.Listing;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -35,73 +29,81 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One search from plan to confirmed page, with the second tries that it may need. It passes from
- * thread to thread, and is on one at a time.
+ * One search, from its plan to its listings. A <em>round</em> fans out, and then fetches the
+ * versions that were found. One is nearly always enough. Another follows if:
+ *
+ * <ul>
+ *   <li>the servers no longer had the map that it named;
+ *   <li>asking each owner for few hits left the page short;
+ *   <li>the groups of a page with {@link InnerHits} changed under it;
+ *   <li>a version was replaced, and is no longer kept. The member that says so has first seen to it
+ *       that no search finds that version again;
+ *   <li>aggregations have counted a hit that cannot be fetched. Its owner is then left out.
+ * </ul>
+ *
+ * <p>It passes from thread to thread, and is on one at a time.
  */
 final class Search {
-  /** Spare hits, so that a few deleted ones need no second search. */
-  private static final int SPARE_HITS = 2;
+  /** After so many rounds, servers are named where another round might have done without that. */
+  private static final int HOPEFUL_ROUNDS = 4;
 
-  private static final int MAX_SPARE_HITS = 2000;
-  private static final int MAP_RETRIES = 2;
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(30);
+  private static final int MOST_ROUNDS = 20;
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
-
-  /**
-   * From the first short page. By then every delete that emptied the page has reached the indexes.
-   */
-  private static final Duration REFILL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(4);
 
   private final SearchService.Parts parts;
   private final IndexInfo index;
   private final SearchRequest request;
-  private final Plan plan;
+  private final @Nullable Collapse collapse;
+  private final @Nullable InnerHits innerHits;
   private final int mark;
-  private final Amendments amendments;
   private final Scope scope;
   private final Executor worker;
   private final CompletableFuture<SearchResult> result = new CompletableFuture<>();
+
+  /** The owners that are named, and no longer asked. */
+  private final Set<Integer> omitted = new TreeSet<>();
+
   private long deadlineNanos;
-  private long refillUntilNanos;
-  private int spareHits = SPARE_HITS;
-  private int mapRetries;
-  private int refills;
-  private int amended;
+  private int rounds;
   private long paidBytes;
 
-  /** Edited hits are checked again on the worker, because that takes too long for a loop. */
+  /** The worker does what takes too long for a loop. */
   Search(
       SearchService.Parts parts,
       IndexInfo index,
       SearchRequest request,
       int mark,
-      Amendments amendments,
       @Nullable Set<Integer> onlyServers,
       Executor worker) {
     this.parts = parts;
     this.index = index;
     this.request = request;
     this.mark = mark;
-    this.amendments = amendments;
     this.worker = worker;
     scope = onlyServers == null ? Scope.ALL : Scope.of(onlyServers);
-    plan = Cursors.unmarked(request.plan());
+    Extras extras = request.extras();
+    collapse = extras == null ? null : extras.collapse();
+    innerHits =
+        collapse == null || collapse.innerHits().isEmpty()
+            ? null
+            : new InnerHits(request, collapse);
   }
 
-  /** Searches, for no longer than the request allows from its start. */
+  /** Searches. All rounds share one deadline, which counts from that start. */
   CompletableFuture<SearchResult> start(long startNanos) {
     ClusterMap asOf = parts.settled().having(index);
     Duration timeout = request.timeout();
+    deadlineNanos = startNanos + requireNonNullElse(timeout, FanOut.LONGEST_WAIT).toNanos();
     if (timeout != null) {
-      deadlineNanos = startNanos + timeout.toNanos();
-      Duration left = atMost(timeout);
-      if (!left.isPositive()) {
+      if (hasTimedOut()) {
         return completedFuture(timedOut(asOf));
       }
-      Loop.Timer timer = parts.loop().schedule(left, () -> result.complete(timedOut(asOf)));
+      Loop.Timer timer =
+          parts.loop().schedule(atMost(timeout), () -> result.complete(timedOut(asOf)));
       result.whenComplete((_, _) -> timer.cancel());
     }
-    Futures.relay(Futures.attempt(() -> run(asOf)), result);
+    Futures.relay(Futures.attempt(() -> round(asOf)), result);
     return result;
   }
 
@@ -131,47 +133,66 @@ final class Search {
         : servers.stream().map(parts.maps().current()::server).toList();
   }
 
-  /** That long, or until the request's own timeout if that is sooner. */
+  /** That long, or until the deadline if that is sooner. */
   private Duration atMost(Duration wait) {
-    return request.timeout() == null
-        ? wait
-        : Duration.ofNanos(Math.min(wait.toNanos(), deadlineNanos - parts.loop().nowNanos()));
+    return Duration.ofNanos(Math.min(wait.toNanos(), leftNanos()));
+  }
+
+  private long leftNanos() {
+    return deadlineNanos - parts.loop().nowNanos();
   }
 
   /** Once it has, nothing more is asked of any server, and the timer gives the result. */
   private boolean hasTimedOut() {
-    return request.timeout() != null && parts.loop().nowNanos() - deadlineNanos >= 0;
+    return request.timeout() != null && leftNanos() <= 0;
   }
 
-  private CompletableFuture<SearchResult> run(ClusterMap asOf) {
+  private boolean isHopeful() {
+    return rounds < HOPEFUL_ROUNDS && leftNanos() > 0;
+  }
+
+  private CompletableFuture<SearchResult> again() {
+    return hasTimedOut() ? result : round(parts.settled().having(index));
+  }
+
+  private CompletableFuture<SearchResult> round(ClusterMap asOf) {
     if (!SettledMap.has(asOf, index)) {
       throw asOf.index(index.id()) == null
           ? ApiException.noSuchIndex(index.name())
           : ApiException.blocked("the index has just been redefined");
     } else if (!asOf.laidOut()) {
       throw ApiException.blocked("the cluster is waiting for its first servers");
+    } else if (rounds++ == MOST_ROUNDS) {
+      throw new ApiException(
+          503,
+          "search_phase_execution_exception",
+          "in each of %d tries, the hits changed or could not be read. Try again, or ask for fewer hits"
+              .formatted(MOST_ROUNDS));
     }
-    Plan deeper = plan.withTopN(request.size() == 0 ? 0 : plan.topN() + spareHits);
-    Plan sent = amendments.isEmpty() ? deeper : amendments.forServers(deeper);
-    Job job =
-        spareHits == SPARE_HITS && deeper.topN() > 0
-            ? Job.sparing(sent, plan.topN(), asked(parts.fanOut().lastOwners()))
-            : Job.inFull(sent);
-    long waitNanos = atMost(FanOut.LONGEST_WAIT).toNanos();
+    InnerHits inner = innerHits;
     CompletableFuture<Answer> found =
-        parts
-            .fanOut()
-            .search(
-                job,
-                index.id(),
-                asOf,
-                scope.without(amendments.omittedServers()),
-                parts.loop().nowNanos() + waitNanos,
-                this::payForAnswer);
-    return (amendments.isEmpty()
-            ? found
-            : found.thenCompose(rest -> amendments.complete(deeper, rest)))
-        .thenCompose(answer -> answered(asOf, answer));
+        inner == null
+            ? fanOut(request.plan().withTopN(neededHits()), asOf)
+            : fanOut(inner.scout(), asOf)
+                .thenCompose(scout -> fanOut(inner.expansion(scout), asOf));
+    return found.thenCompose(answer -> answered(asOf, answer));
+  }
+
+  /** A collapsed page comes from an aggregation. */
+  private int neededHits() {
+    return request.size() == 0 || collapse != null ? 0 : request.plan().topN();
+  }
+
+  private CompletableFuture<Answer> fanOut(Plan marked, ClusterMap asOf) {
+    Plan plan = Cursors.unmarked(marked);
+    Job job =
+        rounds == 1 && plan.topN() > 0
+            ? Job.sparing(plan, plan.topN(), asked(parts.fanOut().lastOwners()))
+            : Job.inFull(plan);
+    long untilNanos = parts.loop().nowNanos() + atMost(FanOut.LONGEST_WAIT).toNanos();
+    return parts
+        .fanOut()
+        .search(job, index.id(), asOf, scope.without(omitted), untilNanos, this::payForAnswer);
   }
 
   /** Each answer takes the place of the one before. */
@@ -213,136 +234,67 @@ final class Search {
         !answer.coverage().missing().isEmpty()
             && newest.version() > asOf.version()
             && (answer.coverage().outdated() || !SettledMap.has(newest, index));
-    return outdated && mapRetries++ < MAP_RETRIES ? run(newest) : confirm(answer);
+    if ((outdated || isShort(answer)) && isHopeful()) {
+      return round(outdated ? newest : asOf);
+    }
+    Found found = read(answer);
+    if (found == null) {
+      return again();
+    }
+    // Once one fetch has waited in vain, no other waits as long.
+    Duration patience = omitted.isEmpty() ? FETCH_TIMEOUT : FETCH_TIMEOUT.dividedBy(20);
+    var fetch =
+        new Fetch(parts, index.id(), request.timeout() == null ? patience : atMost(patience));
+    return fetch.run(request, found, worker).thenCompose(_ -> fetched(answer, found, fetch));
   }
 
-  private CompletableFuture<SearchResult> confirm(Answer answer) {
-    List<Hit> hits = answer.partial().hits();
-    var page = new Page(plan, hits, answer.more(), request.from(), request.size(), this::recheck);
-    for (Hit hit : page.hits()) {
-      Shown known = amendments.recall(hit);
-      if (known != null) {
-        page.accept(hit, new ReadResult.Found(known.listing()), known.whole());
+  private boolean isShort(Answer answer) {
+    int hits = answer.partial().hits().size();
+    return answer.more() && hits > 0 && hits < neededHits();
+  }
+
+  private @Nullable Found read(Answer answer) {
+    if (innerHits != null) {
+      return innerHits.read(answer);
+    }
+    return collapse == null
+        ? Found.plain(request, answer.partial())
+        : Found.collapsed(request, collapse, answer.partial());
+  }
+
+  private CompletableFuture<SearchResult> fetched(Answer answer, Found found, Fetch fetch) {
+    if (!fetch.lacking.isEmpty()) {
+      if (hasTimedOut() || (!fetch.unanswered && isHopeful())) {
+        return again();
+      } else if (!request.plan().aggs().isEmpty()) {
+        omitted.addAll(fetch.lacking);
+        return again();
       }
     }
-    return fill(answer, page);
+    return completedFuture(result(answer, found, fetch));
   }
 
-  private CompletableFuture<SearchResult> fill(Answer answer, Page page) {
-    List<Hit> hits = page.unconfirmed();
-    if (hasTimedOut()) {
-      return result;
-    } else if (!plan.aggs().isEmpty() && page.hasDropped()) {
-      return amend(page);
-    } else if (hits.isEmpty()) {
-      boolean refill = page.isShort() && !page.lacksAnUnconfirmedHit() && mayRefill();
-      return refill ? searchDeeper(page) : completedFuture(result(answer, page));
-    }
-    boolean whole =
-        request.needsWholeListings()
-            || page.needsWholeListings()
-            || request.source().equals(SourceFilter.ALL);
-    List<String> ids = new ArrayList<>(hits.size());
-    hits.forEach(hit -> ids.add(hit.id()));
-    return parts
-        .read(
-            index, ids, whole ? Excerpt.WHOLE : request.source(), atMost(amendments.readTimeout()))
-        .thenCompose(
-            reads ->
-                whole && hasAnEdit(hits, reads)
-                    ? completedFuture(reads)
-                        .thenComposeAsync(_ -> accept(answer, page, hits, reads, true), worker)
-                    : accept(answer, page, hits, reads, whole));
-  }
-
-  private static boolean hasAnEdit(List<Hit> hits, List<ReadResult> reads) {
-    for (int i = 0; i < hits.size(); i++) {
-      if (reads.get(i) instanceof ReadResult.Found(Listing listing)
-          && listing.seqNo() != hits.get(i).seqNo()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private CompletableFuture<SearchResult> accept(
-      Answer answer, Page page, List<Hit> hits, List<ReadResult> reads, boolean whole) {
-    for (int i = 0; i < hits.size(); i++) {
-      page.accept(hits.get(i), reads.get(i), whole);
-      if (reads.get(i) instanceof ReadResult.Unconfirmed) {
-        amendments.leaveOut(hits.get(i));
-      }
-    }
-    return fill(answer, page);
-  }
-
-  /**
-   * Searches again, because the aggregations have counted a hit that cannot be shown. A feed may be
-   * working its way down the hits, so later rounds go deeper and take in listings ahead of it.
-   */
-  private CompletableFuture<SearchResult> amend(Page page) {
-    amendments.keep(page.shown());
-    if (amended++ > 0) {
-      deepen();
-    }
-    return amendments
-        .add(
-            page.staleIds(),
-            page.candidates().reversed().stream().map(Hit::id).toList(),
-            atMost(amendments.readTimeout()))
-        .thenCompose(_ -> hasTimedOut() ? result : run(parts.settled().having(index)));
-  }
-
-  /** The first round asks each owner for few hits, so however long it took, a full one follows. */
-  private boolean mayRefill() {
-    long now = parts.loop().nowNanos();
-    if (refills++ == 0) {
-      refillUntilNanos = now + REFILL_TIMEOUT.toNanos();
-    }
-    return now - refillUntilNanos < 0;
-  }
-
-  private CompletableFuture<SearchResult> searchDeeper(Page page) {
-    amendments.keep(page.shown());
-    CompletableFuture<Void> ready =
-        spareHits > plan.topN() * 4 ? parts.loop().after(RETRY_PAUSE) : completedFuture(null);
-    deepen();
-    return ready.thenCompose(_ -> run(parts.settled().having(index)));
-  }
-
-  private void deepen() {
-    spareHits = Math.min(MAX_SPARE_HITS, 2 * spareHits + plan.topN());
-  }
-
-  /** Without the cursor, since a listing that has moved before it is still in the total. */
-  private @Nullable Hit recheck(Listing listing) {
-    return Recheck.hit(Schema.parse(index.definition()), plan.withAfter(List.of()), listing);
-  }
-
-  private SearchResult result(Answer answer, Page page) {
+  private SearchResult result(Answer answer, Found found, Fetch fetch) {
     var missing = new TreeSet<>(answer.coverage().missing());
-    missing.addAll(amendments.unconfirmedServers());
-    if (page.isShort() && !page.lacksAnUnconfirmedHit()) {
-      missing.addAll(page.shortOf());
+    missing.addAll(omitted);
+    missing.addAll(fetch.lacking);
+    Partial merged = found.merged();
+    if (isShort(answer)) {
+      missing.add(merged.hits().getLast().server());
     }
-    List<Shown> shown = page.shown();
-    float maxScore = request.bestScore(answer.partial());
-    for (Hit hit : request.from() == 0 ? page.hits() : answer.partial().hits()) {
-      maxScore = Hit.better(maxScore, hit.score());
-    }
-    if (!plan.sort().isEmpty()) {
-      shown.replaceAll(each -> each.marked(plan, mark));
-    }
-    Partial merged = answer.partial();
+    Plan plan = request.plan();
+    int dropped = found.page().size() - fetch.page.size();
     return new SearchResult(
         request,
-        new Partial(merged.total() - page.uncounted(), merged.hits(), merged.aggs()),
-        shown,
-        maxScore,
-        Math.max(asked(answer.owners() + amendments.omittedServers().size()), missing.size()),
+        new Partial(merged.total() - dropped, merged.hits(), merged.aggs()),
+        collapse == null && Cursors.hasScores(plan)
+            ? fetch.page.stream().map(each -> each.marked(plan, mark)).toList()
+            : fetch.page,
+        found.maxScore(),
+        Math.max(asked(answer.owners() + omitted.size()), missing.size()),
         named(missing),
         false,
         answer.coverage().slowest(),
-        SearchResult.Inner.NONE);
+        fetch.inner);
   }
 }

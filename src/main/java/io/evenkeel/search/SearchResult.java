@@ -13,8 +13,7 @@ import java.util.Map;
 /**
  * The answer to a search.
  *
- * @param merged the total, less the hits that were dropped, and the aggregations. Its hits are
- *     unconfirmed and not to be shown
+ * @param merged the total, less any hits that could not be fetched, and the aggregations
  * @param page the hits to show
  * @param maxScore the best score of any hit, or NaN if there is none
  * @param servers how many servers were asked
@@ -40,7 +39,7 @@ public record SearchResult(
   /**
    * What it takes to show the hits that lie within aggregations and collapsed hits.
    *
-   * @param listings those that were confirmed, whole and by id. A hit without one is not shown
+   * @param listings theirs, whole and by id
    * @param ofGroups by the id of a collapsed hit, a result for each of its lists of inner hits
    */
   public record Inner(Map<String, Listing> listings, Map<String, List<AggPartial>> ofGroups) {
@@ -48,7 +47,7 @@ public record SearchResult(
   }
 
   /**
-   * A hit with the current version of its listing.
+   * A hit with the version of its listing that was searched.
    *
    * @param whole whether the listing has all its source, and not just the part to show. It has if
    *     the request highlights

@@ -12,7 +12,6 @@ import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.replication.DocumentClient;
-import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
@@ -20,7 +19,6 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.statistics.StatisticsClients;
-import io.evenkeel.store.Excerpt;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -49,18 +47,6 @@ public final class SearchService {
     Parts paidBy(MemoryBudget.@Nullable Claim other) {
       return new Parts(loop, maps, settled, fanOut, documents, other);
     }
-
-    CompletableFuture<List<ReadResult>> read(
-        IndexInfo index, List<String> ids, Excerpt excerpt, Duration timeout) {
-      if (ids.isEmpty()) {
-        return CompletableFuture.completedFuture(List.of());
-      }
-      var read = documents.read(index.id(), ids, excerpt, timeout, payer);
-      // The reads' loop serves both lanes, so a large page is put together on its own lane's.
-      return ids.size() > PlanCost.MAX_CHEAP_HITS
-          ? read.whenCompleteAsync((_, _) -> {}, loop)
-          : read;
-    }
   }
 
   /** Wrapped once, or every refusal would fill in a wrapper's stack trace. */
@@ -74,14 +60,12 @@ public final class SearchService {
   private final Track costly;
   private final StatisticsClients statistics;
   private final Pins pins;
-  private final Executor amending;
   private final Absences absences;
 
   /**
    * Each lane has a loop of its own, so that merging a large page holds up no cheap search.
    *
    * @param unpacking where new statistics are unpacked, which takes too long for a loop
-   * @param amending where the listings are searched that the indexes have outdated versions of
    */
   public SearchService(
       Loop loop,
@@ -89,8 +73,7 @@ public final class SearchService {
       Calls calls,
       MapSource maps,
       DocumentClient documents,
-      Executor unpacking,
-      Executor amending) {
+      Executor unpacking) {
     var settled = new SettledMap(loop, maps);
     BiFunction<Loop, Lane, Track> track =
         (own, lane) -> {
@@ -102,7 +85,6 @@ public final class SearchService {
     cheap = track.apply(loop, Lane.CHEAP);
     costly = track.apply(costlyLoop, Lane.COSTLY);
     statistics = new StatisticsClients(costlyLoop, calls, maps, unpacking);
-    this.amending = amending;
     pins = new Pins(statistics);
     absences = new Absences(costlyLoop, maps);
   }
@@ -118,6 +100,7 @@ public final class SearchService {
    * @param parse makes the request, usually once and on the calling thread
    * @param fixed the statistics to weigh terms by, or null for the cursor's or else the newest
    * @param onlyServers the servers whose listings to search, or null for all
+   * @param startNanos when its first try began, by {@link #nowNanos}. Its timeout counts from then
    * @param caller where to complete. A search counts as waiting until then, so a backlog there
    *     sheds too
    */
@@ -126,12 +109,25 @@ public final class SearchService {
       Function<TermStatistics, SearchRequest> parse,
       @Nullable Statistics fixed,
       @Nullable Set<Integer> onlyServers,
+      long startNanos,
       Executor caller,
       MemoryBudget.@Nullable Claim payer) {
     if (cheap.admission.shedsAny(cheap.parts.loop.nowNanos())) {
       return CompletableFuture.failedFuture(SHED);
     }
-    return Futures.attempt(() -> admit(index, parse, fixed, onlyServers, caller, payer));
+    return Futures.attempt(
+        () -> admit(index, parse, fixed, onlyServers, startNanos, caller, payer));
+  }
+
+  /** The same for a search that begins now. */
+  public CompletableFuture<SearchResult> search(
+      IndexInfo index,
+      Function<TermStatistics, SearchRequest> parse,
+      @Nullable Statistics fixed,
+      @Nullable Set<Integer> onlyServers,
+      Executor caller,
+      MemoryBudget.@Nullable Claim payer) {
+    return search(index, parse, fixed, onlyServers, nowNanos(), caller, payer);
   }
 
   private CompletableFuture<SearchResult> admit(
@@ -139,6 +135,7 @@ public final class SearchService {
       Function<TermStatistics, SearchRequest> parse,
       @Nullable Statistics fixed,
       @Nullable Set<Integer> onlyServers,
+      long startNanos,
       Executor caller,
       MemoryBudget.@Nullable Claim payer) {
     Statistics newest = fixed != null ? fixed : statistics.of(Edition.searched(index)).newest();
@@ -155,13 +152,7 @@ public final class SearchService {
     BiFunction<SearchRequest, Statistics, CompletableFuture<SearchResult>> start =
         (parsed, used) -> {
           int mark = markOf(index, parsed, used, () -> fixed != null || weighsTerms.getAsBoolean());
-          var amendments = new Amendments(parts, index, amending);
-          long startNanos = parts.loop.nowNanos();
-          Function<SearchRequest, CompletableFuture<SearchResult>> plain =
-              each ->
-                  new Search(parts, index, each, mark, amendments, onlyServers, caller)
-                      .start(startNanos);
-          return ExtraHits.search(parts, index, parsed, amendments, plain, caller);
+          return new Search(parts, index, parsed, mark, onlyServers, caller).start(startNanos);
         };
     return Futures.attempt(
             () -> {
@@ -216,6 +207,10 @@ public final class SearchService {
   public static boolean pagesByWeights(Function<TermStatistics, SearchRequest> parse) {
     var none = new NoStatistics();
     return Cursors.hasScores(parse.apply(none).plan()) && none.wanted();
+  }
+
+  public long nowNanos() {
+    return cheap.parts.loop.nowNanos();
   }
 
   public Pins pins() {

@@ -116,6 +116,8 @@ final class Application {
       count(before, -1);
       if (before.deleted()) {
         steps.add(RecordStore.delete(Keys.tombstone(slot, before)));
+      } else if (edit instanceof Edit.Write) {
+        store.replaced.keep(before);
       }
     }
     // A tombstone has no source to spare the writing of.

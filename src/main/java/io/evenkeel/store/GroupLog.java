@@ -243,6 +243,19 @@ public final class GroupLog {
     return listing;
   }
 
+  /**
+   * That version of a listing, if it is logged, stored or lately replaced. A version never changes,
+   * so one that some member has shown may be taken from any. Any thread may ask.
+   */
+  public @Nullable Listing version(long indexId, long hash, String id, long term, long seqNo) {
+    // A version is in the next of these places before it leaves the last.
+    Listing logged = pending.version(indexId, id, term, seqNo);
+    Listing listing = logged != null ? logged : store.get(group, indexId, hash, id);
+    return listing != null && listing.isVersion(term, seqNo)
+        ? listing
+        : store.replaced.find(indexId, id, term, seqNo);
+  }
+
   /** Whether a write to the id waits after one position, up to another. Any thread may ask. */
   public boolean writtenBetween(String id, long after, long upTo) {
     return pending.writtenBetween(id, after, upTo);

@@ -89,6 +89,11 @@ public record Listing(
     return source == null;
   }
 
+  /** Whether it is that version of its id. */
+  public boolean isVersion(long ofTerm, long ofSeqNo) {
+    return term == ofTerm && seqNo == ofSeqNo && !deleted();
+  }
+
   /** Roughly its encoded size. */
   public long bytes() {
     return 72L + id.length() + (source == null ? 0 : source.length);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The edits that are logged and not yet applied, by id. One thread changes it, and any may read.
@@ -61,6 +62,24 @@ final class PendingEdits {
                       && each.position <= upTo
                       && each.edit instanceof Edit.Write);
     }
+  }
+
+  /** That version of the id, if a pending edit writes it. */
+  @Nullable Listing version(long indexId, String id, long term, long seqNo) {
+    Chain chain = byId.get(id);
+    if (chain == null) {
+      return null;
+    }
+    synchronized (chain) {
+      for (Pending each : chain.edits) {
+        if (each.edit instanceof Edit.Write write
+            && write.indexId() == indexId
+            && write.listing().isVersion(term, seqNo)) {
+          return write.listing();
+        }
+      }
+    }
+    return null;
   }
 
   /** The id's edits up to a position, in order, starting from the last write among them. */

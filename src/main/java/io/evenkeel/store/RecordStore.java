@@ -44,6 +44,9 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   /** The bytes of the replaced listings that all groups have read, and have yet to report. */
   final AtomicLong replacedBytes = new AtomicLong();
 
+  public final ReplacedVersions replaced =
+      new ReplacedVersions(Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16));
+
   /** Takes over the disk. It refuses one of another format or another cluster. */
   public RecordStore(Disk disk, String clusterId) {
     this.disk = disk;

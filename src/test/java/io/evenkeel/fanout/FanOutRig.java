@@ -199,6 +199,6 @@ final class FanOutRig {
 
   /** The lower the owner, the higher the score: the best hits crowd on a few servers. */
   private static Hit hit(int group, int owner) {
-    return new Hit(group + "/" + owner, group, 1, owner, -owner, List.of());
+    return new Hit(group + "/" + owner, group, 1, 1, owner, -owner, List.of());
   }
 }

@@ -159,7 +159,9 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     Listing before = listings.get(id);
     Owner owner = before == null ? Owner.of(ownerIfNew) : before.owner();
     long seqNo = positions[groupOf(id)] + 1;
-    var after = new Listing(info().id(), Hashes.of(id), id, source, 1, false, seqNo, 1, 1, owner);
+    var after =
+        new Listing(
+            info().id(), Hashes.of(id), id, source, 1, false, seqNo, 1 + seqNo / 7, 1, owner);
     commit(groupOf(id), List.of(new Change(before, after)));
   }
 

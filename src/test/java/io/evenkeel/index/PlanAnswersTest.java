@@ -219,6 +219,7 @@ class PlanAnswersTest {
         id,
         Hashes.tieBreak(listing.hash()),
         listing.seqNo(),
+        listing.term(),
         listing.owner().server(),
         plan.scored() ? score : Float.NaN,
         plan.sort().stream()

@@ -108,6 +108,22 @@ class ServerIndexTest extends OneIndexedServer {
   }
 
   @Test
+  void orThatDifferOnlyInTheirTerm() {
+    server.start();
+    write("a", "nurse", 0);
+    server.refresh();
+    var other =
+        new Listing(1, Hashes.of("a"), "a", source("nurse"), 1, false, 1, 9, 1, Owner.of(0));
+
+    server.replaceGroup(IndexedServer.groupOf("a"), List.of(other), 1);
+    server.refresh();
+
+    assertThat(server.search(IndexedServer.OWN, Plan.of(Node.ALL, 10)).hits())
+        .map(Hit::term)
+        .containsExactly(9L);
+  }
+
+  @Test
   void aDroppedGroupLeavesBothIndexes() {
     server.start();
     writeMany(100, "nurse");

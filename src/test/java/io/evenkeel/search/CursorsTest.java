@@ -17,7 +17,7 @@ class CursorsTest {
 
   @Test
   void aScoreSentBackAsTextGivesTheVersionAndTheExactScore() {
-    var hit = new Hit("a", 0, 1, 0, SCORE, List.of(SortValue.ofDouble(SCORE)));
+    var hit = new Hit("a", 0, 1, 1, 0, SCORE, List.of(SortValue.ofDouble(SCORE)));
     double shown = Cursors.marked(after(0), hit, VERSION).sort().getFirst().asDouble();
 
     Plan next = after(Double.parseDouble(Double.toString(shown)));

@@ -109,7 +109,7 @@ final class LoadRig {
           new RemoteDocuments(
               RemoteDocuments.Loops.of(node), node, node.calls(), maps, MemoryBudget.ofHeap());
       routerNodes.add(node);
-      routers.add(new SearchService(node, node, node.calls(), maps, documents, node, node));
+      routers.add(new SearchService(node, node, node.calls(), maps, documents, node));
     }
   }
 

@@ -32,10 +32,10 @@ import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.ScanPage;
 import io.evenkeel.replication.ShareGuard;
+import io.evenkeel.replication.Wanted;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
@@ -47,8 +47,6 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.Stamps;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +58,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,31 +83,17 @@ class SearchTest {
   private final Map<String, Listing> stored = new TreeMap<>();
   private long revisions;
   private Runnable beforeLook = () -> {};
-  private UnaryOperator<SearchResult> afterSearch = result -> result;
+  private int fetches;
+
+  /** The versions that can be fetched, by sequence number. */
+  private final Map<Long, Listing> kept = new TreeMap<>();
 
   @Test
   void aShortFirstRoundIsFollowedByAFullOneHoweverLongItTook() {
-    SearchResult result = search(Duration.ofSeconds(5), _ -> false);
+    SearchResult result = search(Duration.ofSeconds(5));
 
     assertThat(result.page()).hasSize(10);
     assertThat(result.missing()).isEmpty();
-  }
-
-  @Test
-  void deletedHitsAreReplacedFromDeeperRounds() {
-    SearchResult result = search(Duration.ofMillis(1), id -> Integer.parseInt(id) < 50);
-
-    assertThat(result.page()).map(shown -> shown.hit().id()).startsWith("50").hasSize(10);
-    assertThat(result.merged().total()).isEqualTo(MATCHES - 50);
-    assertThat(result.missing()).isEmpty();
-  }
-
-  @Test
-  void aPageThatCannotBeFilledNamesAServer() {
-    SearchResult result = search(Duration.ofMillis(1), _ -> true);
-
-    assertThat(result.page()).isEmpty();
-    assertThat(result.missing()).map(ServerInfo::id).containsExactly(0);
   }
 
   @Test
@@ -122,39 +105,10 @@ class SearchTest {
           maps.apply(new Command.Drain(11));
         };
 
-    SearchResult result = search(Duration.ofMillis(1), _ -> false);
+    SearchResult result = search(Duration.ofMillis(1));
 
     assertThat(result.missing()).hasSize(3);
     assertThat(plansRunOnServerOne).as("asked for few hits, and then in full").isEqualTo(2);
-  }
-
-  @Test
-  void anEditOnALargePageIsAmendedWithAFewListingsThatAreEachReadOnce() {
-    var read = new ArrayList<String>();
-    Amendments amendments = amendments(id -> !read.add(id), Runnable::run);
-    List<String> page = IntStream.range(0, 1000).mapToObj(Integer::toString).toList();
-
-    assertThat(amendments.add(List.of("500"), page, Duration.ofSeconds(1))).isDone();
-    assertThat(amendments.add(List.of("600"), page, Duration.ofSeconds(1))).isDone();
-
-    assertThat(read).hasSize(10).contains("500", "600").doesNotHaveDuplicates();
-  }
-
-  @Test
-  void amendedListingsAreIndexedAndSearchedOnlyOnTheirOwnThreads() {
-    var own = new ArrayDeque<Runnable>();
-    Amendments amendments = amendments(_ -> false, own::add);
-
-    var added = amendments.add(List.of("1"), List.of(), Duration.ofSeconds(1));
-    assertThat(amendments.isEmpty()).isTrue();
-    own.remove().run();
-    assertThat(added).isDone();
-
-    var none = new Answer(Partial.EMPTY, false, 12, new Coverage(List.of(), false, 0, 0));
-    var completed = amendments.complete(Plan.of(Node.ALL, 0), none);
-    assertThat(completed).isNotDone();
-    own.remove().run();
-    assertThat(completed.join().partial().total()).isOne();
   }
 
   @Test
@@ -175,14 +129,41 @@ class SearchTest {
 
   @Test
   void aPlainPageIsFullThoughAFeedDeletesWhateverComesFirst() {
+    IntStream.range(0, 5000).forEach(this::store);
     var oldest = new AtomicInteger();
-    Records left = Records.without(id -> Integer.parseInt(id) < oldest.get());
-    var feed = new Records(left.find(), () -> oldest.addAndGet(15));
-    SearchResult result =
-        search("{}", Duration.ofMillis(100), SearchTest::manyMatches, feed).join();
+    Runnable expire =
+        () -> IntStream.range(0, 500).forEach(_ -> stored.remove("" + oldest.getAndIncrement()));
+    SearchResult result = searchStored("{'sort': 'revision', 'from': 2}", expire, _ -> true).join();
 
+    int expiredBefore = oldest.get() - 500;
     assertThat(result.missing()).isEmpty();
-    assertThat(result.page()).hasSize(10);
+    assertThat(result.page())
+        .map(shown -> shown.listing().id())
+        .startsWith("" + (expiredBefore + 2))
+        .hasSize(10);
+    assertThat(result.merged().total()).isEqualTo(5000 - expiredBefore);
+    assertThat(fetches).isOne();
+  }
+
+  @Test
+  void aSearchRunsAgainIfAVersionIsNoLongerKept() {
+    IntStream.range(0, 3).forEach(this::store);
+    Runnable editUntilFetched =
+        () -> {
+          if (fetches == 0) {
+            kept.remove(stored.get("1").seqNo());
+            store(1);
+          }
+        };
+    SearchResult result =
+        searchStored("{'aggs': {%s}}".formatted(SUM), editUntilFetched, _ -> true).join();
+
+    assertThat(fetches).isEqualTo(2);
+    assertThat(result.missing()).isEmpty();
+    assertThat(result.page())
+        .map(Shown::listing)
+        .containsExactlyInAnyOrderElementsOf(stored.values());
+    assertFacetIsOf(List.copyOf(stored.values()), result);
   }
 
   @Test
@@ -204,7 +185,7 @@ class SearchTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"{'aggs': {%s}}", "{'size': 0, 'aggs': {%s, 'top': {'top_hits': {}}}}"})
-  void aSearchWhoseEveryHitIsGoneBeforeItIsReadIsRefused(String body) {
+  void aSearchWhoseVersionsAreNeverKeptNamesTheirServer(String body) {
     store(0);
 
     var result =
@@ -212,13 +193,14 @@ class SearchTest {
             body.formatted(SUM),
             () -> {
               stored.clear();
+              kept.clear();
               store((int) revisions);
             },
             _ -> true);
 
-    assertThat(result).isCompletedExceptionally();
-    assertThat(result.exceptionNow())
-        .isInstanceOfSatisfying(ApiException.class, it -> assertThat(it.status()).isEqualTo(503));
+    assertThat(result.join().missing()).map(ServerInfo::id).containsExactly(0);
+    assertThat(result.join().merged().total()).isZero();
+    assertThat(result.join().page()).isEmpty();
   }
 
   @ParameterizedTest
@@ -229,7 +211,9 @@ class SearchTest {
     SearchResult result = searchStored(body.formatted(SUM), () -> {}, id -> !id.equals("1")).join();
 
     assertThat(result.missing()).map(ServerInfo::id).containsExactly(0);
-    assertFacetIsOf(List.of(stored.get("0"), stored.get("2")), result);
+    assertThat(result.page()).isEmpty();
+    assertThat(result.merged().total()).isZero();
+    assertThat(result.merged().aggs()).isEmpty();
   }
 
   @ParameterizedTest
@@ -240,7 +224,7 @@ class SearchTest {
         "{'aggs': {%s}, 'collapse': {'field': 'group'}}",
         "{'aggs': {%s}, 'collapse': {'field': 'group', 'inner_hits': {'name': 'all'}}}"
       })
-  void aServerWithMoreUnconfirmedHitsThanRoundsCanLeaveOutIsNamed(String body) {
+  void aServerWhoseHitsCannotBeFetchedIsLeftOutAndNamed(String body) {
     IntStream.range(0, 1000).forEach(this::store);
 
     var result = searchStored(body.formatted(SUM), () -> {}, _ -> false);
@@ -269,9 +253,10 @@ class SearchTest {
 
     var result =
         searchStored(
-            "{'timeout': '3s', 'size': 0, 'aggs': {'top': {'top_hits': {}}}}",
+            "{'timeout': '1500ms', 'size': 0, 'aggs': {'top': {'top_hits': {}}}}",
             () -> {
               stored.clear();
+              kept.clear();
               store((int) revisions);
             },
             _ -> true);
@@ -308,39 +293,39 @@ class SearchTest {
     assertThat(result.page()).hasSize(10);
   }
 
-  /** A delete costs a second try, and the outage ends between that one's two searches. */
+  /** An edit costs a second try, and the outage ends between that one's two searches. */
   @Test
   void aCollapsedPageKeepsNoGapsOfAnOutageThatHasEnded() {
     IntStream.range(0, 100).forEach(this::store);
-    var searches = new AtomicInteger();
     Listing best = stored.remove("0");
-    afterSearch =
-        result -> {
-          switch (searches.incrementAndGet()) {
-            case 1 -> stored.remove("1");
-            case 3 -> stored.put("0", best);
-            default -> {}
-          }
-          return searches.get() <= 3 ? naming(result) : result;
-        };
+    SearchRequest request = parse(COLLAPSED);
+    var inner = new InnerHits(request, request.extras().collapse());
+    Plan expansion = inner.expansion(answer(inner.scout(), 1));
+    stored.remove("1");
+    assertThat(inner.read(answer(expansion, 1))).isNull();
 
-    SearchResult result = searchStored(COLLAPSED, () -> {}, _ -> true).join();
+    expansion = inner.expansion(answer(inner.scout(), 1));
+    stored.put("0", best);
+    assertThat(inner.read(answer(expansion, 1)).page()).as("while it is named").hasSize(10);
+    assertThat(inner.read(answer(expansion))).isNull();
 
-    assertThat(result.missing()).isEmpty();
-    assertThat(result.page().getFirst().hit().id()).isEqualTo("0");
+    Found found = inner.read(answer(inner.expansion(answer(inner.scout()))));
+    assertThat(found.page().getFirst().id()).isEqualTo("0");
   }
 
-  private static SearchResult naming(SearchResult whole) {
-    return new SearchResult(
-        whole.request(),
-        whole.merged(),
-        whole.page(),
-        whole.maxScore(),
-        whole.servers(),
-        List.of(Layout.example(12, 48, 3, 1).server(1)),
-        false,
-        whole.slowest(),
-        whole.inner());
+  private Answer answer(Plan plan, Integer... missing) {
+    return new Answer(look(plan), false, 12, new Coverage(List.of(missing), false, 0, 0));
+  }
+
+  private Partial look(Plan plan) {
+    var listings = new ListingsIndex(Schema.parse(INDEX.definition()));
+    stored.values().forEach(listings::add);
+    return listings.search(plan);
+  }
+
+  private static SearchRequest parse(String body) {
+    return new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0)
+        .search(body.replace('\'', '"').getBytes(UTF_8), Map.of());
   }
 
   private static void assertFacetIsOf(List<Listing> listings, SearchResult result) {
@@ -359,6 +344,7 @@ class SearchTest {
     String id = Integer.toString(number);
     byte[] source = ("{\"revision\": " + ++revisions + ", \"group\": " + id + "}").getBytes(UTF_8);
     stored.put(id, new Listing(1, number, id, source, 1, false, revisions, 1, 1, Owner.of(0)));
+    kept.put(revisions, stored.get(id));
   }
 
   /** Searches real listings, which are written to after each look at them. */
@@ -367,25 +353,16 @@ class SearchTest {
     BiConsumer<Plan, AnswerWriter> index =
         (plan, answer) -> {
           beforeLook.run();
-          var listings = new ListingsIndex(Schema.parse(INDEX.definition()));
-          stored.values().forEach(listings::add);
-          answer.write(listings.search(plan));
+          answer.write(look(plan));
           write.run();
         };
-    Function<String, ReadResult> find =
-        id -> stored.containsKey(id) ? new ReadResult.Found(stored.get(id)) : ReadResult.ABSENT;
-    return search(
-        body.replace('\'', '"'),
-        Duration.ofMillis(500),
-        index,
-        new Records(id -> vouched.test(id) ? find.apply(id) : ReadResult.UNCONFIRMED));
-  }
-
-  private Amendments amendments(Predicate<String> deleted, Executor indexing) {
-    var maps = new LocalCoordinator(Layout.example(12, 48, 3, 1), world::nowNanos);
-    SimNode router = world.boot(new Address("router", 1));
-    var fanOut = new FanOut(router, router.calls(), maps, Lane.CHEAP, 64);
-    return new Amendments(parts(router, maps, fanOut, Records.without(deleted)), INDEX, indexing);
+    Function<Wanted, ReadResult> find =
+        wanted -> {
+          Listing listing = kept.getOrDefault(wanted.seqNo(), stored.get(wanted.id()));
+          ReadResult found = listing == null ? ReadResult.ABSENT : new ReadResult.Found(listing);
+          return vouched.test(wanted.id()) ? found : ReadResult.UNCONFIRMED;
+        };
+    return search(body, Duration.ofMillis(500), index, new Records(find, () -> fetches++));
   }
 
   private static SearchService.Parts parts(
@@ -394,8 +371,13 @@ class SearchTest {
         router, maps, new SettledMap(router, maps), fanOut, records, null);
   }
 
-  private SearchResult search(Duration frameTime, Predicate<String> deleted) {
-    return search("{}", frameTime, SearchTest::manyMatches, Records.without(deleted)).join();
+  private SearchResult search(Duration frameTime) {
+    Function<Wanted, ReadResult> any =
+        wanted ->
+            new ReadResult.Found(
+                new Listing(
+                    1, 0, wanted.id(), "{}".getBytes(UTF_8), 1, false, 1, 1, 1, Owner.of(0)));
+    return search("{}", frameTime, SearchTest::manyMatches, new Records(any, () -> {})).join();
   }
 
   private CompletableFuture<SearchResult> search(
@@ -428,17 +410,7 @@ class SearchTest {
         fanOut.search(Job.inFull(Plan.of(Node.ALL, 0)), INDEX.id(), map, Scope.ALL, deadlineNanos);
     assertThat(world.runUntil(first::isDone, FanOut.LONGEST_WAIT)).isTrue();
     var parts = parts(router, maps, fanOut, records);
-    var request =
-        new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0)
-            .search(body.getBytes(UTF_8), Map.of());
-    var amendments = new Amendments(parts, INDEX, router);
-    long startNanos = router.nowNanos();
-    Function<SearchRequest, CompletableFuture<SearchResult>> plain =
-        each ->
-            new Search(parts, INDEX, each, 1, amendments, null, router)
-                .start(startNanos)
-                .thenApply(afterSearch);
-    var result = ExtraHits.search(parts, INDEX, request, amendments, plain, router);
+    var result = new Search(parts, INDEX, parse(body), 1, null, router).start(router.nowNanos());
     afterStart.accept(maps);
     assertThat(world.runUntil(result::isDone, Duration.ofSeconds(60))).isTrue();
     return result;
@@ -447,7 +419,7 @@ class SearchTest {
   private static void manyMatches(Plan plan, AnswerWriter answer) {
     List<Hit> hits =
         IntStream.range(0, plan.topN())
-            .mapToObj(rank -> new Hit(Integer.toString(rank), rank, 1, 0, 1, List.of()))
+            .mapToObj(rank -> new Hit(Integer.toString(rank), rank, 1, 1, 0, 1, List.of()))
             .toList();
     answer.write(new Partial(MATCHES, hits, List.of()));
   }
@@ -471,19 +443,17 @@ class SearchTest {
     public void close() {}
   }
 
-  private record Records(Function<String, ReadResult> find, Runnable beforeRead)
+  private record Records(Function<Wanted, ReadResult> find, Runnable onFetch)
       implements DocumentClient {
-    Records(Function<String, ReadResult> find) {
-      this(find, () -> {});
-    }
-
-    static Records without(Predicate<String> deleted) {
-      return new Records(
-          id ->
-              deleted.test(id)
-                  ? ReadResult.ABSENT
-                  : new ReadResult.Found(
-                      new Listing(1, 0, id, "{}".getBytes(UTF_8), 1, false, 1, 1, 1, Owner.of(0))));
+    @Override
+    public CompletableFuture<List<ReadResult>> fetch(
+        long indexId,
+        List<Wanted> versions,
+        Excerpt excerpt,
+        Duration timeout,
+        MemoryBudget.Claim payer) {
+      onFetch.run();
+      return completedFuture(versions.stream().map(find).toList());
     }
 
     @Override
@@ -493,8 +463,7 @@ class SearchTest {
         Excerpt excerpt,
         Duration timeout,
         MemoryBudget.Claim payer) {
-      beforeRead.run();
-      return completedFuture(ids.stream().map(find).toList());
+      throw new UnsupportedOperationException();
     }
 
     @Override

@@ -141,8 +141,13 @@ public final class Base extends Segment {
   }
 
   @Override
-  public long stamp(int slot) {
+  public long primaryTerm(int slot) {
     return row(slot, 2);
+  }
+
+  @Override
+  public long stamp(int slot) {
+    return Memory.i64(rows + (long) Contents.ROW_BYTES * size + (long) Long.BYTES * slot);
   }
 
   @Override

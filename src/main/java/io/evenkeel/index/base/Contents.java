@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * The table at the end of a base's file. Every {@code long} in it is where a section starts, or 0
  * if there is no such section.
  *
- * @param rows for each slot, four longs: its tie-break, its sequence number, its stamp, and the
- *     place of its id's entry above its role
+ * @param rows for each slot, four longs: its tie-break, its sequence number, its primary term, and
+ *     the place of its id's entry above its role. The stamps, which no search reads, follow the
+ *     rows
  */
 record Contents(
     int size,

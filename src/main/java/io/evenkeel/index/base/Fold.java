@@ -71,15 +71,16 @@ public record Fold(Base base, Seating seating) {
       idPlaces = name.equals(LuceneLayout.ID) ? writer.placesOfSoleKeywords() : idPlaces;
     }
     Map<Role, Integer> roles = new LinkedHashMap<>();
-    long[] rows = new long[4 * seating.size()];
+    long[] rows = new long[5 * seating.size()];
     for (int slot = 0; slot < seating.size(); slot++) {
       Segment from = seating.segment(slot);
       int at = seating.sourceSlot(slot);
       int role = roles.computeIfAbsent(from.roles().get(from.role(at)), _ -> roles.size());
       rows[4 * slot] = from.tieBreak(at);
       rows[4 * slot + 1] = from.seqNo(at);
-      rows[4 * slot + 2] = from.stamp(at);
+      rows[4 * slot + 2] = from.primaryTerm(at);
       rows[4 * slot + 3] = (long) idPlaces[slot] << 32 | role;
+      rows[4 * seating.size() + slot] = from.stamp(at);
       cancellation.check();
     }
     long rowsAt = out.section(MemorySegment.ofArray(rows));

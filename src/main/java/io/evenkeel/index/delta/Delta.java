@@ -34,7 +34,8 @@ public final class Delta {
   private static final int SEQ_NO = 1;
   private static final int STAMP = 2;
   private static final int ROLE = 3;
-  private static final int ROW = 4;
+  private static final int PRIMARY_TERM = 4;
+  private static final int ROW = 5;
 
   private final Map<String, GrowingTerms> terms = new HashMap<>();
   private final Map<String, GrowingNumbers> numbers = new HashMap<>();
@@ -68,6 +69,7 @@ public final class Delta {
     weight.add(0, 8L * (rows.length - rowsBefore));
     rows[ROW * slot + TIE_BREAK] = Hashes.tieBreak(listing.hash());
     rows[ROW * slot + SEQ_NO] = listing.seqNo();
+    rows[ROW * slot + PRIMARY_TERM] = listing.term();
     rows[ROW * slot + STAMP] = Identity.stamp(listing);
     rows[ROW * slot + ROLE] = placeOf(new Role(group, listing.owner()));
     add(slot, FieldTokens.exact(LuceneLayout.ID, listing.id()));
@@ -228,6 +230,11 @@ public final class Delta {
     @Override
     public long seqNo(int slot) {
       return rows[ROW * slot + SEQ_NO];
+    }
+
+    @Override
+    public long primaryTerm(int slot) {
+      return rows[ROW * slot + PRIMARY_TERM];
     }
 
     @Override

@@ -163,7 +163,14 @@ final class TopRows {
       BytesRef id = id(row, scratch.bytes);
       int owner = row.source.shown().owner(row.slot);
       out.hit(
-          row.score, row.tieBreak, owner, segment.seqNo(row.slot), id.bytes, id.offset, id.length);
+          row.score,
+          row.tieBreak,
+          owner,
+          segment.seqNo(row.slot),
+          segment.primaryTerm(row.slot),
+          id.bytes,
+          id.offset,
+          id.length);
       row.forgetValues();
     }
     if (spare != null) {

@@ -18,6 +18,7 @@ public final class Identity {
         .putByteArray(Objects.requireNonNull(listing.source()))
         .putString(listing.id())
         .putLong(listing.seqNo())
+        .putLong(listing.term())
         .putInt(listing.mappingVersion())
         .putInt(listing.owner().server())
         .putInt(listing.owner().previous())

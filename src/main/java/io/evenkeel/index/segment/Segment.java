@@ -47,6 +47,8 @@ public abstract class Segment {
 
   public abstract long seqNo(int slot);
 
+  public abstract long primaryTerm(int slot);
+
   /** See {@link Identity#stamp}. */
   public abstract long stamp(int slot);
 

@@ -92,7 +92,14 @@ public final class AnswerWriter implements AutoCloseable {
    * {@link Hit}, with the id as UTF-8. The score is ignored unless the plan is scored.
    */
   public void hit(
-      float score, long tieHash, int owner, long seqNo, byte[] id, int idOffset, int idLength) {
+      float score,
+      long tieHash,
+      int owner,
+      long seqNo,
+      long term,
+      byte[] id,
+      int idOffset,
+      int idLength) {
     boolean byScore = plan.sort().isEmpty();
     if (byScore) {
       Packing.writeScore(piece, plan.scored() ? score : Float.NaN);
@@ -103,6 +110,7 @@ public final class AnswerWriter implements AutoCloseable {
     piece.clear();
     piece.writeUnsigned(owner);
     piece.writeUnsigned(seqNo);
+    piece.writeUnsigned(term);
     if (plan.scored() && !byScore) {
       Packing.writeScore(piece, score);
     }
@@ -186,7 +194,7 @@ public final class AnswerWriter implements AutoCloseable {
       }
     }
     byte[] id = hit.id().getBytes(UTF_8);
-    hit(hit.score(), hit.hash(), hit.server(), hit.seqNo(), id, 0, id.length);
+    hit(hit.score(), hit.hash(), hit.server(), hit.seqNo(), hit.term(), id, 0, id.length);
   }
 
   public void write(AggPartial result) {

@@ -9,12 +9,14 @@ import java.util.List;
  * One matching listing.
  *
  * @param hash the id's {@code Hashes.tieBreak}
- * @param seqNo the version of the listing that was indexed
+ * @param seqNo that of the version that was searched
+ * @param term that version's. A group can use a sequence number again, but not in the same term
  * @param server the owner of the listing's share
  * @param score NaN unless the plan is scored
  * @param sort one value per sort key of the plan
  */
-public record Hit(String id, long hash, long seqNo, int server, float score, List<SortValue> sort) {
+public record Hit(
+    String id, long hash, long seqNo, long term, int server, float score, List<SortValue> sort) {
   /** The higher of two scores, where NaN stands for none. */
   public static float better(float score, float other) {
     return score >= other || Float.isNaN(other) ? score : other;

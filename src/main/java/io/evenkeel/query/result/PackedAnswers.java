@@ -63,8 +63,9 @@ public record PackedAnswers(byte[] bytes, Glossary glossary) {
     in.readCount(1);
     int owner = (int) in.readUnsigned();
     long seqNo = in.readUnsigned();
+    long term = in.readUnsigned();
     score = plan.scored() && !byScore ? Packing.readScore(in) : score;
-    return new Hit(id, tieHash, seqNo, owner, score, List.of(values));
+    return new Hit(id, tieHash, seqNo, term, owner, score, List.of(values));
   }
 
   private List<AggPartial> readResults(ByteReader in) {

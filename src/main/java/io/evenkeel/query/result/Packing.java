@@ -14,7 +14,7 @@ import org.apache.lucene.util.NumericUtils;
  *
  * <pre>
  * answer  = [FAILED status [type] [reason]] | [(ALL | MORE) total [hit*] results]
- * hit     = [key] [owner seqNo score?]      the score is here only if the key lacks it
+ * hit     = [key] [owner seqNo term score?] the score is here only if the key lacks it
  * key     = (score | value*) tieHash id     fixed widths, and the id's UTF-8 to the end
  * results = result* END                     one for each aggregation, or none
  * result  = TERMS buckets otherCount errorBound (number count results?)*

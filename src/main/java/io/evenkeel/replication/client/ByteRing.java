@@ -57,11 +57,6 @@ final class ByteRing {
     return end - address > capacity - capacity / 4;
   }
 
-  /** The entry must not be {@linkplain #isOld old}. */
-  void replaceFirstLong(long address, long value) {
-    ByteBuffer.wrap(chunks[chunkOf(address)]).putLong(offsetOf(address), value);
-  }
-
   /** An entry that is too large is left out, and any earlier one with its hash stays. */
   void put(long hash, ByteBuffer entry) {
     int length = entry.remaining();

@@ -2,8 +2,7 @@ package io.evenkeel.replication.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.evenkeel.replication.ClientMessage.Finding;
-import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.Wanted;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
@@ -11,19 +10,11 @@ import io.evenkeel.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The listings that a router has fetched lately, each as the excerpt last asked for. None is shown
- * until a member has confirmed, for that very read, that it is unchanged. So the cache saves a disk
- * read and the bytes, not the check. Confined to one thread.
+ * The hits that a router has shown lately: one version of each id, as the excerpt last asked for. A
+ * version never changes, so a search that finds it again asks nobody. Confined to one thread.
  */
 final class ListingCache {
   private static final Codec<Listing> LISTINGS = Codec.of(Listing.class);
-
-  /**
-   * A listing, and the group's epoch and commit at which it was last known to be the newest.
-   *
-   * @param address where it is in the ring
-   */
-  record Kept(ReadResult.Found found, long epoch, long position, long address) {}
 
   private final ByteRing ring;
   private final ByteWriter entry = new ByteWriter();
@@ -32,49 +23,34 @@ final class ListingCache {
     ring = new ByteRing(bytes);
   }
 
-  @Nullable Kept find(long indexId, String id, long hash, long excerptNumber) {
-    long address = ring.find(hash);
+  @Nullable Listing find(long indexId, Wanted wanted, long hash, long excerptNumber) {
+    long address = wanted.namesAVersion() ? ring.find(hash ^ indexId) : ByteRing.NOWHERE;
     if (address == ByteRing.NOWHERE) {
       return null;
     }
     ByteReader in = ring.read(address);
-    long position = in.readLong();
-    long epoch = in.readUnsigned();
     if (in.readUnsigned() != excerptNumber) {
       return null;
     }
     Listing listing = LISTINGS.read(in);
-    return listing.indexId() == indexId && listing.id().equals(id)
-        ? new Kept(new ReadResult.Found(listing), epoch, position, address)
-        : null;
-  }
-
-  /** Learns from a finding, and returns the result that it stands for. */
-  ReadResult resolve(long excerptNumber, @Nullable Kept offered, Finding finding) {
-    ReadResult result = finding.result();
-    if (result instanceof ReadResult.Found found) {
-      put(found.listing(), excerptNumber, finding);
-    }
-    if (result != null) {
-      return result;
+    if (listing.indexId() != indexId
+        || !listing.id().equals(wanted.id())
+        || !listing.isVersion(wanted.term(), wanted.seqNo())) {
+      return null;
     }
     // A listing that is still in use is written again before the ring comes round to it.
-    if (ring.isOld(requireNonNull(offered).address)) {
-      put(offered.found.listing(), excerptNumber, finding);
-    } else if (finding.position() > offered.position) {
-      ring.replaceFirstLong(offered.address, finding.position());
+    if (ring.isOld(address)) {
+      put(listing, excerptNumber);
     }
-    return offered.found;
+    return listing;
   }
 
-  private void put(Listing listing, long excerptNumber, Finding finding) {
+  void put(Listing listing, long excerptNumber) {
     if (requireNonNull(listing.source()).length < ByteRing.LARGEST_ENTRY) {
       entry.clear();
-      entry.writeLong(finding.position());
-      entry.writeUnsigned(finding.epoch());
       entry.writeUnsigned(excerptNumber);
       LISTINGS.write(entry, listing);
-      ring.put(listing.hash(), entry.view());
+      ring.put(listing.hash() ^ listing.indexId(), entry.view());
     }
   }
 }

@@ -3,14 +3,13 @@ package io.evenkeel.replication.client;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.replication.ClientMessage.Wanted;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.Wanted;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -28,26 +27,20 @@ final class PendingRead {
   static final class Lookup {
     final PendingRead read;
     final int slot;
-    final String id;
+    final Wanted wanted;
     final long hash;
     final int group;
-    ListingCache.@Nullable Kept kept;
     boolean asked;
-    long gatheredBytes;
     int tries;
     int lastServer = -1;
     long dueNanos;
 
-    private Lookup(PendingRead read, int slot, String id, ClusterMap map) {
+    private Lookup(PendingRead read, int slot, Wanted wanted, ClusterMap map) {
       this.read = read;
       this.slot = slot;
-      this.id = id;
-      hash = Hashes.of(id);
+      this.wanted = wanted;
+      hash = Hashes.of(wanted.id());
       group = ClusterMap.groupIndex(hash, map.groups().size());
-    }
-
-    Wanted wanted() {
-      return kept == null ? new Wanted(id, 0, 0) : new Wanted(id, kept.epoch(), kept.position());
     }
 
     boolean open() {
@@ -61,7 +54,6 @@ final class PendingRead {
   final long deadlineNanos;
   final MemoryBudget.Claim payer;
 
-  private final List<Lookup> lookups;
   private final Queue<Lookup> unasked;
   private final ReadResult[] results;
   private int unanswered;
@@ -75,7 +67,7 @@ final class PendingRead {
   PendingRead(
       ClusterMap map,
       long indexId,
-      List<String> ids,
+      List<Wanted> ids,
       Excerpts.Known excerpt,
       long deadlineNanos,
       MemoryBudget.Claim payer) {
@@ -86,11 +78,10 @@ final class PendingRead {
     unanswered = ids.size();
     results = new ReadResult[unanswered];
     Arrays.fill(results, ReadResult.UNCONFIRMED);
-    lookups = new ArrayList<>(unanswered);
-    for (String id : ids) {
-      lookups.add(new Lookup(this, lookups.size(), id, map));
+    unasked = new ArrayDeque<>(unanswered);
+    for (Wanted id : ids) {
+      unasked.add(new Lookup(this, unasked.size(), id, map));
     }
-    unasked = new ArrayDeque<>(lookups);
   }
 
   /** Whether its messages keep off the urgent connection. */
@@ -117,7 +108,7 @@ final class PendingRead {
       unasked.remove();
     }
     long expected = excerpt.likelyBytes(asked + 1);
-    askedInRound = asked == 0 ? 0 : askedInRound;
+    askedInRound = hasEndedARound() ? 0 : askedInRound;
     if (unasked.isEmpty()
         || askedInRound == IDS_PER_ROUND
         || (asked > 0 && !requireNonNull(place).mayExpect(expected))) {
@@ -143,11 +134,9 @@ final class PendingRead {
     lookup.asked = false;
   }
 
-  /** Holds a cached listing until a member confirms it. */
-  void keep(Lookup lookup, ListingCache.Kept kept) {
-    lookup.kept = kept;
-    long beyondLikely = bytesOf(kept.found()) - excerpt.likelyBytes(1);
-    gather(lookup, Math.max(0, beyondLikely));
+  /** Whether a full round has been asked for and answered. */
+  boolean hasEndedARound() {
+    return asked == 0 && askedInRound == IDS_PER_ROUND;
   }
 
   void accept(Lookup lookup, ReadResult result) {
@@ -157,7 +146,8 @@ final class PendingRead {
     if (result instanceof ReadResult.Found) {
       excerpt.saw(bytesOf(result));
     }
-    gather(lookup, bytesOf(result));
+    bytes += bytesOf(result);
+    charge(bytes);
     if (unanswered == 0) {
       finish();
     }
@@ -165,12 +155,6 @@ final class PendingRead {
 
   private static long bytesOf(ReadResult result) {
     return result instanceof ReadResult.Found(Listing listing) ? listing.bytes() : 0;
-  }
-
-  private void gather(Lookup lookup, long itsBytes) {
-    bytes += itsBytes - lookup.gatheredBytes;
-    lookup.gatheredBytes = itsBytes;
-    charge(bytes);
   }
 
   private void charge(long atLeast) {
@@ -207,6 +191,5 @@ final class PendingRead {
     if (place != null) {
       place.leave();
     }
-    lookups.forEach(lookup -> lookup.kept = null);
   }
 }

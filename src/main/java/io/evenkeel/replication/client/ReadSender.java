@@ -4,18 +4,18 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.replication.ClientMessage;
-import io.evenkeel.replication.ClientMessage.Finding;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ReadReply;
-import io.evenkeel.replication.ClientMessage.Wanted;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.Wanted;
 import io.evenkeel.replication.client.PendingRead.Lookup;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Lateness;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.WatchedClock;
+import io.evenkeel.store.Listing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -134,7 +134,7 @@ final class ReadSender {
       reads.add(read);
       room.enqueue(read);
     }
-    startThoseThatFit(map, new ArrayList<>());
+    startThoseThatFit(map);
     flush(map);
     if (!sweeping) {
       sweeping = true;
@@ -142,26 +142,30 @@ final class ReadSender {
     }
   }
 
-  private void startThoseThatFit(ClusterMap map, List<Lookup> cached) {
-    room.admit().forEach(read -> ask(map, read, cached));
-    for (Lookup lookup : cached) {
-      if (lookup.open()) {
+  private void startThoseThatFit(ClusterMap map) {
+    room.admit().forEach(read -> ask(map, read));
+  }
+
+  /** Asks for what the read has room for, and the cache lacks. */
+  private void ask(ClusterMap map, PendingRead read) {
+    for (Lookup lookup; (lookup = read.nextToAsk()) != null; ) {
+      Listing cached = cache.find(read.indexId, lookup.wanted, lookup.hash, read.excerpt.number);
+      if (cached == null) {
         route(map, lookup);
+      } else {
+        read.accept(lookup, new ReadResult.Found(cached));
+        if (read.hasEndedARound()) {
+          loop.execute(() -> goOn(read));
+          return;
+        }
       }
     }
   }
 
-  /** Asks for what the read has room for. Leaves the cached ids to the caller, to route last. */
-  private void ask(ClusterMap map, PendingRead read, List<Lookup> cached) {
-    for (Lookup lookup; (lookup = read.nextToAsk()) != null; ) {
-      var kept = cache.find(read.indexId, lookup.id, lookup.hash, read.excerpt.number);
-      if (kept == null) {
-        route(map, lookup);
-      } else {
-        read.keep(lookup, kept);
-        cached.add(lookup);
-      }
-    }
+  private void goOn(PendingRead read) {
+    ClusterMap map = maps.current();
+    ask(map, read);
+    flush(map);
   }
 
   private void route(ClusterMap map, Lookup lookup) {
@@ -178,17 +182,9 @@ final class ReadSender {
 
   /**
    * The leader first, which never waits for a write and keeps the listing in its page cache; then
-   * each member in turn. A cached listing needs no disk, so it rides with any member's message.
+   * each member in turn.
    */
   private int choose(ClusterMap map, Group group, Lookup lookup) {
-    if (lookup.tries == 0 && lookup.kept != null) {
-      for (var replica : group.inSync()) {
-        if (outbox.containsKey(destination(replica.server(), lookup.read))
-            && promising(map, group, replica.server())) {
-          return replica.server();
-        }
-      }
-    }
     if (lookup.tries == 0 && promising(map, group, group.leader())) {
       return group.leader();
     }
@@ -221,7 +217,7 @@ final class ReadSender {
 
   private void send(ClusterMap map, Destination to, List<Lookup> lookups) {
     var ids = new ArrayList<Wanted>(lookups.size());
-    lookups.forEach(lookup -> ids.add(lookup.wanted()));
+    lookups.forEach(lookup -> ids.add(lookup.wanted));
     sent.put(nextNumber, new Sent(to, watched.nowNanos(), lookups));
     lateness.budget().earn(WEIGHT);
     long mostBytes = to.excerpt.likelyBytes(ids.size());
@@ -252,19 +248,20 @@ final class ReadSender {
     ClusterMap map = maps.current();
     for (int i = 0; i < message.lookups.size(); i++) {
       Lookup lookup = message.lookups.get(i);
-      Finding finding = reply.findings().get(message.held() ? message.places.get(i) : i);
+      ReadResult finding = reply.findings().get(message.held() ? message.places.get(i) : i);
       if (lookup.open() && finding != null) {
-        ReadResult result = cache.resolve(lookup.read.excerpt.number, lookup.kept, finding);
-        answer(map, lookup, message.to.server, result);
+        if (finding instanceof ReadResult.Found(Listing listing) && lookup.wanted.namesAVersion()) {
+          cache.put(listing, lookup.read.excerpt.number);
+        }
+        answer(map, lookup, message.to.server, finding);
       } else if (lookup.open()
           && lookup.lastServer == message.to.server
           && !reply.held().contains(i)) {
         lookup.read.askAgain(lookup);
       }
     }
-    var cached = new ArrayList<Lookup>();
-    message.lookups.forEach(lookup -> ask(map, lookup.read, cached));
-    startThoseThatFit(map, cached);
+    message.lookups.forEach(lookup -> ask(map, lookup.read));
+    startThoseThatFit(map);
     flush(map);
   }
 
@@ -324,7 +321,7 @@ final class ReadSender {
       }
     }
     postponed.removeIf(lookup -> !lookup.open() || now >= lookup.dueNanos);
-    startThoseThatFit(map, new ArrayList<>());
+    startThoseThatFit(map);
     flush(map);
     sweeping = !reads.isEmpty();
     if (sweeping) {

@@ -10,6 +10,7 @@ import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.ScanPage;
+import io.evenkeel.replication.Wanted;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
@@ -177,6 +178,16 @@ public final class RemoteDocuments implements DocumentClient {
   public CompletableFuture<List<ReadResult>> read(
       long indexId,
       List<String> ids,
+      Excerpt excerpt,
+      Duration timeout,
+      MemoryBudget.@Nullable Claim payer) {
+    return fetch(indexId, ids.stream().map(Wanted::newest).toList(), excerpt, timeout, payer);
+  }
+
+  @Override
+  public CompletableFuture<List<ReadResult>> fetch(
+      long indexId,
+      List<Wanted> ids,
       Excerpt excerpt,
       Duration timeout,
       MemoryBudget.@Nullable Claim payer) {

@@ -1,17 +1,15 @@
 package io.evenkeel.replication.reads;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.replication.ClientMessage.Finding;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ReadReply;
-import io.evenkeel.replication.ClientMessage.Wanted;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.Wanted;
 import io.evenkeel.replication.member.Clearance;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Standing;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Futures;
-import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.wire.Hashes;
@@ -28,18 +26,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers one message's reads by id: from memory where the router's listing is current, then from
- * the store, and last, for ids with a write of unknown fate, after a poll of the other members. An
- * edit that some index may lack follows in a second reply, so that it holds up no other id. It
- * passes from thread to thread, and is on one at a time.
+ * Answers one message's reads by id. A version that is asked for by name needs no lease. Any other
+ * read, or one of a version that is gone, gets the newest: from the store, and for ids with a write
+ * of unknown fate, after a poll of the other members. An edit that some index may lack follows in a
+ * second reply, so that it holds up no other id. It passes from thread to thread, and is on one at
+ * a time.
  */
 final class IdReads {
   private static final Logger LOG = LoggerFactory.getLogger(IdReads.class);
 
   /** What was read, and the position that must be cleared before it is shown. */
-  private record Held(Finding finding, Clearance clearance, long position) {
-    CompletableFuture<Finding> await() {
-      return clearance.await(position).thenApply(ok -> ok ? finding : Finding.UNCONFIRMED);
+  private record Held(ReadResult finding, Clearance clearance, long position) {
+    CompletableFuture<ReadResult> await() {
+      return clearance.await(position).thenApply(ok -> ok ? finding : ReadResult.UNCONFIRMED);
     }
   }
 
@@ -47,7 +46,7 @@ final class IdReads {
   private final Host host;
   private final Address from;
   private final ReadIds request;
-  private final @Nullable Finding[] findings;
+  private final @Nullable ReadResult[] findings;
   private final Map<Integer, Held> held = new TreeMap<>();
   private long bytes;
 
@@ -56,47 +55,17 @@ final class IdReads {
     this.host = host;
     this.from = from;
     this.request = request;
-    findings = new Finding[request.ids().size()];
+    findings = new ReadResult[request.ids().size()];
   }
 
   void start() {
     ClusterMap map = host.map;
-    boolean readable = map.laidOut() && !map.hasDeleted(request.indexId());
-    boolean complete = true;
-    for (int i = 0; i < findings.length; i++) {
-      findings[i] = readable ? recall(map, request.ids().get(i)) : Finding.UNCONFIRMED;
-      complete &= findings[i] != null;
-    }
-    if (complete) {
-      reply();
-    } else {
+    if (map.laidOut() && !map.hasDeleted(request.indexId())) {
       reads.queue(request.bulky(), () -> readRest(Map.of()));
+    } else {
+      Arrays.fill(findings, ReadResult.UNCONFIRMED);
+      reply();
     }
-  }
-
-  /**
-   * Confirms the router's listing from memory, or returns null. Every write that anyone has seen is
-   * in this log. Positions are compared only within an epoch, since giving up a disk can reuse
-   * them.
-   */
-  private @Nullable Finding recall(ClusterMap map, Wanted wanted) {
-    if (wanted.epoch() == 0) {
-      return null;
-    }
-    long hash = Hashes.of(wanted.id());
-    int group = map.groupOf(hash).id();
-    Standing before = reads.standing(group);
-    if (before == null) {
-      return Finding.UNCONFIRMED;
-    }
-    GroupLog log = before.log();
-    long committed = log.committed();
-    boolean current =
-        wanted.epoch() == before.epoch()
-            && log.state().marks().has(request.indexId())
-            && log.uneditedAfter(wanted.position(), hash)
-            && reads.confirmed(group, before);
-    return current ? new Finding(null, before.epoch(), committed) : null;
   }
 
   /** Reads the ids that have no finding yet. The polls say, by group, whether each settled. */
@@ -129,15 +98,23 @@ final class IdReads {
   }
 
   /** Returns null if the id is held, or if its group is added to those that need a poll first. */
-  private @Nullable Finding read(
+  private @Nullable ReadResult read(
       int place, Map<Integer, CompletableFuture<Boolean>> polls, Set<Integer> doubted) {
-    String id = request.ids().get(place).id();
+    Wanted wanted = request.ids().get(place);
+    String id = wanted.id();
     long hash = Hashes.of(id);
     int group = host.map.groupOf(hash).id();
     Standing before = reads.standing(group);
     CompletableFuture<Boolean> poll = polls.get(group);
     if (before == null || (poll != null && !poll.join())) {
-      return Finding.UNCONFIRMED;
+      return ReadResult.UNCONFIRMED;
+    }
+    Listing version =
+        wanted.namesAVersion()
+            ? before.log().version(request.indexId(), hash, id, wanted.term(), wanted.seqNo())
+            : null;
+    if (version != null) {
+      return resultOf(version);
     }
     long committed = before.log().committed();
     if (poll == null && before.doubts(id, committed)) {
@@ -146,9 +123,9 @@ final class IdReads {
     }
     Listing listing = before.log().listingAt(committed, request.indexId(), hash, id);
     if (!before.witnesses().mayShow(hash) || !reads.confirmed(group, before)) {
-      return Finding.UNCONFIRMED;
+      return ReadResult.UNCONFIRMED;
     }
-    var finding = new Finding(resultOf(listing), before.epoch(), committed);
+    ReadResult finding = resultOf(listing);
     // The store can have got ahead of the commit that was read.
     long awaited = before.log().overwrites().awaited(hash, before.log().committed());
     if (awaited == 0) {
@@ -175,14 +152,14 @@ final class IdReads {
   }
 
   private void replyWhenCleared() {
-    List<@Nullable Finding> rest = Arrays.asList(new Finding[findings.length]);
+    List<@Nullable ReadResult> rest = Arrays.asList(new ReadResult[findings.length]);
     var waits = new ArrayList<CompletableFuture<Void>>();
     held.forEach((place, each) -> waits.add(each.await().thenAccept(it -> rest.set(place, it))));
     var _ =
         Futures.all(waits).thenRun(() -> send(ReadReply.sequel(request.number()), rest, List.of()));
   }
 
-  private void send(long number, List<@Nullable Finding> all, List<Integer> toFollow) {
+  private void send(long number, List<@Nullable ReadResult> all, List<Integer> toFollow) {
     host.parts
         .network()
         .send(from, new ReadReply(number, host.map.version(), all, toFollow, request.bulky()));

@@ -272,6 +272,7 @@ public final class Replication implements ShareGuard, Mover {
   private void tick() {
     boolean quiet = groups.tick() && parts.headroom().part() == 1;
     admissions.tick();
+    host.store.replaced.tick(host.now(), Timing.REPLACED_LIFE);
     refreshes.check();
     Duration pause = quiet ? Timing.QUIET_TICK : Timing.TICK;
     long dueNanos = loop.nowNanos() + pause.toNanos();

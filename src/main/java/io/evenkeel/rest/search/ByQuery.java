@@ -43,9 +43,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code _delete_by_query}, {@code _update_by_query} or {@code _reindex}. It pages through the
- * matches in order of id, and fetches each page while it writes the last. A hit is the current
- * version of a listing that still matches, and a delete or update holds only for that version, so
- * no edit made since is ever undone. A delete also spares what was written since the request came.
+ * matches in order of id, and fetches each page while it writes the last. A hit is the version of a
+ * listing that matched, and a delete or update holds only for that version, so no edit made since
+ * is ever undone. A delete also spares what was written since the request came.
  */
 public final class ByQuery implements Operation {
   /** The pauses before whatever met an overload is tried again. */

@@ -123,6 +123,7 @@ public final class DressRehearsal {
                           null,
                           null,
                           parser -> parser.search(body.getBytes(UTF_8), Map.of()),
+                          searcher.service().nowNanos(),
                           Runnable::run))
               .exceptionally(_ -> null)
               .join();

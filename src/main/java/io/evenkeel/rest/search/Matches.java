@@ -110,9 +110,10 @@ record Matches(
   }
 
   private SearchResult searchLatest(byte[] bytes, @Nullable Statistics fixed) {
+    long startNanos = searcher.service().nowNanos();
     for (int tries = 1; ; tries++) {
       OpenIndex known = searcher.indexes().reopen(index);
-      CompletableFuture<SearchResult> found = search(known, bytes, fixed);
+      CompletableFuture<SearchResult> found = search(known, bytes, fixed, startNanos);
       Throwable failure = found.handle((_, thrown) -> thrown).join();
       // If this router lacked a change to the mapping, the servers' replies have made it catch up.
       boolean current = tries > 1 || searcher.indexes().isCurrent(known);
@@ -123,13 +124,14 @@ record Matches(
   }
 
   private CompletableFuture<SearchResult> search(
-      OpenIndex asKnown, byte[] bytes, @Nullable Statistics fixed) {
+      OpenIndex asKnown, byte[] bytes, @Nullable Statistics fixed, long startNanos) {
     return searcher.search(
         asKnown,
         nowMillis,
         fixed,
         null,
         parser -> parser.withAliases(aliases).search(bytes, parameters),
+        startNanos,
         Runnable::run);
   }
 }

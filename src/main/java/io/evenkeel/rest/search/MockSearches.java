@@ -102,7 +102,8 @@ public final class MockSearches {
     var page = new ArrayList<SearchResult.Shown>();
     for (int i = 0; i < search.size(); i++) {
       var listing = new Listing(0, 0, "job-" + i, source, 1, false, 1, 1, 1, Owner.of(0));
-      var hit = new Hit(listing.id(), 0, 1, 0, sort.isEmpty() ? 9.7f / (i + 1) : Float.NaN, sort);
+      var hit =
+          new Hit(listing.id(), 0, 1, 1, 0, sort.isEmpty() ? 9.7f / (i + 1) : Float.NaN, sort);
       page.add(new SearchResult.Shown(hit, listing, false));
     }
     List<AggPartial> facets = search.plan().aggs().stream().map(MockSearches::facet).toList();

@@ -2,7 +2,6 @@ package io.evenkeel.rest.search;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.evenkeel.index.Recheck;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.Indexes;
@@ -13,7 +12,6 @@ import io.evenkeel.search.SearchResult;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Codec;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -63,7 +61,7 @@ record NewerListings(
     CompletableFuture<?> known = shown <= heard ? completedFuture(null) : coordination.latest();
     return known.thenApplyAsync(
         _ -> {
-          if (!holdsUnder(indexes.reopen(planned), result)) {
+          if (!holdsUnder(indexes.reopen(planned))) {
             throw new Misjudged(planned.name());
           }
           return result;
@@ -82,16 +80,7 @@ record NewerListings(
     return version;
   }
 
-  private boolean holdsUnder(OpenIndex newest, SearchResult result) {
-    if (!Arrays.equals(PLANS.encode(reading.apply(planned)), PLANS.encode(reading.apply(newest)))) {
-      return false;
-    }
-    // An edited hit, always whole, was checked without what a new field copies to an older one.
-    Plan plan = result.request().plan().withAfter(List.of());
-    return result.page().stream()
-        .filter(SearchResult.Shown::whole)
-        .map(SearchResult.Shown::listing)
-        .filter(listing -> listing.mappingVersion() > planned.info().mappingVersion())
-        .allMatch(listing -> Recheck.hit(newest.schema(), plan, listing) != null);
+  private boolean holdsUnder(OpenIndex newest) {
+    return Arrays.equals(PLANS.encode(reading.apply(planned)), PLANS.encode(reading.apply(newest)));
   }
 }

@@ -62,19 +62,21 @@ public record Searcher(
     boolean partialAllowed = params.flag("allow_partial_search_results", true);
     Set<Integer> only = onlyServers(params, coordination.map());
     var expression = IndexExpression.of(params);
+    long startNanos = service.nowNanos();
     Function<List<OpenIndex>, CompletableFuture<Answer>> run =
         selected ->
             switch (selected.size()) {
               case 0 -> completedFuture(withoutIndex(parse));
               case 1 ->
-                  search(selected.getFirst(), clock.millis(), null, only, parse, caller)
+                  search(selected.getFirst(), clock.millis(), null, only, parse, startNanos, caller)
                       .thenApply(
                           result -> {
                             requireAnAnswer(List.of(result));
                             return answer(selected.getFirst(), result, partialAllowed);
                           });
               default ->
-                  Futures.attempt(() -> searchEach(selected, only, parse, caller, partialAllowed));
+                  Futures.attempt(
+                      () -> searchEach(selected, only, parse, startNanos, caller, partialAllowed));
             };
     return searchLatest(expression, run, 1);
   }
@@ -116,6 +118,7 @@ public record Searcher(
       List<OpenIndex> selected,
       @Nullable Set<Integer> only,
       Function<SearchParser, SearchRequest> parse,
+      long startNanos,
       Executor caller,
       boolean partialAllowed) {
     long nowMillis = clock.millis();
@@ -135,6 +138,7 @@ public record Searcher(
                                     pinned == null ? null : pinned.statistics().get(i),
                                     only,
                                     deeper,
+                                    startNanos,
                                     caller))
                         .toList())
                 .thenApply(
@@ -195,6 +199,7 @@ public record Searcher(
       @Nullable Statistics fixed,
       @Nullable Set<Integer> only,
       Function<SearchParser, SearchRequest> parse,
+      long startNanos,
       Executor caller) {
     var newer =
         new NewerListings(
@@ -203,7 +208,7 @@ public record Searcher(
             index,
             mapped -> on(mapped, nowMillis, parse).apply(new NoStatistics()).plan());
     return service
-        .search(index.info(), on(index, nowMillis, parse), fixed, only, caller, payer)
+        .search(index.info(), on(index, nowMillis, parse), fixed, only, startNanos, caller, payer)
         .thenCompose(result -> newer.check(result, caller));
   }
 
@@ -260,6 +265,7 @@ public record Searcher(
             null,
             null,
             parser -> parser.count(new byte[0], Map.of()),
+            service.nowNanos(),
             Runnable::run)
         .thenApply(result -> answer(index, result, false).total());
   }

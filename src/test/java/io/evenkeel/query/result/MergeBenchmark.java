@@ -119,6 +119,7 @@ public final class MergeBenchmark {
         "job-" + random.nextInt(10_000_000),
         random.nextLong(),
         random.nextInt(100_000),
+        1,
         server,
         plan.scored() ? random.nextFloat() : Float.NaN,
         plan.sort().stream().map(_ -> SortValue.of(random.nextLong())).toList());

@@ -153,7 +153,7 @@ class PackedAnswersTest {
   }
 
   private static Hit hit(String id, float score) {
-    return new Hit(id, 0, 1, 0, score, List.of());
+    return new Hit(id, 0, 1, 1, 0, score, List.of());
   }
 
   private static Plan plan(Random random) {
@@ -176,6 +176,7 @@ class PackedAnswersTest {
                     new Hit(
                         TEXTS.get(random.nextInt(TEXTS.size())) + random.nextLong(),
                         random.nextInt(3) - 1,
+                        random.nextLong(1L << 40),
                         random.nextLong(1L << 40),
                         random.nextInt(2000),
                         plan.scored() ? random.nextInt(4) - 1.5f : Float.NaN,

@@ -48,7 +48,7 @@ record StandInKernel(int self, Scheduler scheduler, Preload preload, RandomGener
         }
         byte[] id = Job.id(number).getBytes(UTF_8);
         answer.hit(
-            (float) (1 / rank), (long) (1e9 * rank), share.owner(), number, id, 0, id.length);
+            (float) (1 / rank), (long) (1e9 * rank), share.owner(), number, 1, id, 0, id.length);
         answer.total(1_000L * shares.size());
         hits++;
       }

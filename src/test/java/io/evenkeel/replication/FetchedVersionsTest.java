@@ -1,0 +1,149 @@
+package io.evenkeel.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.replication.ClientMessage.ReadIds;
+import io.evenkeel.replication.PeerMessage.Progress;
+import io.evenkeel.store.Excerpt;
+import io.evenkeel.store.Listing;
+import io.evenkeel.wire.Codec;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A router gets the very version that a search found, from its cache or from any member. */
+class FetchedVersionsTest {
+  private final Rig rig = new Rig();
+  private final Wanted one = put("one");
+  private int asked;
+
+  record FirstBytes(int count) implements Excerpt {
+    @Override
+    public byte[] apply(byte[] source) {
+      return Arrays.copyOf(source, count);
+    }
+  }
+
+  @BeforeEach
+  void countReads() {
+    Codec.accept(FirstBytes.class);
+    rig.world.filter((_, _, message) -> message instanceof ReadIds && ++asked < 0);
+  }
+
+  private Wanted put(String text) {
+    WriteResult.Written written = rig.put("a", text);
+    return new Wanted("a", written.term(), written.seqNo());
+  }
+
+  private String fetch(Wanted version, Excerpt excerpt) {
+    var read =
+        rig.router.fetch(rig.indexId(), List.of(version), excerpt, Duration.ofMillis(300), null);
+    return Rig.text(rig.await(read).getFirst());
+  }
+
+  private String fetch(Wanted version) {
+    return fetch(version, Excerpt.WHOLE);
+  }
+
+  @Test
+  void aVersionIsAskedForOnce() {
+    assertThat(List.of(fetch(one), fetch(one), fetch(one))).containsOnly("one");
+    assertThat(asked).isOne();
+  }
+
+  @Test
+  void aPageOfManyRoundsComesWholeFromTheCacheAndTheMembers() {
+    List<String> ids = rig.load("id", 1500);
+    List<Wanted> versions = ids.stream().map(id -> versionOf(rig.stored(0, id))).toList();
+    for (int size : List.of(900, 1500, 1500)) {
+      asked = 0;
+      var read =
+          rig.router.fetch(
+              rig.indexId(), versions.subList(0, size), Excerpt.WHOLE, Duration.ofSeconds(1), null);
+      assertThat(rig.await(read))
+          .map(Rig::text)
+          .isEqualTo(ids.stream().limit(size).map(id -> id.repeat(20)).toList());
+    }
+    assertThat(asked).as("a few share a place in the cache").isLessThan(5);
+  }
+
+  private static Wanted versionOf(Listing listing) {
+    return new Wanted(listing.id(), listing.term(), listing.seqNo());
+  }
+
+  @Test
+  void aCachedVersionStandsInForNoOtherNorForAGet() {
+    fetch(one);
+    Wanted two = put("two");
+    assertThat(rig.get("a")).isEqualTo("two");
+    assertThat(fetch(new Wanted("a", one.term() + 1, one.seqNo()))).isEqualTo("two");
+    assertThat(fetch(two)).isEqualTo("two");
+    assertThat(fetch(one)).isEqualTo("one");
+  }
+
+  @Test
+  void anExcerptIsCutByTheServerAndNeverStandsInForAnother() {
+    var start = new FirstBytes(2);
+    assertThat(
+            List.of(
+                fetch(one, start), fetch(one, start), fetch(one, new FirstBytes(1)), fetch(one)))
+        .containsExactly("on", "on", "o", "one");
+    assertThat(asked).isEqualTo(3);
+  }
+
+  @Test
+  void moreExcerptsThanAreRememberedAreStillToldApart() {
+    for (int i = 0; i < 200; i++) {
+      assertThat(fetch(one, new FirstBytes(i % 100))).hasSize(i % 100);
+    }
+  }
+
+  @Test
+  void aListingOfADeletedIndexIsNotShownInTheNext() {
+    fetch(one);
+    rig.coordinator.apply(new Command.DeleteIndex(rig.indexId()));
+    rig.createIndex();
+    assertThat(fetch(one)).isEqualTo("absent");
+  }
+
+  @Test
+  void replacedVersionsAreKeptForAWhileByEveryMemberAndThenTheNewestIsRead() {
+    Wanted two = put("two");
+    rig.delete("a", Condition.NONE);
+    rig.kill(rig.leader());
+    rig.run(25);
+    assertThat(List.of(fetch(one), fetch(two))).containsExactly("one", "two");
+
+    rig.run(6);
+    assertThat(fetch(one)).isEqualTo("absent");
+  }
+
+  @Test
+  void aMemberGivesAVersionThatItHasYetToApply() {
+    int leader = rig.leader();
+    rig.world.filter(
+        (_, _, message) ->
+            message instanceof Progress progress && progress.applied() == progress.durable());
+    rig.send(rig.op("a", "two"));
+    rig.run(0.05);
+    Wanted two = versionOf(rig.stored(rig.follower(0), "a"));
+    assertThat(versionOf(rig.stored(leader, "a"))).isEqualTo(one);
+    rig.kill(rig.follower(0));
+    rig.kill(rig.follower(1));
+
+    assertThat(fetch(two)).isEqualTo("two");
+  }
+
+  @Test
+  void aVersionNeedsNoLeaseThoughAGetDoes() {
+    List.of(0, 1, 2).forEach(rig::cutFromCoordinators);
+    rig.kill(rig.follower(0));
+    rig.kill(rig.follower(1));
+    rig.run(3);
+    assertThat(fetch(one)).isEqualTo("one");
+    assertThat(rig.get("a")).isEqualTo("unconfirmed");
+  }
+}
