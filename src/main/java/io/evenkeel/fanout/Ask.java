@@ -107,7 +107,9 @@ final class Ask {
       if (peers.lateness.isLost(address)) {
         failed(false);
       } else if (allowances >= 1) {
-        hedge(ageNanos, allowances);
+        // The others may have been slow only in waiting for this peer, which is no excuse for it.
+        double unexcused = (double) ageNanos / Lateness.allowanceNanos(0, hops) / leeway;
+        hedge(ageNanos, peers.lateness.isSilent(address) ? unexcused : allowances);
       }
     }
     if (second != null && matters()) {
