@@ -34,3 +34,20 @@ The model has no evictions, moves or pairs. Building it took more:
 | One server has two editions of an index around a redefinition | The one that is behind waits for what the other has shown. |
 | An export read the store without waiting for the indexes | Its pages are held as gets are. |
 | A last member | It answers if it led, or was one of a pair, or has no edit in doubt. Otherwise it refuses the shares of those edits, and no others. Showing the edit instead would show a write that is on one disk. |
+
+## Showing the version that was searched
+
+Hits had been confirmed against the newest versions, because a cover could find one that had been shown deleted. An edited hit was scored again. With facets, the router searched again without it,
+and counted it in an index of its own. That took five nested loops, and [a feed could outrun them](bugs/expiry-empties-a-page.md).
+
+Under the rules above a snapshot's version was current at some moment of the search, so it can be shown as it is.
+
+| Question | Choice | Not chosen |
+|---|---|---|
+| What names a version | Its term and sequence number. The term takes the stamp's place in a row of the index, so a row is still half a cache line, and a hit is one byte longer. | The number alone, which a group reuses after `declare-lost`. |
+| Where its source comes from | The router's cache, or any member's log, store or memory of replaced versions. | With each answer: 2,000 servers' three hits of 3 kB are 18 MB a search. |
+| A member lacks it | It reads the newest, as a get. That also makes every index show the edit or refuse, so the next round cannot find the same version. | Asking the other members first, which needs a new kind of reply. |
+| Nobody gives it, and facets have counted it | The search runs again without its server. | Leaving out single ids, which rewrote the plan. |
+| Gets | They read the store. | Confirming cached listings, which only gets would still have used. |
+
+`inner_hits` takes two snapshots and keeps its retry, as one more reason for a round. A search is still planned again if the mapping has changed, but within the same deadline.
