@@ -31,6 +31,9 @@ final class Ask {
           .withoutExemplars()
           .register();
 
+  /** A request counts as stuck this many times sooner if its peer ignores pings too. */
+  private static final int SILENT_HASTE = 3;
+
   private final Gather gather;
   private final Peers peers;
   private final Attempt attempt;
@@ -107,9 +110,7 @@ final class Ask {
       if (peers.lateness.isLost(address)) {
         failed(false);
       } else if (allowances >= 1) {
-        // The others may have been slow only in waiting for this peer, which is no excuse for it.
-        double unexcused = (double) ageNanos / Lateness.allowanceNanos(0, hops) / leeway;
-        hedge(ageNanos, peers.lateness.isSilent(address) ? unexcused : allowances);
+        hedge(ageNanos, allowances);
       }
     }
     if (second != null && matters()) {
@@ -127,7 +128,8 @@ final class Ask {
     }
     int owners = units.getFirst().owners().size();
     double weight = owners * gather.weight;
-    boolean stuck = attempt.parent() == null && gather.isStuck(ageNanos);
+    int haste = peers.lateness.isSilent(address) ? SILENT_HASTE : 1;
+    boolean stuck = attempt.parent() == null && gather.isStuck(haste * ageNanos);
     if (second == null && isAffordable(weight, stuck, allowancesTaken)) {
       HEDGED.inc(owners);
       second = new Attempt(gather, this);
