@@ -141,7 +141,10 @@ public sealed interface ClientMessage extends Message {
     EXPIRED,
     NOT_LEADER,
     TOO_FEW_REPLICAS,
+    /** The group has a backlog, and waits for a member. */
     OVERLOADED,
+    /** The leader is at work, and has all the writes that it can take for now. */
+    BUSY,
     /** Its first write could take a word past the promise, and moves have yet to make room. */
     UNEVEN,
     /** It leaves out a write that the leader has not kept. */

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class PendingPart {
   /** Over a slow link every date is vague, so there is no use in trying for ever. */
   private static final int MOST_REDATINGS = 3;
+
+  /** A burst is over by then. A small request is refused if its leader stays busy for longer. */
+  static final long BURST = Timing.SECOND;
 
   /**
    * What a part has from the earlier ones of its request.
@@ -58,6 +62,10 @@ final class PendingPart {
   private long lastAttempt = -1;
   private long sentEpoch;
   private int redatings;
+
+  /** When it is given up if its leader is still busy. */
+  private OptionalLong shedAtNanos = OptionalLong.empty();
+
   private Obstacle obstacle = Obstacle.NOT_LEADER;
 
   PendingPart(Part part, long bytes, Permit permit, History history, long nowNanos) {
@@ -84,7 +92,10 @@ final class PendingPart {
     return switch (permit.state()) {
       case HOLDS ->
           part.at(redatings < MOST_REDATINGS ? Stage.FRESH : Stage.REDATED)
-              .carrying(part.ops().subList(kept, part.ops().size()));
+              .carrying(
+                  part.ops()
+                      .subList(
+                          lastAttempt < 0 || epoch == sentEpoch ? kept : 0, part.ops().size()));
       case IN_DOUBT -> null;
       case ENDED -> othersWait() && !open.isEmpty() ? part.at(Stage.WITHDRAWN) : null;
     };
@@ -97,6 +108,7 @@ final class PendingPart {
   void sent(long attempt, long epoch, long nowNanos) {
     open.add(attempt);
     lastAttempt = attempt;
+    kept = part.ops().size();
     sentEpoch = epoch;
     lastExpiryNanos = nowNanos + Timing.ADMISSION;
     dueNanos = nowNanos + Timing.RESEND * Math.min(open.size(), 4);
@@ -122,8 +134,9 @@ final class PendingPart {
     open.remove(attempt);
     if (attempt == lastAttempt) {
       obstacle = why;
-      if (why == Obstacle.UNEVEN || why == Obstacle.INCOMPLETE) {
-        kept = why == Obstacle.UNEVEN ? part.ops().size() : 0;
+      kept = why == Obstacle.INCOMPLETE ? 0 : kept;
+      if (why != Obstacle.BUSY && why != Obstacle.INCOMPLETE) {
+        shedAtNanos = OptionalLong.empty();
       }
       redatings += why == Obstacle.VAGUE ? 1 : 0;
       busyNanos = isBusy() ? nowNanos : busyNanos;
@@ -139,8 +152,29 @@ final class PendingPart {
     return pauseNanos;
   }
 
+  /**
+   * Notes that its leader is busy. A bulk may wait until its deadline.
+   *
+   * @param overloaded whether others have just waited in vain, so that this one need not
+   */
+  void crowdedOut(boolean overloaded, long nowNanos) {
+    if (shedAtNanos.isEmpty()) {
+      long patience = part.bulk() ? Math.max(BURST, roomByNanos - nowNanos) : BURST;
+      shedAtNanos = OptionalLong.of(nowNanos + (overloaded ? 0 : patience));
+    }
+  }
+
+  /** Whether its leader was still busy when its patience had run out. */
+  boolean isShed() {
+    return obstacle == Obstacle.BUSY
+        && open.isEmpty()
+        && shedAtNanos.isPresent()
+        && busyNanos - shedAtNanos.getAsLong() >= 0;
+  }
+
   private boolean isBusy() {
-    return obstacle == Obstacle.OVERLOADED
+    return obstacle == Obstacle.BUSY
+        || obstacle == Obstacle.OVERLOADED
         || obstacle == Obstacle.UNEVEN
         || obstacle == Obstacle.INCOMPLETE
         || obstacle == Obstacle.OVERTAKEN
@@ -153,6 +187,7 @@ final class PendingPart {
     boolean hopeless = open.isEmpty() || (declinedLast && obstacle == Obstacle.TOO_FEW_REPLICAS);
 
     return obstacle.isIndexChange()
+        || isShed()
         || obstacle == Obstacle.DISK_FULL
         || (obstacle == Obstacle.UNEVEN && declinedLast && nowNanos - roomByNanos > 0)
         || (hopeless && !isBusy() && leaderlessFor(nowNanos) > Timing.REFUSAL)

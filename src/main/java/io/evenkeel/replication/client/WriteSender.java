@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +55,9 @@ final class WriteSender {
   private static final class Window {
     final ArrayDeque<PendingPart> waiting = new ArrayDeque<>();
     long bytes;
+
+    /** When a part was last refused because the leader stayed busy. */
+    OptionalLong shedNanos = OptionalLong.empty();
   }
 
   private final Loop loop;
@@ -156,8 +160,7 @@ final class WriteSender {
   private void finish(PendingPart pending) {
     active.remove(pending.part.request());
     unsent.remove(pending);
-    Window window =
-        requireNonNull(windows.get(new Lane(pending.part.group(), pending.part.bulk())));
+    Window window = windowOf(pending);
     window.bytes -= pending.bytes;
     fill(window);
   }
@@ -260,12 +263,34 @@ final class WriteSender {
                     reply.attempt().number(),
                     early ? Obstacle.NOT_LEADER : obstacle,
                     loop.nowNanos());
-            loop.schedule(Duration.ofNanos(pause), () -> review(pending));
+            if (obstacle == Obstacle.BUSY) {
+              crowdedOut(pending);
+            }
+            // The sweep takes those that pause for longer, and so sends them together.
+            if (pause < Timing.TICK.toNanos()) {
+              loop.schedule(Duration.ofNanos(pause), () -> review(pending));
+            }
           }
         }
       }
     }
     flushSoon();
+  }
+
+  private Window windowOf(PendingPart pending) {
+    return requireNonNull(windows.get(new Lane(pending.part.group(), pending.part.bulk())));
+  }
+
+  private void crowdedOut(PendingPart pending) {
+    long now = loop.nowNanos();
+    Window window = windowOf(pending);
+    pending.crowdedOut(
+        window.shedNanos.isPresent() && now - window.shedNanos.getAsLong() < PendingPart.BURST,
+        now);
+    if (pending.isShed()) {
+      window.shedNanos = OptionalLong.of(now);
+      review(pending);
+    }
   }
 
   /** Without a reading nothing is sent, so later writes can be refused and not left unknown. */

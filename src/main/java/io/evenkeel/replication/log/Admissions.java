@@ -18,6 +18,7 @@ import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,7 +31,7 @@ public final class Admissions {
 
   private static final long GROUP_BACKLOG_BYTES = 16 << 20;
 
-  /** Of the attempts that wait for a reading thread, or then for the loop. */
+  /** Of the attempts that wait for the loop. Further ones lose their writes. */
   private static final long MOST_UNREAD_BYTES = 16 << 20;
 
   /** The thread that reads for so few writes can do the rest too, and keep no search waiting. */
@@ -56,63 +57,103 @@ public final class Admissions {
             .flatMap(part -> part.ops().stream())
             .mapToLong(WriteOp::bytes)
             .sum();
-    if (bytes > 0 && unreadBytes.get() > MOST_UNREAD_BYTES) {
+    if (unreadBytes.get() > MOST_UNREAD_BYTES) {
       WriteAttempt bare = attempt.withoutWrites();
-      host.loop.execute(() -> consider(from, bare, false));
+      host.loop.execute(() -> consider(from, bare));
       return;
     }
     unreadBytes.addAndGet(bytes);
-    boolean few =
-        attempt.parts().stream()
-                .mapToInt(part -> part.numbers().length + part.settled().size())
-                .sum()
-            <= FEW_WRITES;
-    host.offLoop(
-        () -> readAhead(attempt, few),
-        read -> {
+    host.loop.executeHere(
+        () -> {
           unreadBytes.addAndGet(-bytes);
-          consider(from, read, true);
-        },
-        few);
+          consider(from, attempt);
+        });
   }
 
-  private WriteAttempt readAhead(WriteAttempt attempt, boolean few) {
-    if (host.now() - attempt.expiresNanos() < 0) {
-      for (Part part : attempt.parts()) {
-        if (!part.isBarrier()) {
-          ReadAhead.of(host.store, part.group(), part.indexId(), part.settled());
-        }
-        List<String> ids = part.ops().stream().map(WriteOp::id).toList();
-        List<Listing> replaced =
-            ReadAhead.of(
-                host.store, part.group(), part.indexId(), ids, Sequencer.MOST_REPLACED_BYTES);
-        if (few && leaders.apply(part.group()) != null) {
-          replaced.forEach(listing -> host.parts.placer().foresee(part.group(), listing));
-        }
-      }
-    }
-    return attempt;
-  }
-
-  private void consider(Address from, WriteAttempt attempt, boolean hasRoom) {
+  /** It reads no listing, so turning a part away costs little. */
+  private void consider(Address from, WriteAttempt attempt) {
     host.parts.maps().heard(from, attempt.mapVersion());
     boolean remembered =
         attempt.boot() == host.self.bootId()
             && host.now() - attempt.expiresNanos() < Timing.ATTEMPT_MEMORY;
     if (attempt.parts().isEmpty() || !remembered) {
       reply(from, attempt.attempt(), List.of());
-    } else if (expiries.putIfAbsent(attempt.attempt(), attempt.expiresNanos()) == null) {
-      for (Part sent : attempt.parts()) {
-        Part part = kept.restore(sent);
-        if (!hasRoom || !kept.hasRoomFor(sent)) {
-          decline(from, attempt.attempt(), sent, Obstacle.OVERLOADED);
-        } else if (part == null) {
-          decline(from, attempt.attempt(), sent, Obstacle.INCOMPLETE);
-        } else {
-          parked.offer(new Offer(from, attempt.withoutParts(), part), rank(attempt, part));
-        }
+      return;
+    }
+    if (expiries.putIfAbsent(attempt.attempt(), attempt.expiresNanos()) != null) {
+      return;
+    }
+    var offers = new ArrayList<Offer>();
+    var declined = new ArrayList<Verdict>();
+    for (Part sent : attempt.parts()) {
+      Leader leader = leaders.apply(sent.group());
+      Obstacle obstacle =
+          leader == null
+              ? Obstacle.NOT_LEADER
+              : take(leader, sent, part -> offers.add(new Offer(from, attempt, part, leader)));
+      if (obstacle != null) {
+        declined.add(new Verdict.Declined(sent.request(), obstacle));
       }
     }
+    if (!declined.isEmpty()) {
+      reply(from, attempt.attempt(), declined);
+    }
+    if (!offers.isEmpty()) {
+      boolean few =
+          offers.stream()
+                  .mapToInt(each -> each.part.ops().size() + each.part.settled().size())
+                  .sum()
+              <= FEW_WRITES;
+      host.offLoop(
+          () -> readAhead(offers, few),
+          read -> read.forEach(each -> parked.offer(each, rank(each.attempt, each.part))),
+          few);
+    }
+  }
+
+  /** Hands on the part with all its writes, unless it is to be turned away. */
+  private @Nullable Obstacle take(Leader leader, Part sent, Consumer<Part> taken) {
+    Part part = kept.restore(sent);
+    if (sent.numbers().length == 0
+        || (part == null && leader.member.log().receipt(sent.request()) != null)) {
+      taken.accept(sent);
+      return null;
+    }
+    boolean allKept = part != null && sent.ops().isEmpty();
+    Obstacle obstacle = leader.admits() ? leader.workload.obstacle(sent, host.now()) : null;
+    if (obstacle == null && !allKept && !kept.hasRoomFor(sent)) {
+      return Obstacle.BUSY;
+    }
+    if (part == null) {
+      return obstacle == null ? Obstacle.INCOMPLETE : obstacle;
+    }
+    if (obstacle == null || allKept || kept.hasRoomToSpare()) {
+      kept.keepUndecided(part, List.of(), host.now());
+    }
+    if (obstacle == null) {
+      taken.accept(part);
+    }
+    return obstacle;
+  }
+
+  private List<Offer> readAhead(List<Offer> offers, boolean few) {
+    for (Offer offer : offers) {
+      Part part = offer.part;
+      if (host.now() - offer.attempt.expiresNanos() >= 0) {
+        break;
+      }
+      if (!part.isBarrier()) {
+        ReadAhead.of(host.store, part.group(), part.indexId(), part.settled());
+      }
+      List<String> ids = part.ops().stream().map(WriteOp::id).toList();
+      List<Listing> replaced =
+          ReadAhead.of(
+              host.store, part.group(), part.indexId(), ids, Sequencer.MOST_REPLACED_BYTES);
+      if (few) {
+        replaced.forEach(listing -> host.parts.placer().foresee(part.group(), listing));
+      }
+    }
+    return offers;
   }
 
   private Placer.Rank rank(WriteAttempt attempt, Part part) {
@@ -121,24 +162,22 @@ public final class Admissions {
         part.bulk(), host.now() - (arrival == null ? 0 : attempt.sentNanos() - arrival.nanos()));
   }
 
-  private void decline(Address from, RequestId attempt, Part part, Obstacle obstacle) {
-    reply(from, attempt, List.of(new Verdict.Declined(part.request(), obstacle)));
-  }
-
-  private @Nullable Obstacle admit(
-      Address from, WriteAttempt attempt, Part part, Placer.Waiter waiter) {
+  private @Nullable Obstacle admit(Offer offer, Placer.Waiter waiter) {
+    Part part = offer.part;
     Leader leader = leaders.apply(part.group());
     if (leader == null) {
       return Obstacle.NOT_LEADER;
     }
-    if (host.now() - attempt.expiresNanos() >= 0) {
+    if (host.now() - offer.attempt.expiresNanos() >= 0) {
       return Obstacle.EXPIRED;
     }
-    RequestId number = attempt.attempt();
-    Consumer<Verdict> router = verdict -> reply(from, number, List.of(verdict));
+
     Receipt receipt = leader.member.log().receipt(part.request());
     if (receipt == null && part.stage() != Stage.WITHDRAWN) {
-      return admitNew(leader, attempt, part, waiter, router);
+      // A change of leader can have dropped the receipt for which it was taken without its writes.
+      return part.ops().size() < part.numbers().length
+          ? Obstacle.INCOMPLETE
+          : admitNew(leader, offer, waiter);
     }
     if (receipt == null ? !leader.admits() : !leader.writable()) {
       return Obstacle.TOO_FEW_REPLICAS;
@@ -147,16 +186,13 @@ public final class Admissions {
       receipt = new Receipt(part.request(), List.of(Receipt.Item.DEFERRED));
       leader.append(leader.marks(), List.of(), receipt);
     }
-    leader.acknowledgeLater(receipt, router);
+    leader.acknowledgeLater(receipt, offer::tell);
     return null;
   }
 
-  private @Nullable Obstacle admitNew(
-      Leader leader,
-      WriteAttempt attempt,
-      Part part,
-      Placer.Waiter waiter,
-      Consumer<Verdict> router) {
+  private @Nullable Obstacle admitNew(Leader leader, Offer offer, Placer.Waiter waiter) {
+    WriteAttempt attempt = offer.attempt;
+    Part part = offer.part;
     int[] candidates = leader.moves().candidates();
     Obstacle obstacle =
         candidates.length == 0 ? Obstacle.TOO_FEW_REPLICAS : obstacle(leader, attempt, part);
@@ -167,9 +203,9 @@ public final class Admissions {
     if (leader.retries.holdsBack(part)) {
       obstacle = Obstacle.OVERTAKEN;
     } else if (part.isBarrier()) {
-      obstacle = raiseBarrier(leader, part, dates, router);
+      obstacle = raiseBarrier(leader, part, dates, offer::tell);
     } else {
-      obstacle = log(leader, part, new Sequencer(leader, candidates, part, dates, waiter), router);
+      obstacle = log(leader, offer, new Sequencer(leader, candidates, part, dates, waiter));
     }
     if (obstacle == Obstacle.OVERTAKEN || (obstacle == Obstacle.VAGUE && !part.isBarrier())) {
       leader.retries.keep(part, host.now());
@@ -179,14 +215,16 @@ public final class Admissions {
     return obstacle;
   }
 
-  private @Nullable Obstacle log(
-      Leader leader, Part part, Sequencer sequencer, Consumer<Verdict> router) {
+  private @Nullable Obstacle log(Leader leader, Offer offer, Sequencer sequencer) {
     Receipt receipt = sequencer.log();
-    kept.keepUndecided(part, receipt == null ? List.of() : receipt.items(), host.now());
     if (receipt == null) {
+      if (sequencer.lacksRoom()) {
+        offer.job.end(); // It waits at no cost, and must hold up no other.
+      }
       return sequencer.obstacle();
     }
-    leader.acknowledgeLater(receipt, router);
+    kept.keepUndecided(offer.part, receipt.items(), host.now());
+    leader.acknowledgeLater(receipt, offer::tell);
     return null;
   }
 
@@ -256,21 +294,31 @@ public final class Admissions {
     private final Address from;
     private final WriteAttempt attempt;
     private final Part part;
+    private final Workload.Job job;
 
-    Offer(Address from, WriteAttempt attempt, Part part) {
+    Offer(Address from, WriteAttempt attempt, Part part, Leader leader) {
       this.from = from;
-      this.attempt = attempt;
+      this.attempt = attempt.withoutParts();
       this.part = part;
+      job = leader.workload.begin(part, host.now());
     }
 
     @Override
     public @Nullable Obstacle admit(Placer.Waiter waiter) {
-      return Admissions.this.admit(from, attempt, part, waiter);
+      return Admissions.this.admit(this, waiter);
     }
 
     @Override
     public void decline(Obstacle obstacle) {
-      Admissions.this.decline(from, attempt.attempt(), part, obstacle);
+      job.end();
+      tell(new Verdict.Declined(part.request(), obstacle));
+    }
+
+    void tell(Verdict verdict) {
+      if (verdict instanceof Verdict.Done) {
+        job.acknowledged(host.now());
+      }
+      reply(from, attempt.attempt(), List.of(verdict));
     }
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * their numbers again. It includes those of all parked parts, and so bounds them.
  */
 final class KeptWrites {
-  private static final long MOST_BYTES = 16 << 20;
+  private static final long MOST_BYTES = 32 << 20;
 
   private record Key(long router, long number) {}
 
@@ -27,7 +27,12 @@ final class KeptWrites {
 
   /** Whether the part could wait here. Bulks leave a quarter of the room to small requests. */
   boolean hasRoomFor(Part part) {
-    return part.ops().isEmpty() || bytes < (part.bulk() ? MOST_BYTES * 3 / 4 : MOST_BYTES);
+    return bytes < (part.bulk() ? MOST_BYTES * 3 / 4 : MOST_BYTES);
+  }
+
+  /** Whether there is room even for writes that their routers may give up. */
+  boolean hasRoomToSpare() {
+    return bytes < MOST_BYTES / 2;
   }
 
   /** The part with all its writes, or null if one that it leaves out is not here. */

@@ -48,6 +48,7 @@ public final class Leader implements Leading {
 
   final Member member;
   final RetryQueue retries = new RetryQueue();
+  final Workload workload;
   final Barriers barriers;
   private final CopyBudget copies;
   private final Host host;
@@ -86,6 +87,7 @@ public final class Leader implements Leading {
     log = member.log();
 
     reassuredNanos = host.now();
+    workload = new Workload(host.now());
     clockOffset = log.lastMarks().clockNanos() - log.lastTakenNanos();
     barriers = new Barriers(clockNanos());
     joins = new Joins(member);

@@ -103,6 +103,11 @@ final class Sequencer {
     return obstacle;
   }
 
+  /** Whether the placer found no room for some write. */
+  boolean lacksRoom() {
+    return !passedOver.isEmpty();
+  }
+
   private boolean lacksRoom(WriteOp op) {
     return space.isFull() && op.source() != null;
   }

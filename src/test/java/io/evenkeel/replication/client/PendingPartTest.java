@@ -50,6 +50,27 @@ class PendingPartTest {
     assertThat(pending.failure(21 * SECOND)).extracting(WriteResult.Failed::status).isEqualTo(429);
   }
 
+  @Test
+  void aBulkThatIsCrowdedOutWaitsUntilItsDeadline() {
+    pending.start(0);
+    decline(Obstacle.BUSY, 1);
+    pending.crowdedOut(false, SECOND);
+    decline(Obstacle.BUSY, 9);
+    assertThat(pending.failure(9 * SECOND)).isNull();
+
+    decline(Obstacle.BUSY, 10);
+    assertThat(pending.failure(10 * SECOND)).extracting(WriteResult.Failed::status).isEqualTo(429);
+  }
+
+  @Test
+  void itIsRefusedAtOnceIfOthersHaveWaitedInVain() {
+    pending.start(0);
+    decline(Obstacle.BUSY, 1);
+    pending.crowdedOut(true, SECOND);
+
+    assertThat(pending.failure(SECOND)).extracting(WriteResult.Failed::status).isEqualTo(429);
+  }
+
   private void decline(Obstacle obstacle, int second) {
     pending.sent(second, 1, second * SECOND);
     pending.declined(second, obstacle, second * SECOND);
