@@ -51,3 +51,27 @@ Under the rules above a snapshot's version was current at some moment of the sea
 | Gets | They read the store. | Confirming cached listings, which only gets would still have used. |
 
 `inner_hits` takes two snapshots and keeps its retry, as one more reason for a round. A search is still planned again if the mapping has changed, but within the same deadline.
+
+## What it costs
+
+Four servers, a router and the driver shared three cores of a busy machine, one run each. The processes were barely warm, and the new build has other changes too, so differences under a fifth are noise.
+Writes were 1,000 in a row from one client. Searches were `bench --listings 8000 --words 100 --rate 300 --writes-per-second 80`, for 12 s.
+
+| | `ed300521` | `ac6eb232` |
+|---|--:|--:|
+| A new listing, p50 ms | 7.3 | 8.4 |
+| An edit, p50 ms | 6.6 | 6.5 |
+| A search, p50 / p99 ms | 48 / 158 | 33 / 142 |
+| The same with one server stopped, and warmer | 25 / 128 | 20 / 89 |
+| All CPU for each search, ms; and with one stopped | 9.5; 7.9 | 9.3; 7.8 |
+
+Rule 1 puts the leader's applying after a follower's, and adds no message. Not measured: a dead server under a bulk of edits, when every search waits for its covers' indexes.
+
+Beside the expiry feed, 25 s had 19 to 29 searches at first, half of them short. Reading ahead gave 92 and showing the searched version 312, none short.
+
+## What the simulator found
+
+In 600 seeds with the real search service chasing writes, no search went back. Without rule 3 or rule 4, one or two seeds in 20 failed.
+
+Four seeds failed because a frozen relay was not replaced within 500 ms. Earlier faults had left the budget for hedges in debt, and in one a cover's 50 ms had raised the frame's median too.
+Letting every silent peer draw on the reserve at once made more false alarms (230 covers in `StutteringTest`, which allows 200). So it does after 250 ms, and the reserve's debt is counted apart.
