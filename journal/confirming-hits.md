@@ -1,5 +1,7 @@
 # Confirming hits cheaply
 
+Hits are no longer confirmed: see [covers and versions](covers-and-versions.md). The cache and its excerpts remain.
+
 ## The problem
 
 Every hit is read from the record store before it is shown. In a profile of three servers under
