@@ -57,7 +57,7 @@ class FullDiskIT {
   }
 
   private static void warnsAndThenRefuses(TestCluster cluster) {
-    fillTo(86);
+    fillTo(86.5);
     assertThat(health(cluster).toString())
         .contains("yellow", "nearly full", "server-2/data/records, 86% used");
     assertThat(put(cluster, 0)).isEqualTo(200);
@@ -83,7 +83,7 @@ class FullDiskIT {
   private static void explainsStoresThatCannotOpen(TestCluster cluster) throws IOException {
     servers(cluster).forEach(NodeFolder::kill);
     Files.delete(FILLER);
-    fillTo(99);
+    fillTo(99.5);
     List<Path> marks =
         servers(cluster).stream().map(server -> server.data().resolve("records/SYNCED")).toList();
     for (Path mark : marks) {
@@ -108,10 +108,12 @@ class FullDiskIT {
     }
   }
 
-  private static void fillTo(int percent) {
+  /** Nodes replace small files meanwhile, so a figure that is checked needs a margin. */
+  private static void fillTo(double percent) {
     byte[] block = new byte[256 << 10];
     try (OutputStream out = Files.newOutputStream(FILLER, CREATE, APPEND)) {
-      while (DiskSpace.of(DISK).has(DiskSpace.of(DISK).sizeBytes() * (100 - percent) / 100)) {
+      while (DiskSpace.of(DISK)
+          .has((long) (DiskSpace.of(DISK).sizeBytes() * (100 - percent) / 100))) {
         out.write(block);
       }
     } catch (IOException e) {
