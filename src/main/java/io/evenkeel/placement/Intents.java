@@ -49,6 +49,7 @@ final class Intents {
   /** Some writes of one part, which is woken once all have their answers. */
   private static final class Batch {
     Waiter waiter;
+    boolean anyGranted;
 
     Batch(Waiter waiter) {
       this.waiter = waiter;
@@ -139,6 +140,7 @@ final class Intents {
     for (Held each : asked) {
       each.answeredAtNanos = loop.nowNanos();
       each.granted = answers.granted(each.ticket);
+      batch.anyGranted |= each.granted;
       if (!each.granted && held.remove(each.key, each)) {
         refused.add(each);
       }
@@ -156,10 +158,12 @@ final class Intents {
         elsewhere.add(next);
       }
     }
-    if (elsewhere.isEmpty()) {
+    if (!elsewhere.isEmpty()) {
+      ask(elsewhere, batch, retries - 1);
+    } else if (batch.anyGranted) {
       var _ = batch.waiter.wake();
     } else {
-      ask(elsewhere, batch, retries - 1);
+      placing.refused(batch.waiter);
     }
   }
 

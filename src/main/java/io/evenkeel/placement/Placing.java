@@ -64,13 +64,18 @@ final class Placing {
     for (int server : serversFor(write)) {
       Obstacle obstacle = obstacleOn(server, write, most);
       if (obstacle == null) {
-        var _ = waiter.wake();
+        shortages.awaitTurn(waiter);
         return;
       }
       shortages.await(obstacle.server, obstacle.needs.getFirst(), waiter);
       needs.addAll(obstacle.needs);
     }
     waits.held(write.step().idHash(), needs);
+  }
+
+  /** Has a part that was granted nothing tried again, which parks its writes. */
+  void refused(Waiter waiter) {
+    shortages.awaitTurn(waiter);
   }
 
   private static int[] serversFor(Unplaced write) {

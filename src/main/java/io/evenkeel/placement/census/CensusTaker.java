@@ -58,7 +58,7 @@ public final class CensusTaker {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
   /** The pause after a census is half as long as the census took, within these bounds. */
-  private static final long LEAST_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long LEAST_PAUSE_NANOS = Duration.ofMillis(25).toNanos();
 
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
 

@@ -92,10 +92,10 @@ public final class Tickets {
         .call(maps.current().server(server).address(), new Ask(calls.self(), items), TIMEOUT)
         .handle(
             (answer, _) -> {
-              List<Long> unmet =
+              List<List<Long>> unmet =
                   answer == null
-                      ? List.of(Needs.ANY)
-                      : answer.obstacles().stream().flatMap(each -> each.needs().stream()).toList();
+                      ? List.of(List.of(Needs.ANY))
+                      : answer.obstacles().stream().map(Protocol.Obstacle::needs).toList();
               shortages.answered(server, items.size(), unmet);
               return answer == null ? new Answer(List.of(), List.of()) : answer;
             });

@@ -19,7 +19,7 @@ class ShortagesTest {
   private final List<Integer> woken = new ArrayList<>();
 
   ShortagesTest() {
-    shortages.answered(0, 0, List.of(7L, 8L));
+    shortages.answered(0, 0, List.of(List.of(7L, 8L)));
     for (int arrival : IntStream.range(0, 1_000).boxed().toList().reversed()) {
       shortages.await(
           0,
@@ -31,6 +31,7 @@ class ShortagesTest {
                 shortages.asked(0, 1);
               }));
     }
+    world.runFor(Duration.ofMillis(200));
   }
 
   @Test
@@ -54,7 +55,8 @@ class ShortagesTest {
   @Test
   void aLittleRoomWakesAFewOfTheOldest() {
     shortages.met(0, List.of(7L));
-    shortages.answered(0, woken.size(), List.of(7L));
+    shortages.answered(0, woken.size(), List.of(List.of(7L)));
+    world.runFor(Duration.ofMillis(200));
 
     assertThat(woken).isEqualTo(IntStream.range(0, 16).boxed().toList());
   }
@@ -75,5 +77,25 @@ class ShortagesTest {
     shortages.met(0, List.of(7L));
 
     assertThat(woken).isNotEmpty();
+  }
+
+  @Test
+  void waitersThatKeepFindingAnotherShortageAreWokenAtABoundedRate() {
+    waitInVain();
+    world.runFor(Duration.ofMillis(100));
+
+    assertThat(woken).hasSizeBetween(10, 2_000);
+  }
+
+  private void waitInVain() {
+    shortages.await(
+        1,
+        9,
+        new FakeWaiter(
+            0,
+            () -> {
+              woken.add(0);
+              waitInVain();
+            }));
   }
 }
