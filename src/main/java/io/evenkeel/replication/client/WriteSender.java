@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -46,11 +47,15 @@ final class WriteSender {
   private static final long WINDOW_BYTES = 512 << 10;
   private static final long ATTEMPT_BYTES = 256 << 10;
   private static final long ASK_AGAIN = 200 * Timing.MILLI;
+  private static final long LONGEST_PAUSE_IN_ASKING = 4 * ASK_AGAIN;
 
   /**
    * Small requests have a window of their own, so that bulks that have to wait do not hold them.
    */
   private record Lane(int group, boolean bulk) {}
+
+  /** The last question to a server, and how long until the next may follow. */
+  private record Probe(long number, long sentNanos, long pauseNanos) {}
 
   private static final class Window {
     final ArrayDeque<PendingPart> waiting = new ArrayDeque<>();
@@ -69,7 +74,8 @@ final class WriteSender {
   private final Map<Lane, Window> windows = new HashMap<>();
   private final Map<RequestId, PendingPart> active = new LinkedHashMap<>();
   private final Set<PendingPart> unsent = new LinkedHashSet<>();
-  private final Map<Address, Long> askedNanos = new HashMap<>();
+  private final Map<Address, Probe> probes = new HashMap<>();
+  private final Set<Long> unansweredProbes = new HashSet<>();
   private long nextNumber;
   private boolean flushDue;
   private boolean sweeping;
@@ -220,12 +226,22 @@ final class WriteSender {
     }
   }
 
-  /** Asks a server for its clock and its map version. */
+  /**
+   * Asks a server for its clock and its map version, less often while it does not answer. All
+   * routers' questions together would keep a forwarder that has fallen behind from catching up.
+   */
   private void ask(Address server) {
-    Long last = askedNanos.get(server);
-    if (last == null || loop.nowNanos() - last > ASK_AGAIN) {
-      askedNanos.put(server, loop.nowNanos());
+    Probe last = probes.get(server);
+    boolean silent = last != null && unansweredProbes.contains(last.number);
+    long pause = last != null && silent ? last.pauseNanos : ASK_AGAIN;
+    if (last == null || loop.nowNanos() - last.sentNanos > pause) {
       var attempt = new RequestId(router, nextNumber++);
+      if (last != null) {
+        unansweredProbes.remove(last.number);
+      }
+      unansweredProbes.add(attempt.number());
+      long next = silent ? Math.min(2 * pause, LONGEST_PAUSE_IN_ASKING) : ASK_AGAIN;
+      probes.put(server, new Probe(attempt.number(), loop.nowNanos(), next));
       network.send(server, new WriteAttempt(attempt, 0, 0, 0, maps.current().version(), List.of()));
     }
   }
@@ -235,6 +251,7 @@ final class WriteSender {
     if (reply.attempt().router() != router) {
       return;
     }
+    unansweredProbes.remove(reply.attempt().number());
     detours.heard(reply.from().server(), from);
     clocks.heard(reply.from(), reply.nowNanos());
     for (Verdict verdict : reply.verdicts()) {
