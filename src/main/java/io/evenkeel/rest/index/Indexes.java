@@ -104,21 +104,25 @@ public final class Indexes {
    */
   public <T> CompletableFuture<T> reading(
       String name, Function<OpenIndex, CompletableFuture<T>> read) {
-    return named(name)
-        .thenCompose(
+    return new Replanning(
+            this, () -> named(name).thenApply(List::of), used -> means(name, used.getFirst()))
+        .run(
             used -> {
-              CompletableFuture<T> first = read.apply(used);
-              return first
+              CompletableFuture<T> result = read.apply(used.getFirst());
+              return result
                   .handle((_, _) -> null)
                   .thenCompose(_ -> coordination.catchUpWithServers())
-                  .thenCompose(
-                      _ -> {
-                        OpenIndex now = catalog().toRead(name);
-                        return now != null && now.id() == used.id()
-                            ? first
-                            : named(name).thenCompose(read);
-                      });
+                  .thenCompose(_ -> result);
             });
+  }
+
+  private boolean means(String name, OpenIndex index) {
+    OpenIndex now = catalog().toRead(name);
+    return now != null && now.id() == index.id();
+  }
+
+  boolean isDeleted(OpenIndex index) {
+    return coordination.map().hasDeleted(index.id());
   }
 
   /**

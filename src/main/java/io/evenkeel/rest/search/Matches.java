@@ -9,7 +9,9 @@ import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.rest.index.Replanning;
 import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
@@ -111,16 +113,21 @@ record Matches(
 
   private SearchResult searchLatest(byte[] bytes, @Nullable Statistics fixed) {
     long startNanos = searcher.service().nowNanos();
-    for (int tries = 1; ; tries++) {
-      OpenIndex known = searcher.indexes().reopen(index);
-      CompletableFuture<SearchResult> found = search(known, bytes, fixed, startNanos);
-      Throwable failure = found.handle((_, thrown) -> thrown).join();
-      // If this router lacked a change to the mapping, the servers' replies have made it catch up.
-      boolean current = tries > 1 || searcher.indexes().isCurrent(known);
-      if (current && !NewerListings.callForAnotherTry(failure, tries)) {
-        return found.join();
-      }
-    }
+    Indexes indexes = searcher.indexes();
+    return new Replanning(
+            indexes,
+            () -> CompletableFuture.completedFuture(List.of(indexes.reopen(index))),
+            used -> indexes.isCurrent(used.getFirst()))
+        .run(
+            used -> {
+              CompletableFuture<SearchResult> found =
+                  search(used.getFirst(), bytes, fixed, startNanos);
+              found
+                  .exceptionally(_ -> null)
+                  .join(); // So the next try is parsed on this thread too.
+              return found;
+            })
+        .join();
   }
 
   private CompletableFuture<SearchResult> search(

@@ -6,8 +6,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
-import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.Futures;
+import io.evenkeel.rest.index.Replanning;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Codec;
@@ -15,7 +14,6 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a search from showing or counting a listing that it may have misjudged: one that was
@@ -30,26 +28,7 @@ record NewerListings(
     Coordination coordination,
     OpenIndex planned,
     Function<OpenIndex, Plan> reading) {
-  private static final int MOST_TRIES = 10;
   private static final Codec<Plan> PLANS = Codec.of(Plan.class);
-
-  private static final class Misjudged extends ApiException {
-    private static final long serialVersionUID = 1;
-
-    Misjudged(String index) {
-      super(
-          503,
-          "search_phase_execution_exception",
-          "in each try, ["
-              + index
-              + "] was given a field that changes what the search means. Try again");
-    }
-  }
-
-  /** Whether a search whose latest try ended so should be planned and run again. */
-  static boolean callForAnotherTry(@Nullable Throwable failure, int tries) {
-    return failure != null && Futures.cause(failure) instanceof Misjudged && tries < MOST_TRIES;
-  }
 
   /** The same result, or else a 503. */
   CompletableFuture<SearchResult> check(SearchResult result, Executor caller) {
@@ -62,7 +41,7 @@ record NewerListings(
     return known.thenApplyAsync(
         _ -> {
           if (!holdsUnder(indexes.reopen(planned))) {
-            throw new Misjudged(planned.name());
+            throw new Replanning.Outdated(planned.name());
           }
           return result;
         },

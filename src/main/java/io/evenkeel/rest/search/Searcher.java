@@ -14,6 +14,7 @@ import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.rest.index.Replanning;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
@@ -78,40 +79,11 @@ public record Searcher(
                   Futures.attempt(
                       () -> searchEach(selected, only, parse, startNanos, caller, partialAllowed));
             };
-    return searchLatest(expression, run, 1);
-  }
-
-  /**
-   * This router's map may have lacked a change to the indexes that was acknowledged before the
-   * search began. The servers' replies have made it catch up, so one more search is enough, unless
-   * an index is deleted under that one too, or it meets {@link NewerListings}.
-   */
-  private CompletableFuture<Answer> searchLatest(
-      IndexExpression expression,
-      Function<List<OpenIndex>, CompletableFuture<Answer>> run,
-      int tries) {
-    return indexes
-        .select(expression)
-        .thenCompose(
-            selected -> {
-              CompletableFuture<Answer> answer = run.apply(selected);
-              return answer
-                  .handle(
-                      (_, failure) -> {
-                        boolean current =
-                            tries == 1
-                                ? indexes.stillSelects(expression, selected)
-                                : stillExist(selected);
-                        return current && !NewerListings.callForAnotherTry(failure, tries)
-                            ? answer
-                            : searchLatest(expression, run, tries + 1);
-                      })
-                  .thenCompose(Function.identity());
-            });
-  }
-
-  private boolean stillExist(List<OpenIndex> selected) {
-    return selected.stream().noneMatch(index -> coordination.map().hasDeleted(index.id()));
+    return new Replanning(
+            indexes,
+            () -> indexes.select(expression),
+            used -> indexes.stillSelects(expression, used))
+        .run(run);
   }
 
   private CompletableFuture<Answer> searchEach(

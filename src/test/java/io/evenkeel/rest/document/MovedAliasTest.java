@@ -11,6 +11,7 @@ import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +62,23 @@ class MovedAliasTest {
     cluster.apply(List.of(put("new", "{}"), put("jobs", "{ }"), put("new", "{  }")));
 
     assertThat(applied).containsExactly("new {}", "new { }", "new {  }");
+  }
+
+  @Test
+  void aChangeDuringEveryTryCostsAWriteOneMore() {
+    moveAlias();
+    var sent = new AtomicInteger();
+    cluster.onArriving(
+        () -> {
+          if (sent.incrementAndGet() < 20) {
+            cluster.setAliases("new", "{\"jobs\": {}, \"a%s\": {}}".formatted(sent));
+          }
+        });
+
+    cluster.apply(List.of(put("jobs", "{}")));
+
+    assertThat(applied).containsExactly("new {}");
+    assertThat(sent).hasValue(2);
   }
 
   private void moveAlias() {

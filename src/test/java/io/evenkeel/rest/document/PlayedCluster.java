@@ -57,6 +57,7 @@ final class PlayedCluster {
   private List<String> unrefreshed = List.of();
   private boolean coordinated = true;
   private int unansweredChanges;
+  private Runnable arriving = () -> {};
 
   private final class RouterMaps extends MapHistory {
     RouterMaps() {
@@ -141,6 +142,11 @@ final class PlayedCluster {
     settling = failures;
   }
 
+  /** What happens while each write is on its way to its leader. */
+  void onArriving(Runnable meanwhile) {
+    arriving = meanwhile;
+  }
+
   /** The ids that were settled with a request's date. */
   List<Object> touched() {
     return touched;
@@ -174,7 +180,7 @@ final class PlayedCluster {
         .showEarlierWrites(List.of(rewrites(name).index()), TASK, Permit.ALWAYS);
   }
 
-  private Indexes indexes() {
+  Indexes indexes() {
     return new Indexes(coordination(), InstantSource.system());
   }
 
@@ -223,6 +229,7 @@ final class PlayedCluster {
   }
 
   private WriteResult admit(WriteOp op) {
+    arriving.run();
     IndexInfo index = map().index(op.indexId());
     if (index != null
         && !(op.needsNewestMapping() && op.mappingVersion() < index.mappingVersion())) {
