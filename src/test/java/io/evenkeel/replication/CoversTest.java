@@ -134,6 +134,19 @@ class CoversTest {
   }
 
   @Test
+  void anOwnerWaitsForWhatItsOtherEditionMayHaveShown() {
+    String id = rig.putAt(first, "one");
+    SimIndex index = rig.server(first).index();
+    index.addEdition();
+    index.stall(false);
+    edit(id);
+
+    var search = rig.search(first, id);
+    index.resume();
+    assertThat(rig.await(search)).isEqualTo("two");
+  }
+
+  @Test
   void onceAScanHasShownAnEditNoSearchShowsTheOlderVersion() {
     String id = rig.putAt(first, "one");
     rig.server(first).index().stall(false);

@@ -45,6 +45,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private boolean crawling;
   private boolean failing;
   private boolean anotherIsUnready;
+  private boolean redefined;
 
   public SimIndex(Loop loop, RecordReader store, MapSource maps) {
     this.loop = loop;
@@ -93,6 +94,16 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   /** Behaves as if the server had one more index, which is ready for no group until resumed. */
   public void addUnreadyIndex() {
     anotherIsUnready = true;
+  }
+
+  /** Behaves as if searches that name another map used a second edition, which never stalls. */
+  public void addEdition() {
+    redefined = true;
+  }
+
+  @Override
+  public long furthestSearched(int group, long indexId) {
+    return redefined ? requireNonNull(groups.get(group)).applied : readyPosition(group);
   }
 
   @Override
