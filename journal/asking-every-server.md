@@ -48,7 +48,7 @@ Servers' figures and the count of uneven words are shared through the root at ev
 
 On 288 servers, 20 of 46 reds had every group whole: a late head hid its subtree, and two absent members of one group mean red. Hedging inside the tree was rejected, since a parent
 cannot tell a frozen head from one that waits for a frozen leaf, and every level would ask again. Calling hidden servers yellow would hide a real red. So whoever is missing
-is asked again directly, sixteen to each server that did answer. A check with a frozen server takes up to 1.25 s longer.
+is asked again directly, sixteen to each server that did answer. On three real servers made to use the tree, a check took 2.5 s with one frozen, and 4.6 s if that was the root. The old limit was 2 s.
 
 ## Statistics
 
