@@ -21,25 +21,19 @@ record Growth(Map<String, Double> less, Map<String, Double> more) {
   }
 
   void spares(String figure) {
-    assertThat(more.get(figure)).as(() -> describe(figure)).isLessThan(ALLOWED * less.get(figure));
+    assertThat(more.get(figure)).as(figure).isLessThan(ALLOWED * less.get(figure));
   }
 
   /** Low counts prove nothing unless the work was done. */
   Growth atRate(String requests, double least) {
     for (var step : List.of(less, more)) {
-      assertThat(step.get(requests + " good/s")).as(() -> describe(requests)).isGreaterThan(least);
-      assertThat(step.get("map wrongly-evicted")).as(() -> describe("evictions")).isZero();
+      assertThat(step.get(requests + " good/s")).as(requests).isGreaterThan(least);
+      assertThat(step.get("map wrongly-evicted")).as("evictions").isZero();
     }
     return this;
   }
 
-  void keepsGoodput(String requests) {
-    String figure = requests + " good/s";
-    assertThat(more.get(figure)).as(() -> describe(figure)).isGreaterThan(0.8 * less.get(figure));
-  }
-
-  private String describe(String figure) {
-    return "%s, from%n%sto%n%s"
-        .formatted(figure, ScaleSim.describe(less, true), ScaleSim.describe(more, true));
+  void keeps(String figure) {
+    assertThat(more.get(figure)).as(figure).isGreaterThan(0.8 * less.get(figure));
   }
 }

@@ -16,9 +16,9 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.MethodTypeDesc;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Loads the product afresh, and makes it count its own {@link Steps}. So work of any kind has a
@@ -31,16 +31,17 @@ final class MeteringLoader extends ClassLoader {
   /** A method as short as an accessor costs nothing once it is inlined. */
   private static final int FREE_STEPS = 3;
 
-  /** The metrics' library is among them because its registry takes each name only once. */
-  private static final List<String> RELOADED = List.of("io.evenkeel.", "io.prometheus.");
+  /** The libraries among them have global state: a registry, and a seed for their tables' order. */
+  private static final List<String> RELOADED =
+      List.of("io.evenkeel.", "io.prometheus.", "com.carrotsearch.hppc.");
 
-  private static final List<String> UNMETERED =
-      List.of("io.evenkeel.sim.", "io.evenkeel.corpus.", "io.prometheus.");
+  private static final Pattern METERED = Pattern.compile("io\\.evenkeel\\.(?!sim\\.|corpus\\.).*");
 
   /** How often tables call these depends on identity hashes, which differ between runs. */
   private static final Set<String> UNMETERED_METHODS = Set.of("equals", "hashCode", "<clinit>");
 
   private static final ClassDesc STEPS = ClassDesc.of(Steps.class.getName());
+  private static final ClassDesc REPEATABLE = ClassDesc.of(Repeatable.class.getName());
 
   private final ClassFile files =
       ClassFile.of(
@@ -68,7 +69,7 @@ final class MeteringLoader extends ClassLoader {
         throw new ClassNotFoundException(name);
       }
       byte[] plain = in.readAllBytes();
-      byte[] bytes = UNMETERED.stream().anyMatch(name::startsWith) ? plain : metered(plain);
+      byte[] bytes = METERED.matcher(name).matches() ? metered(plain) : plain;
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);
@@ -80,17 +81,21 @@ final class MeteringLoader extends ClassLoader {
         files.parse(plain),
         ClassTransform.transformingMethodBodies(
             method -> !UNMETERED_METHODS.contains(method.methodName().stringValue()),
-            CodeTransform.ofStateful(Meter::new).andThen(MeteringLoader::seedIds)));
+            CodeTransform.ofStateful(Meter::new).andThen(MeteringLoader::makeRepeatable)));
   }
 
-  /** A random id would change the length of the messages that carry it, and so the whole run. */
-  private static void seedIds(CodeBuilder code, CodeElement element) {
-    if (element instanceof InvokeInstruction call
-        && call.owner().asInternalName().equals("java/util/concurrent/ThreadLocalRandom")
-        && call.typeSymbol().equals(MethodTypeDesc.of(CD_long))) {
-      code.pop().invokestatic(STEPS, "nextId", call.typeSymbol());
-    } else {
+  private static void makeRepeatable(CodeBuilder code, CodeElement element) {
+    if (!(element instanceof InvokeInstruction call)) {
       code.with(element);
+      return;
+    }
+    String name = call.name().stringValue();
+    switch (call.owner().asInternalName() + "." + name) {
+      case "java/util/concurrent/ThreadLocalRandom.nextLong" ->
+          code.pop().invokestatic(REPEATABLE, name, call.typeSymbol());
+      case "java/util/Set.copyOf", "java/util/Map.copyOf" ->
+          code.invokestatic(REPEATABLE, name, call.typeSymbol());
+      default -> code.with(element);
     }
   }
 

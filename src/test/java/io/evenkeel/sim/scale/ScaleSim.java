@@ -36,10 +36,11 @@ public final class ScaleSim {
     }
   }
 
-  /** Takes the options of the command line, and returns each step's figures. */
+  /** Takes the options of the command line, and logs and returns each step's figures. */
   public static List<Map<String, Double>> run(String options) {
     var steps = new ArrayList<Map<String, Double>>();
     runMetered(options.split(" "), steps::add);
+    steps.forEach(step -> System.out.println(options + "\n" + describe(step, true)));
     return steps;
   }
 

@@ -1,6 +1,5 @@
 package io.evenkeel.sim.scale;
 
-import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
 /** How many bytecode instructions the product has run under a {@link MeteringLoader}. */
@@ -8,14 +7,7 @@ public final class Steps {
   @SuppressWarnings("NonFinalStaticField") // Metered code adds to it, on the simulator's thread.
   public static long count;
 
-  private static final SplittableRandom IDS = new SplittableRandom(1);
-
   private Steps() {}
-
-  /** What metered code gets in place of an unseeded random number. */
-  public static long nextId() {
-    return IDS.nextLong();
-  }
 
   /** Runs the work of a stand-in, whose cost is in the table instead. */
   public static <T> T uncounted(Supplier<T> work) {
