@@ -1,6 +1,6 @@
 # A forecast for 2,000 servers
 
-This was written before any such run. `fanout.Forecast`, in the tests, runs the real routers' and relays' fan-out over simulated machines of two cores.
+This was written before any such run. `fanout.Forecast`, which [the scale simulator](scale-simulator.md) has replaced, ran the real routers' and relays' fan-out over simulated machines of two cores.
 
 | In the model | From [48 machines](routing-round-slow-machines.md) |
 |---|---|
@@ -31,9 +31,3 @@ Every frame then meets some stalled server, so the wait for a hedge and the seco
 
 With even machines (0.05) at 40 µs, which is about what the three quiet ones gave, and 12 routers, the model gives 103 ms at 20,000 a second and 119 at 30,000. So quiet machines would carry the rate, and
 the tail would still need work: relays that are [processes of their own](relays.md#a-duty-of-servers-or-processes-of-their-own), and a cheaper cover.
-
-```sh
-java --add-modules jdk.incubator.vector -cp "$cp" io.evenkeel.fanout.Forecast 2000 8 256 130 0.25 2000 4000 6000
-```
-
-[The simulator's page](../docs/simulation.md#running-it) sets `cp`.

@@ -49,7 +49,7 @@ public enum Cost {
   /** Not CPU: the wait for a sync. An estimate. */
   DISK_SYNC_WAIT(2_000),
 
-  /** A router's HTTP and rendering for a search. From journal/router-cpu.md, rounded up. */
+  /** A router's HTTP and rendering for a search. An estimate, from journal/router-cpu.md. */
   HTTP_SEARCH(150),
   /** A router's HTTP and checking for a write. The profile: 91 µs. */
   HTTP_WRITE(91),

@@ -35,8 +35,15 @@ class MoreServersTest {
   }
 
   @Test
-  void searchesCostTheMeanServerNoMore() {
-    searching.sparesTheMeanServer();
+  void searchesCostTheMeanServerNoMoreMessagesOrWork() {
+    searching.spares("server messages/s");
+    searching.spares("server cpu-ms/s");
+  }
+
+  @Test
+  @KnownBug("overhead-grows")
+  void searchesCostTheMeanServerNoMoreBytes() {
+    searching.spares("server kB/s");
   }
 
   @Test

@@ -110,6 +110,7 @@ final class ScaleCluster {
     }
     await(() -> map().laidOut(), "the layout");
     createIndex();
+    scheduler.chargeForSteps();
     var texts = new TextPool(Schema.parse(map().indexes().getFirst().definition()), settings.seed);
     preload = new Preload(map(), texts, Math.multiplyExact(settings.servers, settings.listings));
     var opened =

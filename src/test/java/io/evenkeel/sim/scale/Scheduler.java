@@ -15,7 +15,7 @@ import java.util.Map;
 public final class Scheduler implements Clock {
   final SimWorld world;
   private final Map<Cost, Double> costs = new EnumMap<>(Cost.class);
-  private final double stepNanos;
+  private double stepNanos;
 
   /** Null between tasks. */
   private List<Runnable> effects;
@@ -29,6 +29,10 @@ public final class Scheduler implements Clock {
     for (Cost cost : Cost.values()) {
       costs.put(cost, changed.getOrDefault(cost, cost.usual));
     }
+  }
+
+  /** Until this is called, the product's own steps are free. */
+  void chargeForSteps() {
     stepNanos = value(Cost.THOUSAND_STEPS);
   }
 
