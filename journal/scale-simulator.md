@@ -68,7 +68,7 @@ It shows all four, and the same threads at fault. At 5,760 writes a second, plan
 |---|---|
 | Starting from hashed listings, or with uneven totals | Placement began to move them at once, and 288 servers took four minutes to start. Every server now starts with the same texts. |
 | Random hits | On small servers two owners returned the same id, and searches went ever deeper. |
-| Trusting the seed | Unseeded ids changed messages' lengths, and HPPC's tables have a global seed for their order. The loader now fixes both, and the order of `Set.copyOf`. |
+| Trusting the seed | Unseeded ids changed messages' lengths, and HPPC's tables have a global seed for their order. Both are now seeded for each run, and `Set.copyOf` keeps its order. |
 
 ## `simulate` takes the real census
 

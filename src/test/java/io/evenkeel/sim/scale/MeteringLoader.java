@@ -85,17 +85,12 @@ final class MeteringLoader extends ClassLoader {
   }
 
   private static void makeRepeatable(CodeBuilder code, CodeElement element) {
-    if (!(element instanceof InvokeInstruction call)) {
+    if (element instanceof InvokeInstruction call
+        && call.name().equalsString("copyOf")
+        && Set.of("java/util/Set", "java/util/Map").contains(call.owner().asInternalName())) {
+      code.invokestatic(REPEATABLE, "copyOf", call.typeSymbol());
+    } else {
       code.with(element);
-      return;
-    }
-    String name = call.name().stringValue();
-    switch (call.owner().asInternalName() + "." + name) {
-      case "java/util/concurrent/ThreadLocalRandom.nextLong" ->
-          code.pop().invokestatic(REPEATABLE, name, call.typeSymbol());
-      case "java/util/Set.copyOf", "java/util/Map.copyOf" ->
-          code.invokestatic(REPEATABLE, name, call.typeSymbol());
-      default -> code.with(element);
     }
   }
 

@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
  * A loop on one simulated thread. It keeps its own timers, because nearly all are cancelled, and
  * millions of them would slow the world's queue.
  */
-final class PoolLoop implements Loop {
+class PoolLoop implements Loop {
   private record Due(long nanos, long order, Runnable task) implements Comparable<Due> {
     @Override
     public int compareTo(Due other) {

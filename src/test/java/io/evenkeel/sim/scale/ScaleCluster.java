@@ -82,11 +82,11 @@ final class ScaleCluster {
   private final ServedListings forStatistics = new ServedListings(SmallIndex.ofTitles("nurse"), 0);
 
   /** Returns once the cluster has settled. */
-  ScaleCluster(Settings settings) {
+  ScaleCluster(Settings settings, Scheduler scheduler) {
     this.settings = settings;
-    world = new SimWorld(settings.seed);
+    this.scheduler = scheduler;
+    world = scheduler.world;
     random = new SplittableRandom(world.random().nextLong());
-    scheduler = new Scheduler(world, settings.costs);
     int groups = ClusterConfig.defaultGroups(settings.servers);
     ClusterConfig usual = SimCoordinators.cluster(COORDINATORS, settings.servers, groups, 3);
     config =

@@ -2,6 +2,8 @@ package io.evenkeel.sim.scale;
 
 import static io.evenkeel.sim.scale.Settings.at;
 
+import io.evenkeel.runtime.Platform;
+import io.evenkeel.sim.SimWorld;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import picocli.CommandLine;
 
@@ -68,7 +71,15 @@ public final class ScaleSim {
    */
   public static void play(String[] args, Consumer<Map<String, Double>> report) {
     Settings settings = parse(args);
-    var cluster = new ScaleCluster(settings);
+    var scheduler = new Scheduler(new SimWorld(settings.seed), settings.costs);
+    var platform = new SeededPlatform(scheduler, new SplittableRandom(~settings.seed));
+    ScopedValue.where(Platform.SIMULATED, platform)
+        .run(() -> playSteps(settings, scheduler, report));
+  }
+
+  private static void playSteps(
+      Settings settings, Scheduler scheduler, Consumer<Map<String, Double>> report) {
+    var cluster = new ScaleCluster(settings, scheduler);
     var workload = new Workload(cluster, settings);
     var meter = new Meter(cluster);
     List<Machine> oneZone =
