@@ -83,6 +83,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Forty-eight machines again](forty-eight-machines-again.md)
 - [288 servers and 50 routers](two-hundred-and-eighty-eight-servers.md)
 - [A forecast for 2,000 servers](forecast.md)
+- [A simulator that charges for control](scale-simulator.md)
 - [What the benchmark is made of](bench-corpus.md)
 
 ## Plumbing and tools

@@ -43,9 +43,9 @@ Each cell is one run of seed 1, on 288 servers with 50 routers. *Before* is `ed3
 |---|---|---|---|
 | 1,500 writes a second: write p99; search p99 | 388 ms; 236 ms | 57 ms; 71 ms | 57 ms; 72 ms |
 | 5,760, the same | 41 s; 6 s | After 8 s: 5.9 s; 6.8 s, and 55 acknowledged a second | 4.1 s **and rising**; 123 ms, and 5,638 a second |
-| A first load | 380 listings a second, on full cores | No bulk done in 12 s, on full cores, and hardly a write to disk after 2 s | @LOAD@ |
-| 20 servers lost: search p99 while covering | 0.8 to 2.2 s, then 240 to 450 ms | 900 ms | @COVER@ |
-| The same, rebuilding | 1.5 to 10 s | 2 s, and 10 s within 12 s; under a quarter answered | @REBUILD@ |
+| A first load | 380 listings a second, on full cores | No bulk done in 12 s, on full cores, and hardly a write to disk after 2 s | **Still stalls:** 14,000 listings in 2 s, and 55 in the next 4 s |
+| 20 servers lost: search p99 while covering | 0.8 to 2.2 s, then 240 to 450 ms | 900 ms | 465 ms, then 150 |
+| The same, rebuilding | 1.5 to 10 s | 2 s, and 10 s within 12 s; under a quarter answered | **Still slow:** 5.2 s within 9 s, with 28% answered, the rest refused, and 36,000 moves a second |
 
 It shows all four, and the same threads at fault. At 5,760 writes a second, planning moves takes 0.25 to 0.47 of each server's core, against a measured 0.23.
 
@@ -60,7 +60,15 @@ It shows all four, and the same threads at fault. At 5,760 writes a second, plan
 
 ## On 2,000 servers
 
-@WIDE@
+With 50 routers and only 20 listings on each server, one second of each row took 3 minutes in all. These are of the *after* build.
+
+| | Mean server's messages a second: 48, 288, 2,000 servers | The busiest server's | p50 / p99 ms on 2,000 |
+|---|---|---|---|
+| Idle | 159, 199, 205 | 204, 278, 392 | |
+| 500 searches a second | 1,386, 1,788, 1,617 | 1,542, 5,656, 11,884 | 56 / 125 |
+
+With instructions charged from the very start, 2,000 servers were not laid out within two simulated minutes. We guess that choosing 24,000 members holds the coordinator's loop for longer than its lead lasts,
+but did not prove it. Instructions are now free until the layout, so the simulator says nothing about a first start. Writes, loads and rebuilds have not been run at this size.
 
 ## What failed on the way
 

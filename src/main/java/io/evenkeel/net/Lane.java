@@ -4,15 +4,15 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
 
 /** One of the connections to a peer. */
-record Lane(Address peer, Kind kind) {
-  enum Kind {
+public record Lane(Address peer, Kind kind) {
+  public enum Kind {
     URGENT,
     BULKY,
 
     /** Has a thread of its own at both ends, so that no other traffic can look like a death. */
     LIVENESS;
 
-    static Kind of(Message message) {
+    public static Kind of(Message message) {
       return message instanceof Message.SignOfLife ? LIVENESS : message.bulky() ? BULKY : URGENT;
     }
   }

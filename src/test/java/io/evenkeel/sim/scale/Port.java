@@ -1,5 +1,6 @@
 package io.evenkeel.sim.scale;
 
+import io.evenkeel.net.Lane;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.MessageTypes;
@@ -51,8 +52,6 @@ final class Port extends Receivers {
   /** Decoding is taken to need as many steps as encoding did. */
   private record Sized(Message message, String type, int bytes, long steps) {}
 
-  private record Connection(Address peer, boolean bulky) {}
-
   final Node node;
 
   /** By type of message. */
@@ -62,7 +61,8 @@ final class Port extends Receivers {
   private final Address address;
   private final Scheduler scheduler;
   private final Pool thread;
-  private final Map<Connection, List<Sized>> unsent = new HashMap<>();
+  private final Pool liveness;
+  private final Map<Lane, List<Sized>> unsent = new HashMap<>();
 
   Port(Switch network, Address address, Node node) {
     this.network = network;
@@ -70,6 +70,7 @@ final class Port extends Receivers {
     this.node = node;
     scheduler = node.machine.scheduler;
     thread = node.pool("network", 1);
+    liveness = node.pool("liveness", 1);
     network.ports.put(address, this);
   }
 
@@ -85,17 +86,21 @@ final class Port extends Receivers {
     } else {
       Sized sized = network.encode(message);
       count(sized);
-      var connection = new Connection(to, message.bulky());
-      scheduler.afterTask(() -> queue(connection, sized));
+      var lane = new Lane(to, Lane.Kind.of(message));
+      scheduler.afterTask(() -> queue(lane, sized));
     }
   }
 
-  private void queue(Connection connection, Sized message) {
-    List<Sized> packet = unsent.computeIfAbsent(connection, _ -> new ArrayList<>(2));
+  private void queue(Lane lane, Sized message) {
+    List<Sized> packet = unsent.computeIfAbsent(lane, _ -> new ArrayList<>(2));
     packet.add(message);
     if (packet.size() == 1) {
-      thread.execute(() -> write(network.ports.get(connection.peer), unsent.remove(connection)));
+      threadOf(message).execute(() -> write(network.ports.get(lane.peer()), unsent.remove(lane)));
     }
+  }
+
+  private Pool threadOf(Sized sized) {
+    return Lane.Kind.of(sized.message) == Lane.Kind.LIVENESS ? liveness : thread;
   }
 
   private void write(Port peer, List<Sized> packet) {
@@ -132,14 +137,15 @@ final class Port extends Receivers {
 
   private void read(Address from, List<Sized> packet) {
     for (Sized each : packet) {
-      thread.execute(
-          () -> {
-            scheduler.charge(Cost.PACKET, 1.0 / packet.size());
-            scheduler.charge(Cost.NETWORK_KB, each.bytes / 1e3);
-            Steps.count += each.steps;
-            count(each);
-            deliver(from, each.message);
-          });
+      threadOf(each)
+          .execute(
+              () -> {
+                scheduler.charge(Cost.PACKET, 1.0 / packet.size());
+                scheduler.charge(Cost.NETWORK_KB, each.bytes / 1e3);
+                Steps.count += each.steps;
+                count(each);
+                deliver(from, each.message);
+              });
     }
   }
 
