@@ -11,7 +11,7 @@
 | A cost for each type of message, over stub servers | A prototype matched search latencies. It had no leases or placement, and answered 5,936 a second in overload against a measured 1,822. Retrying every parked write sends no message, so it would have been free. |
 | Calls in the product that declare their cost | Not built. They charge only for what somebody foresaw, which was the fault. |
 | Each task's real CPU time | Not built. A seed would not repeat, and CI would depend on its machine. |
-| Counting bytecode instructions, with the JDK's class-file API | Chosen. It takes 130 lines, repeats exactly, and charges new code with no change to the simulator. |
+| Counting bytecode instructions, with the JDK's class-file API | Chosen. It takes one small class, repeats exactly, and charges new code with no change to the simulator. |
 
 The price is speed: when 288 cores are busy with control, one core has to do all that work. The runs below took 6 to 22 minutes each.
 
@@ -28,7 +28,8 @@ The costs of packets, frames and searches are adapted from the prototype, which 
 ## Does it show the four failures?
 
 Each cell is one run of seed 1, on 288 servers with 50 routers. *Before* is `ed300521`, with only the seams that hand in threads and word counts.
-*After* has [admission by credit](admission-by-credit.md), and censuses that take no room away. Simulated runs last 8 to 26 s, where the measured ones took minutes.
+*After* has [admission by credit](admission-by-credit.md), and censuses that take no room away. It is `c142dd92` for searches, `79e92814` for the rebuild, and a build with `8ca786c3` for writes and the load.
+Heartbeats did not yet have their own thread in any of these runs. Simulated runs last 8 to 26 s, where the measured ones took minutes.
 
 | Searches offered | Measured: answered; p50 / p99 ms | Before | After |
 |---|---|---|---|
@@ -42,8 +43,8 @@ Each cell is one run of seed 1, on 288 servers with 50 routers. *Before* is `ed3
 | | Measured | Before | After |
 |---|---|---|---|
 | 1,500 writes a second: write p99; search p99 | 388 ms; 236 ms | 57 ms; 71 ms | 57 ms; 72 ms |
-| 5,760, the same | 41 s; 6 s | After 8 s: 5.9 s; 6.8 s, and 55 acknowledged a second | 4.1 s **and rising**; 123 ms, and 5,638 a second |
-| A first load | 380 listings a second, on full cores | No bulk done in 12 s, on full cores, and hardly a write to disk after 2 s | **Still stalls:** 14,000 listings in 2 s, and 55 in the next 4 s |
+| 5,760, the same | 41 s; 6 s | After 8 s: 5.9 s; 6.8 s, and 55 acknowledged a second | 2.3 s **and rising**; 98 ms, and 5,737 a second |
+| A first load | 380 listings a second, on full cores | No bulk done in 12 s, on full cores, and hardly a write to disk after 2 s | **Still stalls:** 14,400 listings in 2 s, then 970 a second for 6 s, and 4 healthy servers evicted |
 | 20 servers lost: search p99 while covering | 0.8 to 2.2 s, then 240 to 450 ms | 900 ms | 465 ms, then 150 |
 | The same, rebuilding | 1.5 to 10 s | 2 s, and 10 s within 12 s; under a quarter answered | **Still slow:** 5.2 s within 9 s, with 28% answered, the rest refused, and 36,000 moves a second |
 
@@ -60,7 +61,7 @@ It shows all four, and the same threads at fault. At 5,760 writes a second, plan
 
 ## On 2,000 servers
 
-With 50 routers and only 20 listings on each server, one second of each row took 3 minutes in all. These are of the *after* build.
+With 50 routers and only 20 listings on each server, one second of each row took 3 minutes in all. The build is `ac6eb232`.
 
 | | Mean server's messages a second: 48, 288, 2,000 servers | The busiest server's | p50 / p99 ms on 2,000 |
 |---|---|---|---|
