@@ -21,7 +21,7 @@
     <lucene.version>10.6.1</lucene.version>
     <prometheus.version>1.10.0</prometheus.version>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true</errorprone>
-    <argLine>-Xmx3g -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <argLine>-Xmx3g -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
     <!-- Test classes run side by side, in this many JVMs for each core and one at least. A cluster's leases run in real time, so it gets four cores. -->
     <unitForks>0.5C</unitForks>
     <integrationForks>0.25C</integrationForks>

@@ -23,6 +23,7 @@ public final class SimNode extends Receivers implements Loop {
   private final Queue<Runnable> due = new ArrayDeque<>();
   private final ForwardingNetwork network;
   private final Calls calls;
+  private SimThreads threads;
   private long clockOffsetNanos;
   private double clockDrift;
   private long timerDelayNanos;
@@ -49,6 +50,14 @@ public final class SimNode extends Receivers implements Loop {
 
   public Calls calls() {
     return calls;
+  }
+
+  /** From the first call on, the node's tasks have these as their {@code Platform}. */
+  public SimThreads threads() {
+    if (threads == null) {
+      threads = new SimThreads(this);
+    }
+    return threads;
   }
 
   /** Ends the process. Peers' connections are refused, unless the whole machine fell silent. */
@@ -187,7 +196,11 @@ public final class SimNode extends Receivers implements Loop {
       world.afterNanos(busyForNanos(), this::runNext);
     } else if (!paused && !due.isEmpty()) {
       world.enter(address);
-      due.remove().run();
+      if (threads == null) {
+        due.remove().run();
+      } else {
+        threads.within(due.remove());
+      }
     }
   }
 }

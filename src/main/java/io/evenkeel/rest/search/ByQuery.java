@@ -23,6 +23,7 @@ import io.evenkeel.rest.search.ByQueryRequest.Kind;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.search.Pins;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
@@ -204,7 +205,8 @@ public final class ByQuery implements Operation {
       JsonNode last = Json.MAPPER.createArrayNode().add(found.getLast().id());
       var next =
           CompletableFuture.supplyAsync(
-              () -> search(() -> page(matches, last, weights), task), Thread::startVirtualThread);
+              () -> search(() -> page(matches, last, weights), task),
+              Platform.threads(Thread::startVirtualThread));
       // A conflict does not count towards max_docs, so the page's rest may be needed after all.
       for (int from = 0; from < found.size() && mayGoOn(task); ) {
         int to = (int) Math.min(found.size(), from + tally.room());
@@ -280,7 +282,7 @@ public final class ByQuery implements Operation {
   }
 
   private void writeBatch(Page page, List<Listing> batch, Task task) {
-    long startNanos = System.nanoTime();
+    long startNanos = Platform.nanoTime();
     tally.beginBatch();
 
     List<Listing> left = batch;
@@ -307,7 +309,7 @@ public final class ByQuery implements Operation {
           (long)
               Math.min(
                   1e9 * batch.size() / request.perSecond(), (double) Duration.ofHours(1).toNanos());
-      Duration pause = Duration.ofNanos(Math.max(0, dueNanos - (System.nanoTime() - startNanos)));
+      Duration pause = Duration.ofNanos(Math.max(0, dueNanos - (Platform.nanoTime() - startNanos)));
       tally.throttle(pause);
       task.pause(pause, client);
     }

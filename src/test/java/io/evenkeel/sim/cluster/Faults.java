@@ -6,6 +6,7 @@ import io.evenkeel.replication.SimServer;
 import io.evenkeel.sim.SimCoordinators;
 import io.evenkeel.sim.SimDisk;
 import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimThreads;
 import io.evenkeel.store.MemoryDisk;
 import java.time.Duration;
 import java.util.HashMap;
@@ -181,7 +182,10 @@ final class Faults {
   }
 
   private void stallIndex(Kind kind, SimServer run) {
-    if (run != null) {
+    if (run != null && cluster.whole != null) {
+      SimThreads threads = run.node().threads();
+      spells.during(kind, run.node().self(), () -> threads.stall(true), () -> threads.stall(false));
+    } else if (run != null) {
       boolean admitted = cluster.random().nextBoolean();
       spells.during(
           kind, run.node().self(), () -> run.index().stall(admitted), run.index()::resume);

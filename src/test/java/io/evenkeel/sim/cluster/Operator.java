@@ -9,6 +9,7 @@ import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,19 +71,25 @@ final class Operator {
   }
 
   void createIndex(String name, Consumer<Long> then) {
+    createIndex(name, "", then);
+  }
+
+  void createIndex(String name, String body, Consumer<Long> then) {
     unanswered++;
-    create(name, node.random().nextLong(), then);
+    create(name, body, node.random().nextLong(), then);
   }
 
   /** As a router does, it tries again for as long as its map is behind. */
-  private void create(String name, long request, Consumer<Long> then) {
-    var index = new Command.ChangeIndexes.NewIndex(name, Schema.define(new byte[0]), 0);
+  private void create(String name, String body, long request, Consumer<Long> then) {
+    var index =
+        new Command.ChangeIndexes.NewIndex(
+            name, Schema.define(body.getBytes(StandardCharsets.UTF_8)), 0);
     var seen = IndexInfo.mappingVersions(maps.current().indexes());
     order(
         new Command.ChangeIndexes(request, seen, index, Map.of(), List.of()),
         outcome -> {
           if (outcome instanceof Outcome.Rejected rejected) {
-            withMap(rejected.version(), _ -> create(name, request, then));
+            withMap(rejected.version(), _ -> create(name, body, request, then));
           } else {
             withMap(
                 ((Outcome.Applied) outcome).version(),

@@ -1,5 +1,6 @@
 package io.evenkeel.sim.cluster;
 
+import io.evenkeel.http.SimHttp;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.replication.DocumentClient;
@@ -20,6 +21,9 @@ final class RouterProcess {
   RemoteCoordinators coordinators;
   DocumentClient documents;
 
+  /** A whole router has this in place of those two clients. */
+  SimHttp http;
+
   private final SimCluster cluster;
   private final List<Runnable> onDeath = new ArrayList<>();
 
@@ -36,6 +40,10 @@ final class RouterProcess {
     node.network()
         .useForwarders(node, node.calls().lateness(), maps::current, cluster.world.directServers());
     maps.subscribe(Runnable::run, cluster.maps::saw);
+    if (cluster.whole != null) {
+      node.threads().within(() -> http = cluster.whole.startRouter(cluster.config, this));
+      return;
+    }
     coordinators = new RemoteCoordinators(cluster.config, maps, node, node.calls());
     documents =
         new RemoteDocuments(

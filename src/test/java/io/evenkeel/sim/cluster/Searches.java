@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Searches {
   /** The promised 2 seconds, as the slowest simulated clock counts them. */
-  private static final long VISIBILITY_NANOS = Duration.ofMillis(2_015).toNanos();
+  static final long VISIBILITY_NANOS = Duration.ofMillis(2_015).toNanos();
 
   private static final Duration LONGEST_SHARE_DELAY = Duration.ofMillis(1_500);
 

@@ -3,27 +3,45 @@ package io.evenkeel.sim.cluster;
 import java.io.PrintStream;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
  * Runs a range of seeds on all cores. As a program it takes {@code FIRST COUNT}, or one seed, which
- * it replays with its faults and the nodes' logs on the simulated clock.
+ * it replays with its faults and the nodes' logs on the simulated clock. With {@code
+ * -Dsim.whole=true} the nodes are whole.
  */
 public final class Seeds {
   final Tally tally = new Tally();
   final Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
 
-  private Seeds() {}
+  private final Kind kind;
+
+  /** What a seed runs. */
+  private interface Kind {
+    SeededRun of(long seed, Consumer<String> trace);
+  }
+
+  private Seeds(Kind kind) {
+    this.kind = kind;
+  }
+
+  /** One at a time, because all the search indexes in a process share its allowances of memory. */
+  static Seeds runWhole(long first, long count) {
+    var seeds = new Seeds(ApiRun::new);
+    LongStream.range(first, first + count).forEach(seeds::runOne);
+    return seeds;
+  }
 
   static Seeds run(long first, long count) {
-    var seeds = new Seeds();
+    var seeds = new Seeds(Run::new);
     LongStream.range(first, first + count).parallel().forEach(seeds::runOne);
     return seeds;
   }
 
   private void runOne(long seed) {
     try {
-      var run = new Run(seed, _ -> {});
+      SeededRun run = kind.of(seed, _ -> {});
       run.run();
       tally.addAll(run.tally);
     } catch (RuntimeException | AssertionError failure) {
@@ -33,20 +51,23 @@ public final class Seeds {
   }
 
   public static void main(String[] args) {
+    boolean whole = Boolean.getBoolean("sim.whole");
     if (args.length == 1) {
-      replay(Long.parseLong(args[0]));
+      replay(whole ? ApiRun::new : Run::new, Long.parseLong(args[0]));
       return;
     }
-    Seeds seeds = run(Long.parseLong(args[0]), Long.parseLong(args[1]));
+    long first = Long.parseLong(args[0]);
+    long count = Long.parseLong(args[1]);
+    Seeds seeds = whole ? runWhole(first, count) : run(first, count);
     System.out.printf("%d of %s seeds failed. %s%n", seeds.failures.size(), args[1], seeds.tally);
     System.exit(seeds.failures.isEmpty() ? 0 : 1);
   }
 
-  private static void replay(long seed) {
+  private static void replay(Kind kind, long seed) {
     for (String part : new String[] {"coordinator", "map", "replication"}) {
       System.setProperty("org.slf4j.simpleLogger.log.io.evenkeel." + part, "info");
     }
-    var run = new Run(seed, line -> System.err.println("** " + line));
+    SeededRun run = kind.of(seed, line -> System.err.println("** " + line));
     System.setErr(
         new PrintStream(System.out, true) {
           @Override

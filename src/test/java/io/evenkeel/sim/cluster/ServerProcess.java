@@ -6,6 +6,7 @@ import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.Registration;
 import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.SimServer;
 import io.evenkeel.runtime.Address;
@@ -62,18 +63,13 @@ final class ServerProcess {
                 node,
                 node.calls(),
                 this::commits)
-            .thenAccept(
-                replica ->
-                    booted.execute(
-                        () ->
-                            run =
-                                SimServer.start(
-                                    booted,
-                                    replica,
-                                    disk,
-                                    maps,
-                                    coordinators,
-                                    coordinators.bypass())));
+            .thenAccept(replica -> booted.execute(() -> run = join(replica, coordinators)));
+  }
+
+  private SimServer join(Replica self, RemoteCoordinators coordinators) {
+    return cluster.whole == null
+        ? SimServer.start(node, self, disk, maps, coordinators, coordinators.bypass())
+        : cluster.whole.startServer(cluster.config, this, self, coordinators);
   }
 
   private List<LogPosition> commits() {
@@ -130,11 +126,12 @@ final class ServerProcess {
 
   boolean ready() {
     ClusterMap map = maps.current();
+    long indexId = map.indexes().isEmpty() ? 0 : map.indexes().getLast().id();
     return run() != null
         && map.laidOut()
         && map.groupsOf(run.self().server()).stream()
             .filter(group -> group.members().contains(run.self().server()))
-            .allMatch(group -> run.replication().canAnswer(group.id(), 0, map.version()));
+            .allMatch(group -> run.replication().canAnswer(group.id(), indexId, map.version()));
   }
 
   /** The map's entry for the current run, if it has one. One that is gone may name any run. */

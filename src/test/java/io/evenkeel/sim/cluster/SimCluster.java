@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A whole cluster in one seeded world: the real coordinators, servers and document clients. */
 final class SimCluster {
@@ -33,7 +34,15 @@ final class SimCluster {
   final List<RouterProcess> routers = new ArrayList<>();
   final MapChecker maps = new MapChecker();
 
+  /** Null if the nodes run only replication and its clients. */
+  final @Nullable WholeNodes whole;
+
   SimCluster(SimWorld world, Shape shape, Tuning tuning) {
+    this(world, shape, tuning, null);
+  }
+
+  SimCluster(SimWorld world, Shape shape, Tuning tuning, @Nullable WholeNodes whole) {
+    this.whole = whole;
     this.world = world;
     this.shape = shape;
     config =

@@ -1,0 +1,115 @@
+package io.evenkeel.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Arrived;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.runtime.Permit;
+import io.evenkeel.sim.SimThreads;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Stands in for a simulated router's sockets: it hands requests to the real routes. */
+public final class SimHttp {
+  public record Call(String method, String url, String body) {}
+
+  public record Answer(int status, JsonNode json) {}
+
+  private final SimThreads threads;
+  private final RouteTable routes;
+  private final MemoryBudget memory;
+  private final StallWatch stalls;
+
+  public SimHttp(SimThreads threads, List<Route> routes, MemoryBudget memory) {
+    this.threads = threads;
+    this.routes = new RouteTable(routes);
+    this.memory = memory;
+    stalls = new StallWatch(threads);
+    threads.every(StallWatch.TICK, stalls::tick);
+  }
+
+  /**
+   * The request reaches the machine now, as its close does later. A paused router reads it late.
+   */
+  public void send(Call call, BooleanSupplier closed, Consumer<Answer> then) {
+    var arrived = new Arrived(threads.nowNanos(), 0);
+    threads.execute(() -> read(call, arrived, permit(closed), then));
+  }
+
+  private Permit permit(BooleanSupplier closed) {
+    long readNanos = threads.nowNanos();
+    Permit open = () -> closed.getAsBoolean() ? Permit.State.ENDED : Permit.State.HOLDS;
+    return open.and(
+        () -> stalls.isCurrentFor(readNanos) ? Permit.State.HOLDS : Permit.State.IN_DOUBT);
+  }
+
+  private void read(Call call, Arrived arrived, Permit permit, Consumer<Answer> then) {
+    QueryStringDecoder url = Urls.parse(call.url);
+    RouteTable.Match match = routes.find(call.method, url.rawPath());
+    Route route = match.route();
+    route.refuseUnknown(url.rawPath(), url.parameters().keySet());
+    var values = new HashMap<>(match.placeholders());
+    url.parameters().forEach((name, given) -> values.put(name, given.getLast()));
+    Executor home = route.isBlocking() ? threads::spawn : threads;
+    var request =
+        new RestRequest(
+            Role.ADMIN,
+            new Params(values),
+            call.body.getBytes(UTF_8),
+            threads.nowNanos(),
+            arrived,
+            memory.new Claim(),
+            permit,
+            home,
+            threads::spawn);
+    home.execute(
+        () -> {
+          CompletableFuture<Answer> answer =
+              Futures.attempt(() -> handle(route, request))
+                  .thenApply(SimHttp::render)
+                  .exceptionally(failure -> render(Errors.explain(failure)));
+          // In a task of its own, because a future would swallow what the client throws.
+          answer.whenComplete(
+              (_, _) ->
+                  threads.execute(
+                      () -> {
+                        request.memory().release();
+                        then.accept(answer.join());
+                      }));
+        });
+  }
+
+  private static CompletableFuture<RestResponse> handle(Route route, RestRequest request) {
+    if (route.isBlocking() && route.role() != Role.READ) {
+      request.permit().require();
+    }
+    return route.handler().handle(request);
+  }
+
+  private static Answer render(ApiException error) {
+    return render(RestResponse.json(error.status(), json -> Errors.write(json, error)));
+  }
+
+  private static Answer render(RestResponse response) {
+    var bytes = new ByteArrayOutputStream();
+    try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
+      ((RestResponse.OfJson) response).body().writeTo(json);
+      json.flush();
+      return new Answer(response.status(), Json.MAPPER.readTree(bytes.toByteArray()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.evenkeel.sim.cluster;
+
+import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.http.SimHttp.Call;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Sends each request to a random router, on a connection of its own. */
+final class ApiClient {
+  private final SimCluster cluster;
+  private int waiting;
+
+  ApiClient(SimCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  boolean idle() {
+    return waiting == 0;
+  }
+
+  /** Calls one of the two, once: {@code broken} if the router dies or the client hangs up. */
+  Connection send(Call call, Consumer<Answer> answered, Runnable broken) {
+    RouterProcess router = cluster.any(cluster.routers);
+    var connection = new Connection(broken);
+    if (router.node.isAlive()) {
+      router.onDeath(connection::hangUp);
+      router.http.send(
+          call,
+          () -> connection.closed,
+          answer -> {
+            Violation.unless(
+                !answer.json().at("/error/type").asText().equals("exception"),
+                () -> call + " got " + answer);
+            connection.close(() -> answered.accept(answer));
+          });
+    } else {
+      cluster.world.after(Duration.ofMillis(1), connection::hangUp);
+    }
+    return connection;
+  }
+
+  final class Connection {
+    private final Runnable broken;
+    private boolean closed;
+
+    private Connection(Runnable broken) {
+      this.broken = broken;
+      waiting++;
+    }
+
+    void hangUp() {
+      close(broken);
+    }
+
+    private void close(Runnable then) {
+      if (!closed) {
+        closed = true;
+        waiting--;
+        then.run();
+      }
+    }
+  }
+}

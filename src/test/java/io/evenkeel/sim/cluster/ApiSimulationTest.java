@@ -1,0 +1,37 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Replay a failing seed with {@link Seeds} and {@code -Dsim.whole=true}. */
+class ApiSimulationTest {
+  private static final int SEEDS = Integer.getInteger("sim.seeds", 10);
+
+  @Test
+  void allFivePromisesHoldForRacingClientsThroughRandomFaults() {
+    Seeds seeds = Seeds.runWhole(0, SEEDS);
+
+    assertThat(seeds.failures).isEmpty();
+    for (String work :
+        List.of(
+            Tally.ACKNOWLEDGED,
+            Tally.READ,
+            Tally.SEARCHED,
+            ApiReaders.PARTIAL,
+            ApiWriters.HUNG_UP,
+            ApiWriters.NOOPS,
+            ApiWriters.BY_QUERY,
+            WordAudit.AUDITED)) {
+      assertThat(seeds.tally.of(work)).as(work).isGreaterThan(SEEDS);
+    }
+  }
+
+  @Test
+  void aSeedAlwaysGivesTheSameRun() {
+    assertThat(Seeds.runWhole(0, 1).tally.toString())
+        .contains("events")
+        .isEqualTo(Seeds.runWhole(0, 1).tally.toString());
+  }
+}

@@ -1,0 +1,236 @@
+package io.evenkeel.sim.cluster;
+
+import static io.evenkeel.sim.cluster.Attempt.NEVER;
+import static io.evenkeel.sim.cluster.Attempt.UNKNOWN;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What clients have sent and been told about one id, whose writes may overlap. It looks inside no
+ * node. Replies, and the order of requests in time, put some writes {@linkplain Attempt#precedes
+ * before} others. A lost write, a stale read and a late write each put two before one another.
+ */
+final class RaceHistory {
+  /** A get or a search. Only a search may lack a listing that has just been created. */
+  record Look(String what, boolean searches, long fromNanos, long toNanos) {
+    @Override
+    public String toString() {
+      return "%s from %s to %s".formatted(what, Attempt.millis(fromNanos), Attempt.millis(toNanos));
+    }
+  }
+
+  /** An update found that version unchanged. */
+  private record Noop(Look look, long version) {}
+
+  /** Requests that come closer than this count as simultaneous. */
+  private static final long SIMULTANEOUS_NANOS = Duration.ofMillis(250).toNanos();
+
+  final String id;
+
+  private final List<Attempt> writes = new ArrayList<>();
+  private final List<Look> absences = new ArrayList<>();
+  private final List<Noop> noops = new ArrayList<>();
+
+  RaceHistory(String id) {
+    this.id = id;
+    Attempt nothing = send(Attempt.Kind.DELETE, 0);
+    nothing.wasCurrent(0, 0);
+    nothing.seqNo = -1;
+    nothing.version = 0;
+  }
+
+  Attempt send(Attempt.Kind kind, long nowNanos) {
+    writes.add(new Attempt(writes.size(), kind, nowNanos));
+    return writes.getLast();
+  }
+
+  /** The last one sent of the listings whose {@code seq_no} some client knows, or null. */
+  Attempt lastKnown() {
+    return writes.reversed().stream()
+        .filter(write -> !write.deletes() && write.seqNo != UNKNOWN)
+        .findFirst()
+        .orElse(null);
+  }
+
+  void acknowledged(Attempt write, JsonNode reply, long nowNanos) {
+    write.wasCurrent(write.sentNanos, nowNanos);
+    write.result = reply.path("result").asText();
+    require(reply.at("/_shards/successful").asInt() >= 2, "one copy is acknowledged", write);
+    require(
+        write.kind != Attempt.Kind.CREATE || write.result.equals("created"),
+        "a create replaced a listing",
+        write);
+    place(write, reply);
+  }
+
+  /** Takes a get's reply or a hit. */
+  void shown(JsonNode listing, Look look) {
+    Attempt write = counted(listing.at("/_source/number").asInt(), look);
+    place(write, listing);
+    write.base = listing.at("/_source/base").asLong();
+  }
+
+  /** Takes a facet's bucket, which tells only the write's number. */
+  Attempt counted(int number, Look look) {
+    Attempt write = writes.get(number);
+    write.wasCurrent(look.fromNanos, look.toNanos);
+    return write;
+  }
+
+  void absent(Look look) {
+    absences.add(look);
+  }
+
+  void foundUnchanged(JsonNode reply, Look look) {
+    noops.add(new Noop(look, reply.required("_version").asLong()));
+  }
+
+  private void place(Attempt write, JsonNode reply) {
+    long seqNo = reply.required("_seq_no").asLong();
+    require(write.seqNo == UNKNOWN || write.seqNo == seqNo, "applied twice", write, reply);
+    write.seqNo = seqNo;
+    write.term = reply.required("_primary_term").asLong();
+    write.version = reply.required("_version").asLong();
+  }
+
+  /** Checks all that has happened so far. */
+  void check() {
+    noops.forEach(this::checkNoop);
+    checkAbsences(false);
+    checkAbsences(true);
+    List<Attempt> applied = writes.stream().filter(Attempt::isApplied).toList();
+    for (Attempt write : applied) {
+      require(write.refusal == 0, "a refused write was applied", write);
+      applied.stream()
+          .filter(other -> other.number != write.number)
+          .forEach(other -> checkPair(other, write));
+    }
+    writes.stream()
+        .filter(write -> write.refusal == 409 && write.condition != null)
+        .forEach(this::checkConflict);
+  }
+
+  private void checkPair(Attempt first, Attempt second) {
+    require(
+        !first.precedes(second) || !second.precedes(first),
+        "an older version follows a newer one",
+        first,
+        second);
+    if (first.seqNo == UNKNOWN || first.seqNo > second.seqNo) {
+      return;
+    }
+    require(
+        first.seqNo < second.seqNo && first.version < second.version,
+        "a version did not rise",
+        first,
+        second);
+    require(
+        second.condition == null || second.condition.seqNo >= first.seqNo,
+        "a failed condition was passed over",
+        first,
+        second);
+    if (first.version + 1 == second.version) {
+      checkReplacement(first, second);
+    }
+  }
+
+  private void checkReplacement(Attempt old, Attempt write) {
+    boolean foundNone = write.result.equals("created") || write.result.equals("not_found");
+    require(write.result.isEmpty() || foundNone == old.deletes(), "a wrong result", old, write);
+    boolean sameBase = write.base == UNKNOWN || old.base == UNKNOWN || write.base == old.base;
+    require(
+        !write.isPartial() || (sameBase && !old.deletes()), "an update undid a write", old, write);
+    require(!isLate(write, old.sentNanos), "a late write replaced a newer one", old, write);
+  }
+
+  private static boolean isLate(Attempt write, long otherSentNanos) {
+    return !write.isExternal()
+        && write.kind != Attempt.Kind.MERGE
+        && write.sentNanos + SIMULTANEOUS_NANOS < otherSentNanos;
+  }
+
+  private void checkNoop(Noop noop) {
+    for (Attempt write : writes) {
+      if (write.version == noop.version) {
+        require(!write.deletes(), "an update found a deleted listing", write, noop);
+        write.wasCurrent(noop.look.fromNanos, noop.look.toNanos);
+      } else if (write.version == noop.version + 1) {
+        require(
+            !isLate(write, noop.look.fromNanos),
+            "a late write replaced what an update found unchanged",
+            write,
+            noop);
+      }
+    }
+  }
+
+  private void checkConflict(Attempt refused) {
+    Attempt named = refused.condition;
+    require(
+        writes.stream()
+            .anyMatch(
+                other ->
+                    other.number != named.number
+                        && other.refusal == 0
+                        && other.sentNanos <= refused.endedNanos
+                        && !other.precedes(named)),
+        "a conflict with nothing",
+        refused,
+        named);
+  }
+
+  /** Some delete must explain each absence. If only one can, the absence has shown that delete. */
+  private void checkAbsences(boolean ofSearches) {
+    record Gap(Attempt delete, long endNanos) {}
+    List<Attempt> listings =
+        writes.stream().filter(write -> write.isApplied() && !write.deletes()).toList();
+    var gaps = new ArrayList<Gap>();
+    for (Attempt delete : writes) {
+      if (delete.deletes() && delete.refusal == 0) {
+        var ends =
+            listings.stream()
+                .filter(delete::precedes)
+                .mapToLong(next -> dueNanos(next, ofSearches));
+        gaps.add(new Gap(delete, ends.min().orElse(NEVER)));
+      }
+    }
+    for (Look look : absences.stream().filter(look -> look.searches == ofSearches).toList()) {
+      List<Gap> causes =
+          gaps.stream()
+              .filter(gap -> gap.delete.sentNanos <= look.toNanos && look.fromNanos <= gap.endNanos)
+              .toList();
+      for (Attempt listing : listings.reversed()) {
+        boolean mayBeGone = !causes.isEmpty() && listing.currentNanos <= look.toNanos;
+        require(
+            mayBeGone || look.fromNanos <= dueNanos(listing, ofSearches),
+            "a listing is missing",
+            listing,
+            look);
+      }
+      if (causes.size() == 1) {
+        long lagNanos = ofSearches ? Searches.VISIBILITY_NANOS : 0;
+        causes.getFirst().delete.wasCurrent(look.fromNanos - lagNanos, look.toNanos);
+      }
+    }
+  }
+
+  private static long dueNanos(Attempt listing, boolean inSearches) {
+    boolean mayLag = inSearches && !listing.result.equals("updated");
+    return listing.knownNanos + (mayLag ? Searches.VISIBILITY_NANOS : 0);
+  }
+
+  private void require(boolean holds, String what, Object... evidence) {
+    if (!holds) {
+      throw new Violation(id + ": " + what + ": " + Arrays.toString(evidence));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return id + " " + writes;
+  }
+}

@@ -1,0 +1,123 @@
+package io.evenkeel.sim.cluster;
+
+import io.evenkeel.coordinator.Tuning;
+import io.evenkeel.sim.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * One seed's run. The seed chooses the cluster's shape, the load, which faults occur and how often.
+ * Faults and load run together; then every fault is undone, and the cluster must recover by itself.
+ */
+abstract class SeededRun {
+  private static final Tuning TUNING = new Tuning(Duration.ofSeconds(4), 20);
+  static final Duration RECOVERY_LIMIT = Duration.ofMinutes(3);
+
+  final SimWorld world;
+  final Tally tally = new Tally();
+  final RandomGenerator random;
+  final SimCluster cluster;
+  final Operator operator;
+  final Consumer<String> trace;
+
+  boolean loading = true;
+  private boolean faulting = true;
+
+  SeededRun(long seed, Consumer<String> trace, Function<SimWorld, WholeNodes> whole) {
+    this.trace = trace;
+    world = new SimWorld(seed);
+    random = world.random();
+    world.encodeMessages(random.nextInt(8) == 0);
+    world.directServers(seed % 3 == 0 ? 0 : Integer.MAX_VALUE);
+    WholeNodes nodes = whole.apply(world);
+    cluster = new SimCluster(world, randomShape(nodes != null), TUNING, nodes);
+    operator = new Operator(cluster);
+  }
+
+  /** Starts the load, calls {@link #sufferFaults}, and checks the outcome. */
+  abstract void play();
+
+  /** The fault that deletes an index and creates it again. */
+  abstract void recreateIndex();
+
+  final void run() {
+    trace.accept(cluster.shape.toString());
+    world.invariant(cluster.maps::check);
+    try (var _ = cluster.whole) {
+      play();
+    }
+    tally.add("simulated seconds", world.nowNanos() / 1_000_000_000);
+    tally.add("events", world.events());
+  }
+
+  /** Returns with the load stopped and the cluster at rest. */
+  final void sufferFaults() {
+    Faults faults = startFaults();
+    world.runFor(Duration.ofSeconds(random.nextInt(5, 30)));
+    faulting = false;
+    cluster.await(faults::allUndone, RECOVERY_LIMIT, () -> "no answer: " + cluster.unrest());
+    trace.accept("every fault is undone");
+    loading = false;
+    replaceMachines();
+    cluster.awaitRest(RECOVERY_LIMIT);
+  }
+
+  /** Words can be level only with about as many groups as a real cluster has. */
+  private SimCluster.Shape randomShape(boolean levels) {
+    int servers = pick(2, 3, 3, 4, 4, 5, 6, 6);
+    return new SimCluster.Shape(
+        pick(1, 3, 3, 3, 3, 3, 3, 5),
+        servers,
+        servers >= 4 ? pick(1, 1, 2) : 1,
+        levels ? 4 * servers : random.nextInt(1, 7),
+        pick(2, 3, 3, 3, 3, 4),
+        2);
+  }
+
+  final int pick(int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  /** Drains and losses together can leave too few machines, and then only new ones help. */
+  private void replaceMachines() {
+    long staying =
+        cluster.servers.stream()
+            .filter(server -> !operator.hasDrained(server))
+            .map(server -> server.machine)
+            .distinct()
+            .count();
+    long wanted = Math.min(cluster.shape.groupSize(), cluster.servers.getLast().machine + 1);
+    for (long i = staying; i < wanted; i++) {
+      cluster.addMachine();
+    }
+  }
+
+  final void loaded(Runnable task) {
+    if (loading) {
+      task.run();
+    }
+  }
+
+  private Faults startFaults() {
+    var faults = new Faults(cluster, operator, this::recreateIndex, trace);
+    double share = random.nextDouble(0.1, 0.8);
+    List<Faults.Kind> kinds = new ArrayList<>(Arrays.asList(Faults.Kind.values()));
+    Faults.Kind certain = cluster.any(kinds);
+    kinds.removeIf(kind -> kind != certain && random.nextDouble() > share);
+    cluster.repeat(
+        pick(400, 1_000, 2_000, 4_000),
+        () -> {
+          if (faulting) {
+            Faults.Kind kind = cluster.any(kinds);
+            tally.count("faults drawn");
+            faults.inject(kind);
+          }
+        });
+    return faults;
+  }
+}

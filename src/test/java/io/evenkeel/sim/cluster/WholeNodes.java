@@ -1,0 +1,107 @@
+package io.evenkeel.sim.cluster;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.http.Departure;
+import io.evenkeel.http.SimHttp;
+import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.SimServer;
+import io.evenkeel.router.RouterApi;
+import io.evenkeel.runtime.Headroom;
+import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.server.IndexedServer;
+import io.evenkeel.server.ServerWiring;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import io.evenkeel.store.RecordStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.util.IOUtils;
+
+/** Starts servers and routers with all their parts, wired by the product's own classes. */
+final class WholeNodes implements AutoCloseable {
+  private static final Instant START = Instant.parse("2026-01-01T00:00:00Z");
+  private static final Path MEMORY = Path.of("/dev/shm");
+
+  private final InstantSource time;
+  private final Path root;
+  private final Map<SimNode, IndexedServer> runs = new LinkedHashMap<>();
+  private final Map<ServerProcess, Path> folders = new HashMap<>();
+
+  /** The search index maps real files. They are kept in memory if possible, to spare the syncs. */
+  WholeNodes(SimWorld world) {
+    time = () -> START.plusNanos(world.nowNanos());
+    root =
+        newFolder(
+            Files.isWritable(MEMORY) ? MEMORY : Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  private static Path newFolder(Path parent) {
+    try {
+      return Files.createTempDirectory(parent, "evenkeel-sim-");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** It mostly finds the index files of its last run, whatever has become of the record store. */
+  SimServer startServer(
+      ClusterConfig config, ServerProcess process, Replica self, RemoteCoordinators coordinators) {
+    SimNode node = process.node;
+    if (node.random().nextInt(5) == 0) {
+      folders.remove(process);
+    }
+    var store = new RecordStore(process.disk.mount(node), "simulated");
+    var host =
+        new ServerWiring.Host(
+            node.threads(),
+            node,
+            node.network(),
+            node.calls(),
+            process.maps,
+            coordinators,
+            store,
+            new Headroom(),
+            SimServer.LIMITS,
+            folders.computeIfAbsent(process, _ -> newFolder(root)));
+    node.threads()
+        .within(
+            () -> {
+              runs.put(node, IndexedServer.of(config, self, host, List::of, time));
+              runs.get(node).wiring().start();
+            });
+    return new SimServer(node, self, store, null, runs.get(node).wiring().replication());
+  }
+
+  SimHttp startRouter(ClusterConfig config, RouterProcess process) {
+    SimNode node = process.node;
+    var memory = new MemoryBudget(256 << 20);
+    var host =
+        new RouterApi.Host(
+            node.threads(), node, node.network(), node.calls(), process.maps, memory);
+    var api = RouterApi.start(config, process.toString(), host, new Departure(node), time);
+    return new SimHttp(node.threads(), api.routes(), memory);
+  }
+
+  @Override
+  public void close() {
+    runs.forEach(
+        (node, server) -> {
+          node.crash(false);
+          node.threads().cleanUp(server::close);
+        });
+    try {
+      IOUtils.rm(root);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
