@@ -14,6 +14,7 @@ final class CapacityMeter {
   private final int threads;
   private final Rate answered;
   private final Rate busySeconds;
+  private final double windowSeconds;
   private int frames;
   private long changedAtNanos;
 
@@ -23,6 +24,7 @@ final class CapacityMeter {
     changedAtNanos = clock.nowNanos();
     answered = new Rate(lane.capacityWindow(), changedAtNanos);
     busySeconds = new Rate(lane.capacityWindow(), changedAtNanos);
+    windowSeconds = lane.capacityWindow().toNanos() / 1e9;
   }
 
   synchronized void queued() {
@@ -35,16 +37,23 @@ final class CapacityMeter {
     answered.add(changedAtNanos, searches);
   }
 
+  /**
+   * At least one search counts as answered. After an idle spell all have faded, and one refused
+   * frame would otherwise make the capacity nothing.
+   */
   synchronized float capacity() {
     long now = clock.nowNanos();
     double busy = busySeconds.perSecond(now);
-    double done = answered.perSecond(now);
-    return busy > 0 && done > 0 ? (float) (done / busy) : Load.UNKNOWN.capacity();
+    double done = Math.max(answered.perSecond(now), 1 / windowSeconds);
+    return busy > 0 ? (float) (done / busy) : Load.UNKNOWN.capacity();
   }
 
+  /** The start of a long stretch, such as a pause, has faded by its end, as the answers have. */
   private void changeFrames(int by) {
     long now = clock.nowNanos();
-    busySeconds.add(now, (now - changedAtNanos) / 1e9 * Math.min(frames, threads) / threads);
+    double seconds =
+        -windowSeconds * StrictMath.expm1((changedAtNanos - now) / 1e9 / windowSeconds);
+    busySeconds.add(now, seconds * Math.min(frames, threads) / threads);
     changedAtNanos = now;
     frames += by;
   }

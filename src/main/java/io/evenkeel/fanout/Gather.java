@@ -83,9 +83,18 @@ final class Gather {
             batch.packedJobs());
     startNanos = peers.watched.nowNanos();
     deadlineNanos = peers.loop.nowNanos() + batch.waitNanos();
-    weight = Math.max(1, batch.searches / peers.credit.load().capacity() / USUAL_WORK_SECONDS);
+    weight = weightOf(batch.searches / peers.credit.load().capacity(), lane);
     relieved = peers.toRelieve(cut);
     root = new Attempt(this, null);
+  }
+
+  /**
+   * The capacity is that for earlier searches, which may have been far slower. So no frame counts
+   * for more than the lane's queue, or one hedge could run up a debt of hours.
+   */
+  private static double weightOf(double workSeconds, Lane lane) {
+    double most = lane.queue().toNanos() / 1e9;
+    return Math.clamp(workSeconds, USUAL_WORK_SECONDS, most) / USUAL_WORK_SECONDS;
   }
 
   void start() {

@@ -1,0 +1,32 @@
+package io.evenkeel.fanout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The server here could answer 5,000 searches a second, and is busy for 7 ms in 10. */
+class CapacityMeterTest {
+  private long nowMillis;
+  private final CapacityMeter meter = new CapacityMeter(() -> nowMillis * 1_000_000, Lane.CHEAP, 1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 600})
+  void aPauseWithinAFrameIsForgottenAsSoonHoweverLongItWas(int seconds) {
+    work(3000);
+    meter.queued();
+    nowMillis += seconds * 1000L;
+    meter.ended(35);
+    work(4000);
+
+    assertThat(meter.capacity()).isBetween(4000f, 5000f);
+  }
+
+  private void work(int millis) {
+    for (long end = nowMillis + millis; nowMillis < end; nowMillis += 3) {
+      meter.queued();
+      nowMillis += 7;
+      meter.ended(35);
+    }
+  }
+}
