@@ -234,7 +234,7 @@ class CoversTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aLastMemberThatCanKnowAnswersForEveryShareWhateverWasUnderWay(boolean led) {
-    for (int micros = 0; micros < 8000; micros += 500) {
+    for (int micros = 0; micros < 8000; micros += 250) {
       rig = new Rig();
       List<String> ids = Stream.of(0, 1, 2).map(owner -> rig.putAt(owner, "one")).toList();
       if (!led) {
@@ -251,6 +251,29 @@ class CoversTest {
           .as("%d microseconds into the edits", micros)
           .map(id -> search(led ? leader : first, id))
           .isSubsetOf("one", "two");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aLastFollowerAnswersForEveryOtherShareWhateverWasUnderWay(int follower) {
+    for (int micros = 0; micros < 8000; micros += 250) {
+      rig = new Rig();
+      int left = rig.follower(follower);
+      int other = rig.follower(1 - follower);
+      List<String> ids = Stream.of(0, 1, 2).map(owner -> rig.putAt(owner, "one")).toList();
+      rig.send(rig.op(ids.getFirst(), "two"));
+      rig.run(micros / 1e6);
+      List.of(leader, other).forEach(each -> rig.server(each).node().pause());
+      rig.run(15);
+
+      assertThat(ids.subList(1, 3))
+          .as("%d microseconds into the edit", micros)
+          .map(id -> search(left, id))
+          .containsOnly("one");
+      rig.server(other).node().resume();
+      rig.run(15);
+      assertThat(search(left, ids.getFirst())).isEqualTo(rig.get(ids.getFirst()));
     }
   }
 

@@ -251,6 +251,9 @@ class LedgerTest {
     Ledger ledger = servers.ledgers.getFirst();
     ledger.take(deal, servers.list);
     assertThat(servers.claimAll(0, LOSS)).isPositive();
+
+    ledger.take(deal, servers.list);
+    assertThat(servers.claimAll(0, LOSS)).isZero();
     servers.stake(0, 0);
     ledger.take(deal, servers.list);
     assertThat(servers.claimAll(0, LOSS)).isZero();
