@@ -48,13 +48,18 @@ With 50 direct routers a frame holds two searches, so capacity looks low, and a 
 - **Demand in every request.** A server that covered for another range heard the same routers through two relays. The scale simulator showed 12 routers counted as 20, and 0.7% of searches shed at 60% of the peak.
   Only first requests to owners and relays now state it. A router that changes relays is still counted twice for 250 ms, which reached 1.7x with 50 routers on saturated relays.
 - **One budget for asking twice.** With ranges weighed by their owners, searches overdrew it, and a read waited for a cut-off server (the fault simulator's seed 387). Reads and each lane now have their own.
+- **Capacity as a bare ratio.** After an idle minute the answers had faded, so one refused frame made it nearly 0, and the next hedge ran up a debt that stopped all others.
+  After ten minutes it was 0, and the budget became NaN for good. One search now always counts as answered, and no frame weighs more than its lane's queue (`StaleCapacityTest`).
+- **A pause counted at full weight at its end.** The longer it was, the longer the server then looked slow (`CapacityMeterTest`).
+- **Judging by demand alone.** An instant's burst of 400 ms of work, at 80% load, shed 1,424 searches though it would have drained. And a queue of 300 ms at full load stood for ever.
+  Demand now counts up to eight times the capacity, and a queue is cut after 2 s without time to spare.
 - **Relays in `LoadRig` with slow searches** still collapse, at 0.2 to 0.5. Its servers have one thread, so a relay and its pings wait behind frames of a second. Real processes did not show it, but a
   machine that starved its network thread for seconds might.
 
 ## What it costs
 
-- A burst of over 375 ms of the whole cluster's work, less what it is already doing, now counts as an overload at once. Waiting for the queue to fill would put the first half second of every overload past 250 ms.
-- A queue that stands under 500 ms and sheds nothing is no longer cut. It is a pool of waiting clients, which gain nothing from a 429.
+- A burst of over 375 ms of the whole cluster's work, less what it is already doing, counts as an overload unless it comes within about 15 ms.
+  Waiting for the queue to fill would put the first half second of every overload past 250 ms.
 - Until routers shed, they take 256 searches in all. With 4 ms searches, the first second of an overload is therefore slow.
 - A search with no `timeout` still lives for 30 s. A default of 1 s would turn a pause into failed searches, and admission already keeps queues under that.
-- The loser of a hedge is not cancelled.
+- The loser of a hedge is not cancelled. Nor is a frame that waits for a paused server: in `LoadRig`, routers shed for up to 3 s after all servers had paused for 10 s.

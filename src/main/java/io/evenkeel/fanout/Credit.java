@@ -47,7 +47,7 @@ public final class Credit {
   /** Counts a search that a client has asked for, whether it is admitted or not. */
   public synchronized void offered(long nowNanos) {
     if (nowNanos - activeAtNanos > forgottenNanos) {
-      load = new Load(load.capacity(), Demand.NONE);
+      load = Load.UNKNOWN;
     }
     offered.add(nowNanos, 1);
     activeAtNanos = nowNanos;

@@ -30,7 +30,7 @@ public enum Lane {
   }
 
   /** Short enough for an overload to show before it has queued much more than that. */
-  Duration demandWindow() {
+  public Duration demandWindow() {
     return queue.multipliedBy(5).dividedBy(2);
   }
 

@@ -18,6 +18,15 @@ final class Admission {
   /** Demand of this many times the capacity is an overload, before any queue has filled. */
   private static final double OVERLOAD = 1.5;
 
+  /** Demand counts towards that up to this many times the capacity, so an instant's cannot. */
+  private static final int STEEPEST = 8;
+
+  /** An instant is this part of the lane's queue. */
+  private static final int INSTANTS_PER_QUEUE = 10;
+
+  /** A queue is not draining if the servers have had no time to spare for this many of them. */
+  private static final int QUEUES_UNTIL_STANDING = 20;
+
   /**
    * Until they shed, all routers together take this many searches however slow those are. A pool of
    * clients that wait for their answers can cause no overload, and would gain nothing by a refusal.
@@ -44,6 +53,9 @@ final class Admission {
   private final Rate answered;
   private final Rate shed;
   private final Rate timedOut;
+  private final Rate thisInstant;
+  private final Rate lasting;
+  private long spareAtNanos;
   private int running;
 
   Admission(Lane lane, Credit credit, long nowNanos) {
@@ -53,18 +65,22 @@ final class Admission {
     answered = new Rate(window, nowNanos);
     shed = new Rate(window, nowNanos);
     timedOut = new Rate(window, nowNanos);
+    thisInstant = new Rate(lane.queue().dividedBy(INSTANTS_PER_QUEUE), nowNanos);
+    lasting = new Rate(lane.demandWindow(), nowNanos);
+    spareAtNanos = nowNanos;
   }
 
   /** Sheds a search if there is no room whatever it asks for, which saves parsing it. */
   synchronized boolean shedsAny(long nowNanos) {
-    return sheds(nowNanos, Long.MAX_VALUE);
+    return sheds(nowNanos, credit.grant(nowNanos), Long.MAX_VALUE);
   }
 
   synchronized boolean tryEnter(long nowNanos, long timeoutNanos) {
-    if (sheds(nowNanos, timeoutNanos)) {
+    Credit.Grant grant = credit.grant(nowNanos);
+    if (sheds(nowNanos, grant, timeoutNanos)) {
       return false;
     }
-    credit.offered(nowNanos);
+    offered(nowNanos, grant);
     running++;
     return true;
   }
@@ -75,13 +91,24 @@ final class Admission {
   }
 
   /** A router with nothing in hand sheds nothing, since only a search can bring it more credit. */
-  private boolean sheds(long nowNanos, long timeoutNanos) {
-    if (running == 0 || running < limit(nowNanos, credit.grant(nowNanos), timeoutNanos)) {
+  private boolean sheds(long nowNanos, Credit.Grant grant, long timeoutNanos) {
+    if (running == 0 || running < limit(nowNanos, grant, timeoutNanos)) {
       return false;
     }
-    credit.offered(nowNanos);
+    offered(nowNanos, grant);
     shed.add(nowNanos, 1);
     return true;
+  }
+
+  private void offered(long nowNanos, Credit.Grant grant) {
+    credit.offered(nowNanos);
+    if (thisInstant.perSecond(nowNanos) < STEEPEST * grant.perSecond()) {
+      thisInstant.add(nowNanos, 1);
+      lasting.add(nowNanos, 1);
+    }
+    if (!grant.isSaturated()) {
+      spareAtNanos = nowNanos;
+    }
   }
 
   /**
@@ -93,9 +120,16 @@ final class Admission {
     double ownRate = Math.max(OVERLOAD * answers, ANY_ROUTERS_RATE);
     boolean shedding = shed.perSecond(nowNanos) > MANY * (answers + running);
     boolean timingOut = timedOut.perSecond(nowNanos) > MANY * (answers + running);
-    boolean overloaded = shedding ? grant.isSaturated() : grant.utilization() > OVERLOAD;
+    boolean overloaded =
+        shedding ? grant.isSaturated() : lasting.perSecond(nowNanos) > OVERLOAD * grant.perSecond();
+    boolean standing =
+        grant.isSaturated()
+            && (nowNanos - spareAtNanos) / 1e9 > QUEUES_UNTIL_STANDING * queueSeconds;
 
     double paidFor = grant.perSecond() * queueSeconds * (overloaded ? 1 : QUEUES_PER_BURST);
+    if (standing) {
+      paidFor = Math.min(paidFor, Math.max(grant.perSecond(), ANY_ROUTERS_RATE) * queueSeconds);
+    }
     double limit =
         shedding
             ? Math.min(paidFor, ownRate * queueSeconds)

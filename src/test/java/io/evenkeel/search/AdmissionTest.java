@@ -25,6 +25,14 @@ class AdmissionTest {
   @Test
   void aBacklogThatDrainsWithinTwoSecondsIsNotShed() {
     offer(CAPACITY - 1, 1000);
+    arrive(CAPACITY * 400);
+    offer(CAPACITY - 1, 5000);
+    assertThat(shed).isZero();
+  }
+
+  @Test
+  void norIsOneThatBuildsUpWhileTheServersPause() {
+    offer(CAPACITY - 1, 1000);
     for (; running < CAPACITY * 400; nowMillis++) {
       arrive(CAPACITY - 1);
       assertThat(shed).isZero();
@@ -61,6 +69,33 @@ class AdmissionTest {
 
   @Test
   void aQueueThatEmptiesOnlyForAMomentIsStillCut() {
+    for (int frame = 0; frame < 8; frame++) {
+      for (long end = nowMillis + 400; nowMillis < end; nowMillis++) {
+        arrive(CAPACITY);
+      }
+      finish(running);
+    }
+    assertThat(shed).isPositive();
+  }
+
+  @Test
+  void aBacklogThatNeverDrainsIsCut() {
+    arrive(CAPACITY * 300);
+    offer(CAPACITY, 5000);
+    assertThat(running).isLessThanOrEqualTo(CAPACITY * 100);
+  }
+
+  @Test
+  void aFivefoldOverloadIsSeenLongBeforeItFillsTheQueue() {
+    offer(CAPACITY - 2, 1000);
+    for (int millis = 0; millis < 1000; millis++) {
+      offer(5 * CAPACITY, 1);
+      assertThat(running).isLessThanOrEqualTo(CAPACITY * 250);
+    }
+  }
+
+  @Test
+  void anOverloadIsCutThoughItsQueueEmptiesNowAndThen() {
     int longest = 0;
     for (int frame = 0; frame < 8; frame++) {
       for (long end = nowMillis + 400; nowMillis < end; nowMillis++) {
@@ -126,6 +161,14 @@ class AdmissionTest {
   @Test
   void anOverloadOfLongAgoShedsNoBurst() {
     admission = admission(CAPACITY * 1000, 49, 1_000_000);
+    nowMillis += 3000;
+    arrive(1500);
+    assertThat(shed).isZero();
+  }
+
+  @Test
+  void norDoesASlowSearchOfLongAgo() {
+    admission = admission(3, 0, 0);
     nowMillis += 3000;
     arrive(1500);
     assertThat(shed).isZero();
