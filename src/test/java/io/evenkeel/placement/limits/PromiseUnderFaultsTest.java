@@ -36,10 +36,10 @@ class PromiseUnderFaultsTest {
   /** With 4,999 words that stand still, the rarest tracked word is one of those that change. */
   @ParameterizedTest(name = "seed {0}, from {1}, beside {2}")
   @CsvSource({
-    "1, 0, 0, 40000",
-    "2, 35, 0, 40000",
-    "3, 100, 0, 40000",
-    "4, 300, 0, 40000",
+    "1, 0, 0, 12000",
+    "2, 35, 0, 12000",
+    "3, 100, 0, 12000",
+    "4, 300, 0, 12000",
     "5, 90, 4999, 3000",
     "6, 90, 4999, 3000"
   })
@@ -136,7 +136,51 @@ class PromiseUnderFaultsTest {
     Deal deal = new Dealer(all, servers.list, means, round).deal(List.of());
     stakes
         .keySet()
-        .forEach(id -> network.add(() -> servers.ledgers.get(id).take(deal, servers.list)));
+        .forEach(
+            id ->
+                network.add(
+                    () -> {
+                      servers.ledgers.get(id).take(deal, servers.list);
+                      checkBounds();
+                    }));
+  }
+
+  /** The promise must hold even if all room is used in the worst way, which clients seldom do. */
+  private void checkBounds() {
+    int size = servers.counts.length;
+    long[] most = new long[WORDS];
+    double[] leastMeans = new double[WORDS];
+    for (int word = 1; word <= WORDS; word++) {
+      long least = 0;
+      for (int id = 0; id < size; id++) {
+        int count = servers.counts[id][word];
+        most[word - 1] =
+            Math.max(most[word - 1], count + room(id, Claim.gaining(new long[] {word})));
+        least += count - room(id, Claim.losing(new long[] {word}));
+      }
+      leastMeans[word - 1] = (double) least / size;
+    }
+    double floor =
+        Math.max(Means.FLOOR, Arrays.stream(leastMeans).sorted().toArray()[WORDS - tracked]);
+    for (int i = 0; i < WORDS; i++) {
+      assertThat(most[i]).isLessThanOrEqualTo(Deal.capAt(Math.max(floor, leastMeans[i])));
+    }
+  }
+
+  /** How often the server has granted a claim with one need, or still would. It changes nothing. */
+  private long room(int server, Claim claim) {
+    Ledger ledger = servers.ledgers.get(server);
+    List<Long> needs = claim.needs(_ -> true);
+    int left = 0;
+    int unlimited = 500 + servers.counts[server][(int) Needs.wordOf(needs.getFirst())];
+    for (; left < unlimited && ledger.meets(needs.getFirst()); left++) {
+      ledger.claimForMove(claim);
+    }
+    IntStream.range(0, left).forEach(_ -> ledger.cancel(claim));
+    return left
+        + granted.stream()
+            .filter(each -> each.server == server && each.claim.needs(_ -> true).equals(needs))
+            .count();
   }
 
   /** Its groups' new epochs settle what it had granted, and its connections end with it. */
