@@ -12,9 +12,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -35,6 +37,7 @@ final class Bulk {
   private final List<WriteOp> ops;
   private final Permit permit;
   private final WriteResult[] results;
+  private final Set<Integer> begunGroups = new HashSet<>();
   private final long firstNumber;
   private final long roomByNanos;
 
@@ -143,7 +146,7 @@ final class Bulk {
         sentNanos[slot] = now;
       }
     }
-    var history = new PendingPart.History(sentBefore, roomByNanos);
+    var history = new PendingPart.History(begunGroups.add(queue.group), sentBefore, roomByNanos);
     sender
         .send(queue.group, numbers, taken, ops.size() > FEW_WRITES, permit, history)
         .thenAccept(some -> answered(queue, slots, some));

@@ -31,10 +31,11 @@ final class PendingPart {
   /**
    * What a part has from the earlier ones of its request.
    *
+   * @param first whether there were none to its group
    * @param sent how many of its first writes their leader has been sent
    * @param roomByNanos until when it may wait for room
    */
-  record History(int sent, long roomByNanos) {}
+  record History(boolean first, int sent, long roomByNanos) {}
 
   final Part part;
   final long bytes;

@@ -27,10 +27,13 @@ final class ServerClocks {
     readings.put(from.server(), new Reading(from.bootId(), serverNanos, clock.nowNanos()));
   }
 
-  /** Drops the reading of a server that has been silent for that long. */
-  void forgetIfOlder(int server, long ageNanos) {
-    readings.computeIfPresent(
-        server, (_, old) -> clock.nowNanos() - old.receivedNanos > ageNanos ? null : old);
+  /**
+   * Drops the reading of a server that has been silent for that long, and says whether it has been.
+   */
+  boolean forgetIfOlder(int server, long ageNanos) {
+    return readings.computeIfPresent(
+            server, (_, old) -> clock.nowNanos() - old.receivedNanos > ageNanos ? null : old)
+        == null;
   }
 
   void forget(IntPredicate server) {

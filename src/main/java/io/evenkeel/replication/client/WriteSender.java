@@ -27,7 +27,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -47,15 +46,14 @@ final class WriteSender {
   private static final long WINDOW_BYTES = 512 << 10;
   private static final long ATTEMPT_BYTES = 256 << 10;
   private static final long ASK_AGAIN = 200 * Timing.MILLI;
-  private static final long LONGEST_PAUSE_IN_ASKING = 4 * ASK_AGAIN;
+
+  /** A window whose oldest part has waited this long takes no new request. */
+  private static final long LONGEST_QUEUE = Timing.BALANCE_WAIT / 2;
 
   /**
    * Small requests have a window of their own, so that bulks that have to wait do not hold them.
    */
   private record Lane(int group, boolean bulk) {}
-
-  /** The last question to a server, and how long until the next may follow. */
-  private record Probe(long number, long sentNanos, long pauseNanos) {}
 
   private static final class Window {
     final ArrayDeque<PendingPart> waiting = new ArrayDeque<>();
@@ -63,6 +61,29 @@ final class WriteSender {
 
     /** When a part was last refused because the leader stayed busy. */
     OptionalLong shedNanos = OptionalLong.empty();
+
+    OptionalLong acknowledgedNanos = OptionalLong.empty();
+
+    /** Since when acknowledgements have come without a stall, such as a failover. */
+    long flowingSinceNanos;
+
+    void acknowledged(long nowNanos) {
+      flowingSinceNanos = flows(nowNanos) ? flowingSinceNanos : nowNanos;
+      acknowledgedNanos = OptionalLong.of(nowNanos);
+    }
+
+    /** Whether parts wait long although the group has been at work all the while. */
+    boolean isSwamped(long nowNanos) {
+      return !waiting.isEmpty()
+          && flows(nowNanos)
+          && nowNanos - flowingSinceNanos > LONGEST_QUEUE
+          && nowNanos - waiting.getFirst().createdNanos > LONGEST_QUEUE;
+    }
+
+    private boolean flows(long nowNanos) {
+      return acknowledgedNanos.isPresent()
+          && nowNanos - acknowledgedNanos.getAsLong() < Timing.LEASE;
+    }
   }
 
   private final Loop loop;
@@ -74,8 +95,7 @@ final class WriteSender {
   private final Map<Lane, Window> windows = new HashMap<>();
   private final Map<RequestId, PendingPart> active = new LinkedHashMap<>();
   private final Set<PendingPart> unsent = new LinkedHashSet<>();
-  private final Map<Address, Probe> probes = new HashMap<>();
-  private final Set<Long> unansweredProbes = new HashSet<>();
+  private final Map<Address, Long> askedNanos = new HashMap<>();
   private long nextNumber;
   private boolean flushDue;
   private boolean sweeping;
@@ -123,7 +143,7 @@ final class WriteSender {
                 request, group, indexId, new long[0], List.of(), ids, arrival, false, Stage.FRESH),
             bytes,
             permit,
-            new History(0, loop.nowNanos()));
+            new History(false, 0, loop.nowNanos()));
     return pending.results.thenApply(
         results -> {
           if (results.isEmpty() || !(results.getFirst() instanceof WriteResult.Failed failed)) {
@@ -138,6 +158,10 @@ final class WriteSender {
   private PendingPart send(Part part, long bytes, Permit permit, History history) {
     var pending = new PendingPart(part, bytes, permit, history, loop.nowNanos());
     Window window = windows.computeIfAbsent(new Lane(part.group(), part.bulk()), _ -> new Window());
+    if (history.first() && window.isSwamped(loop.nowNanos())) {
+      pending.fail(WriteErrors.refused(part.group(), Obstacle.BUSY));
+      return pending;
+    }
     window.waiting.add(pending);
     fill(window);
     if (!sweeping) {
@@ -226,22 +250,12 @@ final class WriteSender {
     }
   }
 
-  /**
-   * Asks a server for its clock and its map version, less often while it does not answer. All
-   * routers' questions together would keep a forwarder that has fallen behind from catching up.
-   */
+  /** Asks a server for its clock and its map version. */
   private void ask(Address server) {
-    Probe last = probes.get(server);
-    boolean silent = last != null && unansweredProbes.contains(last.number);
-    long pause = last != null && silent ? last.pauseNanos : ASK_AGAIN;
-    if (last == null || loop.nowNanos() - last.sentNanos > pause) {
+    Long last = askedNanos.get(server);
+    if (last == null || loop.nowNanos() - last > ASK_AGAIN) {
+      askedNanos.put(server, loop.nowNanos());
       var attempt = new RequestId(router, nextNumber++);
-      if (last != null) {
-        unansweredProbes.remove(last.number);
-      }
-      unansweredProbes.add(attempt.number());
-      long next = silent ? Math.min(2 * pause, LONGEST_PAUSE_IN_ASKING) : ASK_AGAIN;
-      probes.put(server, new Probe(attempt.number(), loop.nowNanos(), next));
       network.send(server, new WriteAttempt(attempt, 0, 0, 0, maps.current().version(), List.of()));
     }
   }
@@ -251,7 +265,6 @@ final class WriteSender {
     if (reply.attempt().router() != router) {
       return;
     }
-    unansweredProbes.remove(reply.attempt().number());
     detours.heard(reply.from().server(), from);
     clocks.heard(reply.from(), reply.nowNanos());
     for (Verdict verdict : reply.verdicts()) {
@@ -259,6 +272,7 @@ final class WriteSender {
         case Verdict.Done done -> {
           PendingPart pending = active.get(done.receipt().request());
           if (pending != null) {
+            windowOf(pending).acknowledged(loop.nowNanos());
             finish(pending);
             pending.acknowledge(done);
           }
@@ -344,8 +358,9 @@ final class WriteSender {
     if (pending.due(now, group.epoch()) != null) {
       sendSoon(pending);
     }
-    if (pending.leaderlessFor(now) > Timing.SECOND) {
-      clocks.forgetIfOlder(group.leader(), Timing.SECOND);
+    // A leader that answers is only slow, and all routers' questions would keep it so.
+    if (pending.leaderlessFor(now) > Timing.SECOND
+        && clocks.forgetIfOlder(group.leader(), Timing.SECOND)) {
       // Its peers would know first if the leader was replaced, and may reach it if it was not.
       for (int member : group.members()) {
         ask(map.server(member).address());

@@ -28,7 +28,7 @@ class PendingPartTest {
               Stage.FRESH),
           0,
           Permit.ALWAYS,
-          new PendingPart.History(0, Timing.BALANCE_WAIT),
+          new PendingPart.History(true, 0, Timing.BALANCE_WAIT),
           0);
 
   @Test
