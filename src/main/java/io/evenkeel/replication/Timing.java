@@ -95,8 +95,11 @@ public final class Timing {
    */
   public static final long LONGEST_PARKING = 800 * MILLI;
 
-  /** How long after its request's arrival a write may wait for room. */
+  /** How long a request's writes to one group may wait for room while none of them gets any. */
   public static final long BALANCE_WAIT = 10 * SECOND;
+
+  /** How long after its arrival a request may wait for room at all. A full-size bulk needs it. */
+  public static final long BALANCE_DEADLINE = 120 * SECOND;
 
   /** How long a router retries a write that no leader has admitted. */
   public static final long REFUSAL = 4 * SECOND;

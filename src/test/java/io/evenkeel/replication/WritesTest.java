@@ -136,16 +136,17 @@ class WritesTest {
   }
 
   @Test
-  void aBulkThatGetsRoomInDropsHasOneDeadline() {
-    var ops = IntStream.range(0, 100).mapToObj(n -> rig.op("rationed" + n, "x")).toList();
-    var results = new ArrayList<WriteResult>();
+  void aBulkThatGetsRoomInDropsGoesOnUntilOneDeadline() {
+    var ops = IntStream.range(0, 200).mapToObj(n -> rig.op("rationed" + n, "x")).toList();
+    var bulk = rig.router.write(ops);
 
-    Duration took = rig.time(() -> results.addAll(rig.await(rig.router.write(ops))));
-
-    assertThat(took).isBetween(Duration.ofSeconds(10), Duration.ofSeconds(11));
-    written(results.get(5));
+    rig.run(119);
+    assertThat(bulk).isNotDone();
+    rig.run(3);
+    List<WriteResult> results = bulk.resultNow();
+    written(results.get(100));
     assertThat(results.getLast()).isEqualTo(WriteErrors.refused(0, ClientMessage.Obstacle.UNEVEN));
-    assertThat(rig.get("rationed99")).isEqualTo("absent");
+    assertThat(rig.get("rationed199")).isEqualTo("absent");
   }
 
   @Test

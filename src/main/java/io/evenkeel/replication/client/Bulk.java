@@ -66,7 +66,7 @@ final class Bulk {
     sentNanos = new long[ops.size()];
     // A request that does not yield can run for hours, so each of its calls has its own time.
     roomByNanos =
-        Timing.BALANCE_WAIT
+        Timing.BALANCE_DEADLINE
             + ops.stream()
                 .map(WriteOp::arrival)
                 .filter(Objects::nonNull)

@@ -49,7 +49,7 @@ final class PendingPart {
   /** The attempts that were not declined, and so may have been admitted. */
   private final Set<Long> open = new HashSet<>();
 
-  private final long roomByNanos;
+  private long roomByNanos;
 
   /** How many of the first writes the leader should have kept. */
   private int kept;
@@ -80,6 +80,7 @@ final class PendingPart {
 
   void start(long nowNanos) {
     startedNanos = nowNanos;
+    roomByNanos = nowNanos + Math.min(Timing.BALANCE_WAIT, roomByNanos - nowNanos);
     heardNanos = nowNanos;
     busyNanos = nowNanos;
     dueNanos = nowNanos;

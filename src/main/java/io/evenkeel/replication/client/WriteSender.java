@@ -21,6 +21,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
 import java.time.Duration;
@@ -48,7 +49,7 @@ final class WriteSender {
   private static final long ASK_AGAIN = 200 * Timing.MILLI;
 
   /** A window whose oldest part has waited this long takes no new request. */
-  private static final long LONGEST_QUEUE = Timing.BALANCE_WAIT / 2;
+  private static final long LONGEST_QUEUE = Timing.WRITE_DEADLINE / 2;
 
   /**
    * Small requests have a window of their own, so that bulks that have to wait do not hold them.
@@ -64,11 +65,13 @@ final class WriteSender {
 
     OptionalLong acknowledgedNanos = OptionalLong.empty();
 
-    /** Since when acknowledgements have come without a stall, such as a failover. */
+    /**
+     * Since when acknowledgements have come without a stall, such as a failover or a wait for room.
+     */
     long flowingSinceNanos;
 
-    void acknowledged(long nowNanos) {
-      flowingSinceNanos = flows(nowNanos) ? flowingSinceNanos : nowNanos;
+    void acknowledged(boolean whole, long nowNanos) {
+      flowingSinceNanos = whole && flows(nowNanos) ? flowingSinceNanos : nowNanos;
       acknowledgedNanos = OptionalLong.of(nowNanos);
     }
 
@@ -272,7 +275,9 @@ final class WriteSender {
         case Verdict.Done done -> {
           PendingPart pending = active.get(done.receipt().request());
           if (pending != null) {
-            windowOf(pending).acknowledged(loop.nowNanos());
+            windowOf(pending)
+                .acknowledged(
+                    !done.receipt().items().contains(Receipt.Item.DEFERRED), loop.nowNanos());
             finish(pending);
             pending.acknowledge(done);
           }

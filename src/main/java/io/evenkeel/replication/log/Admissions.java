@@ -21,6 +21,7 @@ import io.evenkeel.store.Stamps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -37,7 +38,10 @@ public final class Admissions {
   /** The thread that reads for so few writes can do the rest too, and keep no search waiting. */
   private static final int FEW_WRITES = 8;
 
+  private record Asker(Address router, RequestId attempt) {}
+
   private final Host host;
+  private final Map<Asker, List<Verdict>> untold = new LinkedHashMap<>();
   private final IntFunction<@Nullable Leader> leaders;
   private final Parked parked;
   private final KeptWrites kept = new KeptWrites();
@@ -283,6 +287,18 @@ public final class Admissions {
                             && op.mappingVersion() < host.index.oldestWritableMapping(index)));
   }
 
+  /** The parts of one attempt run out together, and are then declined and renewed together. */
+  private void declineSoon(Asker asker, Verdict verdict) {
+    if (untold.isEmpty()) {
+      host.loop.execute(
+          () -> {
+            untold.forEach((each, verdicts) -> reply(each.router, each.attempt, verdicts));
+            untold.clear();
+          });
+    }
+    untold.computeIfAbsent(asker, _ -> new ArrayList<>()).add(verdict);
+  }
+
   private void reply(Address to, RequestId attempt, List<Verdict> verdicts) {
     host.parts
         .network()
@@ -311,7 +327,8 @@ public final class Admissions {
     @Override
     public void decline(Obstacle obstacle) {
       job.end();
-      tell(new Verdict.Declined(part.request(), obstacle));
+      declineSoon(
+          new Asker(from, attempt.attempt()), new Verdict.Declined(part.request(), obstacle));
     }
 
     void tell(Verdict verdict) {
