@@ -83,5 +83,5 @@ but did not prove it. Instructions are now free until the layout, so the simulat
 
 `simulate` must place 400M listings, so it stays a simulator of counts. Its model of the census is gone: the product's `CensusTaker` now polls, counts, deals and aims, over a tree of one node that answers for all servers.
 That at once showed what the model had not in four seeds. In `employer` on 6 servers of 6,000, one seed of three took 12 s to delete the near-copies, against 4 s.
-Before waiting writes hurried the census at the start of each second, it had not finished after 60 s: four servers sat at a word's cap of 82 while one had 19, and nobody had credit.
+At other commits it [has not finished after 60 s](bugs/near-copy-deletes-stall.md). Once, four servers sat at a word's cap of 82 while one had 19, and nobody had credit.
 `simulate` gives the root no counts by group, so it cannot excuse such a word as a real root would.
