@@ -3,11 +3,12 @@ package io.evenkeel.coordinator;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
- * The servers that answer but never get in sync. One with a full disk is restarted by its
- * supervisor again and again, so it is never down for a whole grace period, and yet it must be
- * replaced.
+ * The servers that answer but never get in sync. One with a failing disk starts again and again, so
+ * it is never down for a whole grace period, and yet it must be replaced. One that reports a full
+ * disk is left to {@link DiskLevels}, which knows when that ends.
  */
 final class Laggards {
   private static final int GRACES_OF_PATIENCE = 5;
@@ -21,11 +22,11 @@ final class Laggards {
     graceNanos = grace.toNanos();
   }
 
-  void observe(Census census, long nowNanos) {
+  void observe(Census census, IntPredicate full, long nowNanos) {
     setAsideNanos.keySet().removeIf(census::isInSyncAnywhere);
     setAsideNanos.values().removeIf(since -> nowNanos - since > GRACES_SET_ASIDE * graceNanos);
     for (int server = 0; server < census.map().servers().size(); server++) {
-      if (!census.isShutOut(server)) {
+      if (!census.isShutOut(server) || full.test(server)) {
         shutOutSinceNanos.remove(server);
       } else if (nowNanos - shutOutSinceNanos.computeIfAbsent(server, _ -> nowNanos)
           >= GRACES_OF_PATIENCE * graceNanos) {

@@ -45,8 +45,13 @@ final class Leadership {
     this.excuses = excuses;
     loop = parts.loop();
     sequencer = new Sequencer(runner, loop, () -> census.map().servers().size());
-    prober = new Prober(loop, calls, this::submitOwn);
     planner = new Planner(parts.cluster(), parts.tuning().grace(), loop.random());
+    prober =
+        new Prober(
+            loop,
+            calls,
+            this::submitOwn,
+            (server, level) -> planner.noteDisk(server, level, loop.nowNanos()));
     links = new CutLinks(loop, calls, planner.shortGrace());
     vouchers =
         new Vouchers(

@@ -6,12 +6,14 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.MemberChooser;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ServerInfo.State;
+import io.evenkeel.runtime.DiskSpace.Level;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -20,10 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One round of changes to groups' members, most urgent first: groups with one copy left, other lost
- * members, groups that are too small, drains, and then zones and evenness.
+ * members, full members, groups that are too small, drains, and then zones and evenness.
  *
  * <p>Changing {@code members} takes no copy away. The old member stays in sync and an owner until
  * its group has moved its share and brought the new one in.
+ *
+ * <p>A full server is given no group. One that is low on room is given those that lack a copy, but
+ * none to relieve another, or two nearly full servers would pass groups back and forth.
  */
 final class MemberPlan {
   private static final int NOBODY = -1;
@@ -40,6 +45,11 @@ final class MemberPlan {
 
   private final ClusterMap map;
   private final Set<CutLinks.Link> cut;
+  private final IntFunction<Level> disk;
+
+  /** The fullest that a server may be to get a group for the sake of zones or evenness. */
+  private final Level levelToImprove;
+
   private final int groupSize;
   private final RandomGenerator random;
   private final MemberChooser chooser;
@@ -47,31 +57,44 @@ final class MemberPlan {
   private final Map<Integer, Command> planned = new LinkedHashMap<>();
   private int searchesLeft = IMPROVEMENT_SEARCHES;
 
-  MemberPlan(ClusterMap map, Set<CutLinks.Link> cut, int groupSize, RandomGenerator random) {
+  MemberPlan(
+      ClusterMap map,
+      Set<CutLinks.Link> cut,
+      IntFunction<Level> disk,
+      int groupSize,
+      RandomGenerator random) {
     this.map = map;
     this.cut = cut;
+    this.disk = disk;
+    levelToImprove =
+        map.servers().stream()
+                .anyMatch(each -> each.state() == State.UP && disk.apply(each.id()) == Level.AMPLE)
+            ? Level.AMPLE
+            : Level.LOW;
     this.groupSize = groupSize;
     this.random = random;
     chooser = new MemberChooser(map, random);
-    traffic = new Traffic(map);
+    traffic = new Traffic(map, this::isFull);
   }
 
   /**
    * Plans the round. The predicates tell which of the servers that are down have had their grace,
-   * for a group with one copy left and for any other.
+   * for a group with one copy left and for any other, and which of the full ones have had theirs.
    */
-  List<Command> make(IntPredicate pastShortGrace, IntPredicate pastGrace) {
+  List<Command> make(
+      IntPredicate pastShortGrace, IntPredicate pastGrace, IntPredicate fullPastGrace) {
     map.groups().forEach(this::reinstate);
     List<Group> hurt = map.groups().stream().filter(this::hasAbsentMember).toList();
     hurt.stream()
         .filter(group -> copies(group) == 1)
         .forEach(group -> repair(group, pastShortGrace, LAST_COPY_LIMIT));
-    map.groups().forEach(this::avoidCutLink);
+    map.groups().forEach(this::replaceUnableToJoin);
     hurt.forEach(group -> repair(group, pastGrace, REPAIR_LIMIT));
+    map.groups().forEach(group -> relieve(group, fullPastGrace));
     map.groups().forEach(this::grow);
     map.groups().forEach(this::drain);
     Map<String, Double> fairShares = fairShares();
-    int fewest = chooser.fewestGroups();
+    int fewest = chooser.fewestGroups(atMost(levelToImprove));
     int start = random.nextInt(map.groups().size());
     for (int i = 0; i < map.groups().size() && searchesLeft > 0; i++) {
       improve(map.group((start + i) % map.groups().size()), fairShares, fewest);
@@ -88,6 +111,14 @@ final class MemberPlan {
     return group.members().stream().anyMatch(member -> !map.server(member).live());
   }
 
+  private boolean isFull(int server) {
+    return disk.apply(server).isFull();
+  }
+
+  private IntPredicate atMost(Level level) {
+    return server -> disk.apply(server).compareTo(level) <= 0;
+  }
+
   private int copies(Group group) {
     return map.machinesOf(map.serving(group));
   }
@@ -96,6 +127,7 @@ final class MemberPlan {
   private void reinstate(Group group) {
     for (int former : group.leavingOwners()) {
       if (map.server(former).state() == State.UP
+          && !isFull(former)
           && group.replicaOn(former) == null
           && !isCut(group.leader(), former)) {
         group.members().stream()
@@ -114,10 +146,14 @@ final class MemberPlan {
         || cut.contains(new CutLinks.Link(other, one));
   }
 
-  private void avoidCutLink(Group group) {
+  /** A last copy does not wait for a member that it cannot reach, or that has no room for it. */
+  private void replaceUnableToJoin(Group group) {
     for (int member : group.members()) {
-      if (isCut(group.leader(), member) && copies(group) == 1 && !planned.containsKey(group.id())) {
-        replace(group, member, LAST_COPY_LIMIT, _ -> true);
+      boolean unable =
+          isCut(group.leader(), member)
+              || (isFull(member) && map.catchingUp(group).contains(member));
+      if (unable && copies(group) == 1 && !planned.containsKey(group.id())) {
+        replace(group, member, LAST_COPY_LIMIT, Level.LOW);
       }
     }
   }
@@ -133,14 +169,44 @@ final class MemberPlan {
                   && overdue.test(member)
                   && group.replicaOn(member) == null
                   && copies(group) > 0);
-      if (lost && !planned.containsKey(group.id()) && !replace(group, member, limit, _ -> true)) {
+      if (lost && !planned.containsKey(group.id()) && !replace(group, member, limit, Level.LOW)) {
         List<Integer> staying = without(group, member);
         if (state == State.GONE
             && !staying.isEmpty()
-            && chooser.choose(staying, _ -> true) == null) {
+            && chooser.choose(staying, atMost(Level.LOW), _ -> true) == null) {
           set(group, staying);
         }
       }
+    }
+  }
+
+  /**
+   * Replaces full members one at a time, first those that are out of sync. One of those that nobody
+   * can replace is dropped in the end: it hears of no deletes, so only deleting its copy frees
+   * room.
+   */
+  private void relieve(Group group, IntPredicate overdue) {
+    Integer full =
+        group.members().stream()
+            .filter(this::isFull)
+            .max(
+                Comparator.comparing((Integer id) -> group.replicaOn(id) == null)
+                    .thenComparingInt(chooser::groupsOf))
+            .orElse(null);
+    if (full == null
+        || planned.containsKey(group.id())
+        || copies(group) == 0
+        || !traffic.catchingUp(group).isEmpty()) {
+      return;
+    }
+    List<Integer> staying = without(group, full);
+    boolean replaced =
+        levelToImprove == Level.AMPLE && replace(group, full, ELECTIVE_LIMIT, Level.AMPLE);
+    if (!replaced
+        && overdue.test(full)
+        && group.replicaOn(full) == null
+        && staying.stream().filter(id -> map.serves(id, group)).count() >= 2) {
+      set(group, staying);
     }
   }
 
@@ -150,14 +216,14 @@ final class MemberPlan {
    */
   private void grow(Group group) {
     if (group.members().size() < groupSize && !planned.containsKey(group.id())) {
-      replace(group, NOBODY, REPAIR_LIMIT, _ -> true);
+      replace(group, NOBODY, REPAIR_LIMIT, Level.LOW);
     }
   }
 
   private void drain(Group group) {
     for (int member : group.members()) {
       if (map.server(member).state() == State.DRAINING && mayChange(group, member)) {
-        replace(group, member, ELECTIVE_LIMIT, _ -> true);
+        replace(group, member, ELECTIVE_LIMIT, Level.LOW);
       }
     }
   }
@@ -180,7 +246,7 @@ final class MemberPlan {
   private void attempt(Group group, int leaver, IntPredicate worthwhile) {
     if (mayChange(group, leaver) && !hasAbsentMember(group)) {
       searchesLeft--;
-      replace(group, leaver, ELECTIVE_LIMIT, worthwhile);
+      replace(group, leaver, ELECTIVE_LIMIT, levelToImprove, worthwhile);
     }
   }
 
@@ -193,11 +259,16 @@ final class MemberPlan {
         && copies(group) > 0;
   }
 
-  private boolean replace(Group group, int leaver, int limit, IntPredicate worthwhile) {
+  private boolean replace(Group group, int leaver, int limit, Level fullest) {
+    return replace(group, leaver, limit, fullest, _ -> true);
+  }
+
+  private boolean replace(
+      Group group, int leaver, int limit, Level fullest, IntPredicate worthwhile) {
     if (map.serves(group.leader(), group) && traffic.copies(group.leader()) >= limit) {
       return false;
     }
-    ServerInfo joiner = joinerFor(group, leaver, limit);
+    ServerInfo joiner = joinerFor(group, leaver, limit, fullest);
     if (joiner == null || !worthwhile.test(joiner.id())) {
       return false;
     }
@@ -206,10 +277,11 @@ final class MemberPlan {
     return true;
   }
 
-  private @Nullable ServerInfo joinerFor(Group group, int leaver, int limit) {
+  private @Nullable ServerInfo joinerFor(Group group, int leaver, int limit, Level fullest) {
     List<Integer> staying = without(group, leaver);
     return chooser.choose(
         staying,
+        atMost(fullest),
         id ->
             id != leaver
                 && traffic.copies(id) < limit

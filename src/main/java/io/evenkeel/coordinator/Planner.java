@@ -6,6 +6,7 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ServerInfo.State;
+import io.evenkeel.runtime.DiskSpace.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ final class Planner {
   private final RandomGenerator random;
   private final Map<Integer, Long> downSinceNanos = new HashMap<>();
   private final Laggards laggards;
+  private final DiskLevels disks;
   private long idleAtVersion = -1;
 
   Planner(ClusterConfig cluster, Duration grace, RandomGenerator random) {
@@ -29,6 +31,13 @@ final class Planner {
     this.grace = grace;
     this.random = random;
     laggards = new Laggards(grace);
+    disks = new DiskLevels(grace);
+  }
+
+  void noteDisk(int server, Level level, long nowNanos) {
+    if (disks.note(server, level, nowNanos)) {
+      idleAtVersion = -1;
+    }
   }
 
   /**
@@ -60,12 +69,21 @@ final class Planner {
         commands.add(new Command.DeclareLost(server.id()));
       }
     }
-    laggards.observe(census, nowNanos);
-    var plan = new MemberPlan(setAside(map), cut, cluster.groupSize(), random);
+    disks.observe(census, nowNanos);
+    laggards.observe(census, disks::isFull, nowNanos);
+    var plan =
+        new MemberPlan(
+            setAside(map), cut, id -> disks.of(id, nowNanos), cluster.groupSize(), random);
     IntPredicate pastShortGrace = surelyStopped.or(downFor(shortGrace(), nowNanos));
-    commands.addAll(plan.make(pastShortGrace, downFor(grace, nowNanos).or(laggards::contains)));
+    commands.addAll(
+        plan.make(
+            pastShortGrace,
+            downFor(grace, nowNanos).or(laggards::contains),
+            id -> disks.isOverdue(id, nowNanos)));
     idleAtVersion =
-        commands.isEmpty() && cut.isEmpty() && plan.sawEverything() ? map.version() : -1;
+        commands.isEmpty() && cut.isEmpty() && disks.isIdle(nowNanos) && plan.sawEverything()
+            ? map.version()
+            : -1;
     return commands;
   }
 

@@ -8,6 +8,7 @@ import io.evenkeel.map.Probe;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.CallException;
+import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ final class Prober {
   private final Loop loop;
   private final Bypass calls;
   private final Consumer<Command> submit;
+  private final BiConsumer<Integer, Level> onDisk;
   private final Map<Replica, Long> silentSinceNanos = new HashMap<>();
   private final Set<Integer> asked = new HashSet<>();
   private final BitSet unreachable = new BitSet();
@@ -55,10 +58,11 @@ final class Prober {
   private int suspectCursor;
   private int cursor;
 
-  Prober(Loop loop, Bypass calls, Consumer<Command> submit) {
+  Prober(Loop loop, Bypass calls, Consumer<Command> submit, BiConsumer<Integer, Level> onDisk) {
     this.loop = loop;
     this.calls = calls;
     this.submit = submit;
+    this.onDisk = onDisk;
   }
 
   void round(Census census) {
@@ -156,6 +160,7 @@ final class Prober {
     boolean answers = reply != null && reply.bootId() == server.bootId();
     if (reply != null && answers) {
       commits.addAll(reply.commits());
+      onDisk.accept(server.id(), reply.disk());
     }
     if (answers || !server.live()) {
       silentSinceNanos.remove(server.replica());

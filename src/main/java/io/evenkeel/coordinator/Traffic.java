@@ -2,16 +2,21 @@ package io.evenkeel.coordinator;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** The copies and handovers under way in a map, and those planned on top of it. */
 final class Traffic {
   private final ClusterMap map;
+  private final IntPredicate full;
   private final int[] copies;
   private final int[] handovers;
   private int changingGroups;
 
-  Traffic(ClusterMap map) {
+  /** A full server takes no copy, so nothing waits for it. */
+  Traffic(ClusterMap map, IntPredicate full) {
+    this.full = full;
     this.map = map;
     copies = new int[map.servers().size()];
     handovers = new int[map.servers().size()];
@@ -20,7 +25,7 @@ final class Traffic {
         changingGroups++;
         // A group with no running copy is not being copied, and must hold up no other.
         if (map.serves(group.leader(), group)) {
-          map.catchingUp(group).forEach(member -> countCopy(group, member));
+          catchingUp(group).forEach(member -> countCopy(group, member));
         }
         leavers(group).forEach(leaver -> handovers[leaver]++);
       }
@@ -33,7 +38,12 @@ final class Traffic {
         group.members().size() == group.inSync().size()
             && group.members().size() == group.owners().size()
             && map.allMembersServe(group);
-    return !still && (!map.catchingUp(group).isEmpty() || leavers(group).findAny().isPresent());
+    return !still && (!catchingUp(group).isEmpty() || leavers(group).findAny().isPresent());
+  }
+
+  /** The members that are being given a copy. */
+  List<Integer> catchingUp(Group group) {
+    return map.catchingUp(group).stream().filter(member -> !full.test(member)).toList();
   }
 
   private Stream<Integer> leavers(Group group) {

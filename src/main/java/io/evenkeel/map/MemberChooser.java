@@ -34,9 +34,16 @@ public final class MemberChooser {
 
   /** The best allowed server to stand beside those that stay, or null if none can. */
   public @Nullable ServerInfo choose(List<Integer> staying, IntPredicate allowed) {
+    return choose(staying, _ -> true, allowed);
+  }
+
+  /** The same, as if only the eligible servers were up, so that no other is waited for. */
+  public @Nullable ServerInfo choose(
+      List<Integer> staying, IntPredicate eligible, IntPredicate free) {
+    IntPredicate allowed = eligible.and(free);
     List<ServerInfo> partners = staying.stream().map(map::server).toList();
     boolean newZoneExists = zonesOf(staying) < zones;
-    ServerInfo best = newZoneExists ? leastLoaded(partners, true, _ -> true) : null;
+    ServerInfo best = newZoneExists ? leastLoaded(partners, true, eligible) : null;
     if (best == null) {
       return leastLoaded(partners, false, allowed);
     }
@@ -82,7 +89,16 @@ public final class MemberChooser {
 
   /** The fewest groups that any server that is up is a member of. */
   public int fewestGroups() {
-    return candidates.stream().mapToInt(server -> groupCounts[server.id()]).min().orElse(0);
+    return fewestGroups(_ -> true);
+  }
+
+  public int fewestGroups(IntPredicate eligible) {
+    return candidates.stream()
+        .mapToInt(ServerInfo::id)
+        .filter(eligible)
+        .map(this::groupsOf)
+        .min()
+        .orElse(0);
   }
 
   public int zonesOf(List<Integer> servers) {

@@ -1,5 +1,6 @@
 package io.evenkeel.map;
 
+import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Message;
 import java.util.List;
 
@@ -9,8 +10,8 @@ import java.util.List;
  * @param forwardable true for a routine probe, whose failure only leads to direct ones
  */
 public record Probe(boolean forwardable) implements Bypass.Passable<Probe.Reply> {
-  /** The run that answered, its version of the map, and what its groups have committed. */
-  public record Reply(long bootId, long mapVersion, List<LogPosition> commits) {}
+  /** The run that answered, its version of the map, its groups' commits, and its disk's level. */
+  public record Reply(long bootId, long mapVersion, List<LogPosition> commits, Level disk) {}
 
   /** Asks a server whether the one of that id answers it. */
   public record Reach(int server) implements Bypass.Passable<Boolean> {}

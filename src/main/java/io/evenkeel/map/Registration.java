@@ -3,6 +3,7 @@ package io.evenkeel.map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
@@ -61,12 +62,14 @@ public final class Registration {
       CoordinatorClient coordinators,
       Loop loop,
       Calls calls,
-      Supplier<List<LogPosition>> commits) {
+      Supplier<List<LogPosition>> commits,
+      Supplier<Level> disk) {
     calls.serve(
         Probe.class,
         loop,
         _ ->
-            completedFuture(new Probe.Reply(self.bootId(), maps.known().version(), commits.get())));
+            completedFuture(
+                new Probe.Reply(self.bootId(), maps.known().version(), commits.get(), disk.get())));
     calls.serve(Probe.Compare.class, loop, ask -> compare(ask, self.name(), maps));
     calls.serve(Probe.Fetch.class, loop, _ -> completedFuture(maps.known()));
     calls.serve(Probe.Reach.class, loop, ask -> reaches(ask.server(), maps.current(), calls));

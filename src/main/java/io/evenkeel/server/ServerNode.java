@@ -102,7 +102,8 @@ public final class ServerNode implements AutoCloseable {
             server.coordinators,
             server.loop,
             server.calls,
-            () -> server.commits.get())
+            () -> server.commits.get(),
+            server.store::space)
         .thenAcceptAsync(server::join)
         .exceptionally(ServerNode::fatal);
     return server;

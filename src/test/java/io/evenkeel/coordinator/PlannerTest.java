@@ -11,6 +11,7 @@ import io.evenkeel.map.MapState;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.sim.SimCoordinators;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -106,6 +107,62 @@ class PlannerTest {
   }
 
   @Test
+  void aFullServerHandsOverItsGroupsAndGetsThemBackOnlyWithAmpleRoom() {
+    start(12);
+    settle();
+    report(Level.FULL, server -> server == 4);
+    assertThat(map().groupsOf(4)).isEmpty();
+    assertWholeAcrossZones(3);
+
+    report(Level.AMPLE, server -> server == 4);
+    report(Level.LOW, server -> server == 4);
+    settleAfter(GRACE);
+    assertThat(changes).isEqualTo(12);
+
+    report(Level.AMPLE, server -> server == 4);
+    assertEven();
+  }
+
+  @Test
+  void aZoneWithNoRoomIsNotWaitedFor() {
+    start(12);
+    report(Level.LOW, server -> server % 3 == 0);
+    report(Level.FULL, server -> server == 0);
+
+    assertThat(map().groupsOf(0)).isEmpty();
+  }
+
+  @Test
+  void nearlyFullServersRelieveNobodyButReplaceLostCopies() {
+    start(12);
+    report(Level.LOW, _ -> true);
+    long version = map().version();
+    report(Level.FULL, server -> server == 1);
+    assertThat(map().version()).isEqualTo(version);
+
+    loseForGood(server -> server == 4);
+    assertWholeAcrossZones(3);
+    assertThat(map().groupsOf(1)).hasSize(12);
+  }
+
+  @Test
+  void aServerThatKeepsFillingIsEmptiedEverMoreSeldom() {
+    start(3);
+    for (int graces : List.of(1, 2, 4, 8, 16)) {
+      diskFull = 2;
+      report(Level.FULL, server -> server == 2);
+      settleAfter(GRACE.multipliedBy(graces).minusSeconds(1));
+      assertThat(map().groups()).allMatch(group -> group.members().contains(2));
+      settleAfter(Duration.ofSeconds(1));
+      assertThat(map().groupsOf(2)).isEmpty();
+
+      diskFull = -1;
+      report(Level.LOW, server -> server == 2);
+      assertWholeAcrossZones(3);
+    }
+  }
+
+  @Test
   void aGroupWithNoCopyWaitsForItsMembers() {
     start(12);
     List<Integer> members = map().group(0).members();
@@ -192,6 +249,13 @@ class PlannerTest {
             .toList());
   }
 
+  private void report(Level level, IntPredicate servers) {
+    IntStream.range(0, map().servers().size())
+        .filter(servers)
+        .forEach(server -> planner.noteDisk(server, level, nowNanos));
+    settle();
+  }
+
   private void loseForGood(IntPredicate lost) {
     lose(lost);
     settle();
@@ -211,7 +275,7 @@ class PlannerTest {
       List<Command> plan = planner.plan(new Census(map()), _ -> refusing, Set.of(), nowNanos);
       changes += (int) plan.stream().filter(Command.SetMembers.class::isInstance).count();
       apply(plan);
-      mostAtOnce = Math.max(mostAtOnce, new Traffic(map()).changingGroups());
+      mostAtOnce = Math.max(mostAtOnce, new Traffic(map(), _ -> false).changingGroups());
       quiet = map().version() == version ? quiet + 1 : 0;
     }
   }

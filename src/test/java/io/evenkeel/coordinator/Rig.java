@@ -11,6 +11,7 @@ import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Registration;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.sim.SimCoordinators;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
@@ -88,7 +89,8 @@ final class Rig {
             server.coordinators(),
             server.node(),
             server.node().calls(),
-            List::of);
+            List::of,
+            () -> Level.AMPLE);
     return server;
   }
 

@@ -1,12 +1,14 @@
 package io.evenkeel.replication.server;
 
 import io.evenkeel.map.Group;
+import io.evenkeel.map.Probe;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.PeerMessage.AskCommit;
 import io.evenkeel.replication.PeerMessage.KnownCommit;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.store.LogPoint;
 import java.time.Duration;
@@ -15,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Decides when a copy that was handed over may be deleted. The map is not enough, since it goes on
  * naming runs that have died: every member must itself say that it has committed at least as much.
+ * Beyond two such members, one may instead say that its disk is full. Otherwise two full servers
+ * could each keep a copy until the other had room to rejoin.
  */
 final class Discard {
   /** A map can be old just after a start, so data that it disowns is kept this long. */
@@ -26,6 +30,7 @@ final class Discard {
   private final Host host;
   private long wantedNanos;
   private long askedNanos;
+  private long seenEpoch;
   private long confirmedEpoch;
 
   Discard(Member member) {
@@ -41,8 +46,10 @@ final class Discard {
     boolean confirmed = confirmedEpoch == group.epoch();
     confirmedEpoch = 0;
     if (group.involves(host.self.server())
-        || group.members().size() < 2
-        || !host.map.allMembersServe(group)) {
+        || group.epoch() != seenEpoch
+        || group.members().stream().filter(id -> host.map.serves(id, group)).count() < 2
+        || !group.members().stream().map(host.map::server).allMatch(ServerInfo::live)) {
+      seenEpoch = group.epoch();
       wantedNanos = host.now();
       return false;
     }
@@ -58,21 +65,27 @@ final class Discard {
     askedNanos = host.now();
     LogPoint own = member.log().last();
     var _ =
-        Futures.all(group.members().stream().map(host.map::server).map(this::commitOf).toList())
+        Futures.all(group.members().stream().map(id -> confirms(id, group, own)).toList())
             .thenAcceptAsync(
-                commits -> {
-                  if (commits.stream()
-                      .map(KnownCommit::point)
-                      .allMatch(point -> point != null && point.compareTo(own) >= 0)) {
+                answers -> {
+                  if (!answers.contains(false)) {
                     confirmedEpoch = group.epoch();
                   }
                 },
                 host.loop);
   }
 
-  private CompletableFuture<KnownCommit> commitOf(ServerInfo server) {
-    return host.parts
-        .calls()
-        .call(server.address(), new AskCommit(member.id, server.bootId()), TIMEOUT);
+  private CompletableFuture<Boolean> confirms(int id, Group group, LogPoint own) {
+    ServerInfo server = host.map.server(id);
+    Calls calls = host.parts.calls();
+    if (!host.map.serves(id, group)) {
+      return calls
+          .call(server.address(), new Probe(true), TIMEOUT)
+          .thenApply(reply -> reply.disk().isFull());
+    }
+    return calls
+        .call(server.address(), new AskCommit(member.id, server.bootId()), TIMEOUT)
+        .thenApply(KnownCommit::point)
+        .thenApply(point -> point != null && point.compareTo(own) >= 0);
   }
 }

@@ -62,7 +62,8 @@ final class ServerProcess {
                 coordinators,
                 node,
                 node.calls(),
-                this::commits)
+                this::commits,
+                () -> disk.space)
             .thenAccept(replica -> booted.execute(() -> run = join(replica, coordinators)));
   }
 

@@ -21,6 +21,7 @@ import io.evenkeel.replication.ReplicationParts;
 import io.evenkeel.router.RouterWiring;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
@@ -191,7 +192,9 @@ final class ScaleCluster {
     var self =
         new Command.RegisterServer(
             address.host(), address, machine.name, machine.zone, random.nextLong());
-    var registered = Registration.start(self, false, maps, remote, own.loop, own.calls, List::of);
+    var registered =
+        Registration.start(
+            self, false, maps, remote, own.loop, own.calls, List::of, () -> Level.AMPLE);
     return () -> registered.thenAcceptAsync(run -> open(own, run, maps, remote), own.loop);
   }
 
