@@ -69,13 +69,13 @@ public interface Placer {
       Supplier<List<Step>> preview,
       Waiter waiter) {}
 
-  /** A part's place among those that wait: small requests go first, and then older ones. */
-  record Rank(boolean bulk, long arrivedNanos) implements Comparable<Rank> {
+  /** A part's place among those that wait: small requests go first, and then whoever has gone longest without room. */
+  record Rank(boolean bulk, long sinceNanos) implements Comparable<Rank> {
     @Override
     public int compareTo(Rank other) {
       return bulk != other.bulk
           ? Boolean.compare(bulk, other.bulk)
-          : Long.signum(arrivedNanos - other.arrivedNanos);
+          : Long.signum(sinceNanos - other.sinceNanos);
     }
   }
 

@@ -54,7 +54,7 @@ public final class WriteErrors {
       case OVERLOADED, BUSY, INCOMPLETE, EXPIRED, OVERTAKEN, VAGUE ->
           new WriteResult.Failed(
               429, "rejected_execution_exception", "too many writes are waiting" + suffix);
-      case UNEVEN ->
+      case UNEVEN, QUEUED ->
           new WriteResult.Failed(
               429,
               "rejected_execution_exception",

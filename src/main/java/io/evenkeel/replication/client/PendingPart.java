@@ -49,7 +49,8 @@ final class PendingPart {
   /** The attempts that were not declined, and so may have been admitted. */
   private final Set<Long> open = new HashSet<>();
 
-  private long roomByNanos;
+  private final long deadlineNanos;
+private long roomByNanos;
 
   /** How many of the first writes the leader should have kept. */
   private int kept;
@@ -71,7 +72,7 @@ final class PendingPart {
 
   PendingPart(Part part, long bytes, Permit permit, History history, long nowNanos) {
     kept = history.sent;
-    roomByNanos = history.roomByNanos;
+    deadlineNanos = history.roomByNanos;
     this.permit = permit;
     this.part = part;
     this.bytes = bytes;
@@ -80,7 +81,7 @@ final class PendingPart {
 
   void start(long nowNanos) {
     startedNanos = nowNanos;
-    roomByNanos = nowNanos + Math.min(Timing.BALANCE_WAIT, roomByNanos - nowNanos);
+    progressed(nowNanos);
     heardNanos = nowNanos;
     busyNanos = nowNanos;
     dueNanos = nowNanos;
@@ -116,7 +117,9 @@ final class PendingPart {
     dueNanos = nowNanos + Timing.RESEND * Math.min(open.size(), 4);
   }
 
-  void reassured(long nowNanos) {
+  private void progressed(long nowNanos) { roomByNanos = nowNanos + Math.min(Timing.BALANCE_WAIT, deadlineNanos - nowNanos); }
+
+void reassured(long nowNanos) {
     heardNanos = nowNanos;
     dueNanos = nowNanos + Timing.RESEND;
   }
@@ -133,7 +136,8 @@ final class PendingPart {
 
   /** Returns the pause before the next attempt. */
   long declined(long attempt, Obstacle why, long nowNanos) {
-    open.remove(attempt);
+    if (why == Obstacle.QUEUED) { progressed(nowNanos); heardNanos = nowNanos; return declined(attempt, Obstacle.UNEVEN, nowNanos); }
+open.remove(attempt);
     if (attempt == lastAttempt) {
       obstacle = why;
       kept = why == Obstacle.INCOMPLETE ? 0 : kept;

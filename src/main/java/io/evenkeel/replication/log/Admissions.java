@@ -44,6 +44,10 @@ public final class Admissions {
   private final Map<Asker, List<Verdict>> untold = new LinkedHashMap<>();
   private final IntFunction<@Nullable Leader> leaders;
   private final Parked parked;
+
+/** How many parts have had writes logged although room was short for them. */
+private long squeezedIn;
+
   private final KeptWrites kept = new KeptWrites();
   private final AtomicLong unreadBytes = new AtomicLong();
   private final LinkedHashMap<RequestId, Long> expiries = new LinkedHashMap<>();
@@ -110,7 +114,7 @@ public final class Admissions {
               <= FEW_WRITES;
       host.offLoop(
           () -> readAhead(offers, few),
-          read -> read.forEach(each -> parked.offer(each, rank(each.attempt, each.part))),
+          read -> read.forEach(each -> parked.offer(each, rank( each.part))),
           few);
     }
   }
@@ -160,11 +164,7 @@ public final class Admissions {
     return offers;
   }
 
-  private Placer.Rank rank(WriteAttempt attempt, Part part) {
-    WriteOp.Arrival arrival = part.ops().isEmpty() ? null : part.ops().getFirst().arrival();
-    return new Placer.Rank(
-        part.bulk(), host.now() - (arrival == null ? 0 : attempt.sentNanos() - arrival.nanos()));
-  }
+  private Placer.Rank rank(Part part) { return new Placer.Rank(part.bulk(), kept.waitsSince(part, host.now())); }
 
   private @Nullable Obstacle admit(Offer offer, Placer.Waiter waiter) {
     Part part = offer.part;
@@ -223,11 +223,13 @@ public final class Admissions {
     Receipt receipt = sequencer.log();
     if (receipt == null) {
       if (sequencer.lacksRoom()) {
-        offer.job.end(); // It waits at no cost, and must hold up no other.
+        offer.lackedRoom = true;
+offer.job.end(); // It waits at no cost, and must hold up no other.
       }
       return sequencer.obstacle();
     }
-    kept.keepUndecided(offer.part, receipt.items(), host.now());
+    squeezedIn += offer.lackedRoom || sequencer.lacksRoom() ? 1 : 0;
+kept.keepUndecided(offer.part, receipt.items(), host.now());
     leader.acknowledgeLater(receipt, offer::tell);
     return null;
   }
@@ -311,6 +313,8 @@ public final class Admissions {
     private final WriteAttempt attempt;
     private final Part part;
     private final Workload.Job job;
+private final long squeezedInBefore = squeezedIn;
+private boolean lackedRoom;
 
     Offer(Address from, WriteAttempt attempt, Part part, Leader leader) {
       this.from = from;
@@ -327,8 +331,8 @@ public final class Admissions {
     @Override
     public void decline(Obstacle obstacle) {
       job.end();
-      declineSoon(
-          new Asker(from, attempt.attempt()), new Verdict.Declined(part.request(), obstacle));
+      boolean queued = obstacle == Obstacle.UNEVEN && part.bulk() && squeezedIn > squeezedInBefore;
+declineSoon(new Asker(from, attempt.attempt()), new Verdict.Declined(part.request(), queued ? Obstacle.QUEUED : obstacle));
     }
 
     void tell(Verdict verdict) {

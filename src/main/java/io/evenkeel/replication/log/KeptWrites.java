@@ -18,7 +18,7 @@ final class KeptWrites {
 
   private record Key(long router, long number) {}
 
-  private record Kept(WriteOp op, long sinceNanos) {}
+  private record Kept(WriteOp op, long sinceNanos, long progressNanos) {}
 
   /** Oldest first. */
   private final LinkedHashMap<Key, Kept> writes = new LinkedHashMap<>();
@@ -57,15 +57,20 @@ final class KeptWrites {
   void keepUndecided(Part part, List<Receipt.Item> results, long nowNanos) {
     for (int i = 0; i < part.ops().size(); i++) {
       Key key = keyOf(part, i);
-      drop(key);
-      if (i >= results.size() || results.get(i).equals(Receipt.Item.DEFERRED)) {
-        writes.put(key, new Kept(part.ops().get(i), nowNanos));
+      long progress = results.isEmpty() ? progressNanos(key, nowNanos) : nowNanos;
+drop(key); if (i >= results.size() || results.get(i).equals(Receipt.Item.DEFERRED)) {
+        writes.put(key, new Kept(part.ops().get(i), nowNanos, progress));
         bytes += part.ops().get(i).bytes();
       }
     }
   }
 
-  void forgetOld(long nowNanos) {
+  /** When the part came, or its request last had a write logged here. */
+long waitsSince(Part part, long nowNanos) { return part.numbers().length == 0 ? nowNanos : progressNanos(keyOf(part, 0), nowNanos); }
+
+private long progressNanos(Key key, long nowNanos) { Kept kept = writes.get(key); return kept == null ? nowNanos : kept.progressNanos; }
+
+void forgetOld(long nowNanos) {
     while (!writes.isEmpty()
         && nowNanos - writes.firstEntry().getValue().sinceNanos > Timing.ADMISSION) {
       drop(writes.firstEntry().getKey());

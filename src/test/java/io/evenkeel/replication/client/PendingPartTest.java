@@ -28,7 +28,7 @@ class PendingPartTest {
               Stage.FRESH),
           0,
           Permit.ALWAYS,
-          new PendingPart.History(true, 0, Timing.BALANCE_WAIT),
+          new PendingPart.History(true, 0, Timing.BALANCE_DEADLINE),
           0);
 
   @Test
@@ -71,7 +71,17 @@ class PendingPartTest {
     assertThat(pending.failure(SECOND)).extracting(WriteResult.Failed::status).isEqualTo(429);
   }
 
-  private void decline(Obstacle obstacle, int second) {
+  @Test
+void aBulkWaitsForRoomWhileOthersAreGettingSome() {
+pending.start(0);
+decline(Obstacle.QUEUED, 25);
+decline(Obstacle.UNEVEN, 34);
+assertThat(pending.failure(34 * SECOND)).isNull();
+
+decline(Obstacle.UNEVEN, 36);
+assertThat(pending.failure(36 * SECOND)).extracting(WriteResult.Failed::status).isEqualTo(429); }
+
+private void decline(Obstacle obstacle, int second) {
     pending.sent(second, 1, second * SECOND);
     pending.declined(second, obstacle, second * SECOND);
   }
