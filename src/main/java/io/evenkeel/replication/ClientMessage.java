@@ -147,8 +147,8 @@ public sealed interface ClientMessage extends Message {
     BUSY,
     /** Its first write could take a word past the promise, and moves have yet to make room. */
     UNEVEN,
-/** The same for a bulk, while other writes that waited at its leader have been getting room. */
-QUEUED,
+    /** The same for a bulk, while other writes that waited at its leader have been getting room. */
+    QUEUED,
     /** It leaves out a write that the leader has not kept. */
     INCOMPLETE,
     NO_INDEX,

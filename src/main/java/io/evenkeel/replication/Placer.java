@@ -69,7 +69,10 @@ public interface Placer {
       Supplier<List<Step>> preview,
       Waiter waiter) {}
 
-  /** A part's place among those that wait: small requests go first, and then whoever has gone longest without room. */
+  /**
+   * A part's place among those that wait: small requests go first, and then whoever has gone
+   * longest without room.
+   */
   record Rank(boolean bulk, long sinceNanos) implements Comparable<Rank> {
     @Override
     public int compareTo(Rank other) {

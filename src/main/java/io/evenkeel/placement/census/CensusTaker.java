@@ -200,7 +200,6 @@ public final class CensusTaker {
               long pause = Math.clamp((now - began) / 2, LEAST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
               restedAtNanos = now + pause;
 
-
               long delay = hurried ? pause : Math.clamp(patienceNanos, pause, PERIOD.toNanos());
               next = loop.schedule(Duration.ofNanos(delay), this::take);
             },

@@ -166,7 +166,9 @@ public final class Ledger {
   }
 
   /**
-   * Returns the bounds that this server will keep until it takes the deal of that round. It keeps its credit and its caps, so writes go on meanwhile. Only in a mass delete does it give up room under a cap: three quarters, once for each deal, and never the last.
+   * Returns the bounds that this server will keep until it takes the deal of that round. It keeps
+   * its credit and its caps, so writes go on meanwhile. Only in a mass delete does it give up room
+   * under a cap: three quarters, once for each deal, and never the last.
    *
    * @param server this one
    * @param generations by group, those of the census's map
@@ -200,9 +202,10 @@ public final class Ledger {
     // Unlimited credit would prove nothing, and a word that grows needs a sum for its next cap.
     double kept = Math.clamp(2.0 * (losers + 1) / (gainers + losers + 2), LEAST_KEPT, 1);
 
-    // Room changes sides a round sooner if a server that mostly deletes offers what it will not use.
-boolean shrinks = !awaitsDeal && losers > 4 * gainers + 4;
-long[] leastLeft = new long[least.length];
+    // Room changes sides a round sooner if a server that mostly deletes offers what it will not
+    // use.
+    boolean shrinks = !awaitsDeal && losers > 4 * gainers + 4;
+    long[] leastLeft = new long[least.length];
     long[] held = new long[least.length];
     int[] most = new int[least.length];
     for (int slot = 1; slot < least.length; slot++) {
@@ -211,8 +214,10 @@ long[] leastLeft = new long[least.length];
       held[slot] = credit[slot];
       leastLeft[slot] = (long) least[slot] - credit[slot];
 
-      if (shrinks && caps[slot] > Math.max(busiest[slot], unlistedCap(words.hashes()[slot]))) { caps[slot] -= (caps[slot] - busiest[slot]) * 3 / 4; }
-most[slot] = Math.max(busiest[slot], caps[slot]);
+      if (shrinks && caps[slot] > Math.max(busiest[slot], unlistedCap(words.hashes()[slot]))) {
+        caps[slot] -= (caps[slot] - busiest[slot]) * 3 / 4;
+      }
+      most[slot] = Math.max(busiest[slot], caps[slot]);
     }
     Arrays.setAll(mostUnlisted, space -> Math.max(mostUnlisted[space], unlistedCaps[space]));
     byte[] shortages = new byte[least.length];

@@ -50,7 +50,7 @@ final class PendingPart {
   private final Set<Long> open = new HashSet<>();
 
   private final long deadlineNanos;
-private long roomByNanos;
+  private long roomByNanos;
 
   /** How many of the first writes the leader should have kept. */
   private int kept;
@@ -117,9 +117,11 @@ private long roomByNanos;
     dueNanos = nowNanos + Timing.RESEND * Math.min(open.size(), 4);
   }
 
-  private void progressed(long nowNanos) { roomByNanos = nowNanos + Math.min(Timing.BALANCE_WAIT, deadlineNanos - nowNanos); }
+  private void progressed(long nowNanos) {
+    roomByNanos = nowNanos + Math.min(Timing.BALANCE_WAIT, deadlineNanos - nowNanos);
+  }
 
-void reassured(long nowNanos) {
+  void reassured(long nowNanos) {
     heardNanos = nowNanos;
     dueNanos = nowNanos + Timing.RESEND;
   }
@@ -136,8 +138,12 @@ void reassured(long nowNanos) {
 
   /** Returns the pause before the next attempt. */
   long declined(long attempt, Obstacle why, long nowNanos) {
-    if (why == Obstacle.QUEUED) { progressed(nowNanos); heardNanos = nowNanos; return declined(attempt, Obstacle.UNEVEN, nowNanos); }
-open.remove(attempt);
+    if (why == Obstacle.QUEUED) {
+      progressed(nowNanos);
+      heardNanos = nowNanos;
+      return declined(attempt, Obstacle.UNEVEN, nowNanos);
+    }
+    open.remove(attempt);
     if (attempt == lastAttempt) {
       obstacle = why;
       kept = why == Obstacle.INCOMPLETE ? 0 : kept;

@@ -45,8 +45,8 @@ public final class Admissions {
   private final IntFunction<@Nullable Leader> leaders;
   private final Parked parked;
 
-/** How many parts have had writes logged although room was short for them. */
-private long squeezedIn;
+  /** How many parts have had writes logged although room was short for them. */
+  private long squeezedIn;
 
   private final KeptWrites kept = new KeptWrites();
   private final AtomicLong unreadBytes = new AtomicLong();
@@ -114,7 +114,7 @@ private long squeezedIn;
               <= FEW_WRITES;
       host.offLoop(
           () -> readAhead(offers, few),
-          read -> read.forEach(each -> parked.offer(each, rank( each.part))),
+          read -> read.forEach(each -> parked.offer(each, rank(each.part))),
           few);
     }
   }
@@ -164,7 +164,9 @@ private long squeezedIn;
     return offers;
   }
 
-  private Placer.Rank rank(Part part) { return new Placer.Rank(part.bulk(), kept.waitsSince(part, host.now())); }
+  private Placer.Rank rank(Part part) {
+    return new Placer.Rank(part.bulk(), kept.waitsSince(part, host.now()));
+  }
 
   private @Nullable Obstacle admit(Offer offer, Placer.Waiter waiter) {
     Part part = offer.part;
@@ -224,12 +226,12 @@ private long squeezedIn;
     if (receipt == null) {
       if (sequencer.lacksRoom()) {
         offer.lackedRoom = true;
-offer.job.end(); // It waits at no cost, and must hold up no other.
+        offer.job.end(); // It waits at no cost, and must hold up no other.
       }
       return sequencer.obstacle();
     }
     squeezedIn += offer.lackedRoom || sequencer.lacksRoom() ? 1 : 0;
-kept.keepUndecided(offer.part, receipt.items(), host.now());
+    kept.keepUndecided(offer.part, receipt.items(), host.now());
     leader.acknowledgeLater(receipt, offer::tell);
     return null;
   }
@@ -313,8 +315,8 @@ kept.keepUndecided(offer.part, receipt.items(), host.now());
     private final WriteAttempt attempt;
     private final Part part;
     private final Workload.Job job;
-private final long squeezedInBefore = squeezedIn;
-private boolean lackedRoom;
+    private final long squeezedInBefore = squeezedIn;
+    private boolean lackedRoom;
 
     Offer(Address from, WriteAttempt attempt, Part part, Leader leader) {
       this.from = from;
@@ -332,7 +334,9 @@ private boolean lackedRoom;
     public void decline(Obstacle obstacle) {
       job.end();
       boolean queued = obstacle == Obstacle.UNEVEN && part.bulk() && squeezedIn > squeezedInBefore;
-declineSoon(new Asker(from, attempt.attempt()), new Verdict.Declined(part.request(), queued ? Obstacle.QUEUED : obstacle));
+      declineSoon(
+          new Asker(from, attempt.attempt()),
+          new Verdict.Declined(part.request(), queued ? Obstacle.QUEUED : obstacle));
     }
 
     void tell(Verdict verdict) {

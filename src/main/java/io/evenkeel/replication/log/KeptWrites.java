@@ -58,7 +58,8 @@ final class KeptWrites {
     for (int i = 0; i < part.ops().size(); i++) {
       Key key = keyOf(part, i);
       long progress = results.isEmpty() ? progressNanos(key, nowNanos) : nowNanos;
-drop(key); if (i >= results.size() || results.get(i).equals(Receipt.Item.DEFERRED)) {
+      drop(key);
+      if (i >= results.size() || results.get(i).equals(Receipt.Item.DEFERRED)) {
         writes.put(key, new Kept(part.ops().get(i), nowNanos, progress));
         bytes += part.ops().get(i).bytes();
       }
@@ -66,11 +67,16 @@ drop(key); if (i >= results.size() || results.get(i).equals(Receipt.Item.DEFERRE
   }
 
   /** When the part came, or its request last had a write logged here. */
-long waitsSince(Part part, long nowNanos) { return part.numbers().length == 0 ? nowNanos : progressNanos(keyOf(part, 0), nowNanos); }
+  long waitsSince(Part part, long nowNanos) {
+    return part.numbers().length == 0 ? nowNanos : progressNanos(keyOf(part, 0), nowNanos);
+  }
 
-private long progressNanos(Key key, long nowNanos) { Kept kept = writes.get(key); return kept == null ? nowNanos : kept.progressNanos; }
+  private long progressNanos(Key key, long nowNanos) {
+    Kept kept = writes.get(key);
+    return kept == null ? nowNanos : kept.progressNanos;
+  }
 
-void forgetOld(long nowNanos) {
+  void forgetOld(long nowNanos) {
     while (!writes.isEmpty()
         && nowNanos - writes.firstEntry().getValue().sinceNanos > Timing.ADMISSION) {
       drop(writes.firstEntry().getKey());

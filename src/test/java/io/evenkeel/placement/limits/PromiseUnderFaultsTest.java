@@ -190,7 +190,10 @@ class PromiseUnderFaultsTest {
     servers.restart(server);
   }
 
-  /** It is filled while nothing claims room, and then all servers start afresh. */
+  /**
+   * It is filled while nothing claims room, and then all servers start afresh. Only a census of all
+   * ends a filling, which fences off those that began without it.
+   */
   private void addServer() {
     granted.removeIf(each -> end(each, true));
     int size = servers.counts.length + 1;
@@ -203,6 +206,9 @@ class PromiseUnderFaultsTest {
     }
     servers.add(filled);
     servers.ledgers.forEach(Ledger::revoke);
+    var ending = new Round(++mapVersion, ++rounds);
+    IntStream.range(0, size)
+        .forEach(id -> servers.ledgers.get(id).stake(ending, id, servers.list, _ -> 0));
   }
 
   private int anyServer() {

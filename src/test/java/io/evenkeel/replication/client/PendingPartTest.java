@@ -72,16 +72,17 @@ class PendingPartTest {
   }
 
   @Test
-void aBulkWaitsForRoomWhileOthersAreGettingSome() {
-pending.start(0);
-decline(Obstacle.QUEUED, 25);
-decline(Obstacle.UNEVEN, 34);
-assertThat(pending.failure(34 * SECOND)).isNull();
+  void aBulkWaitsForRoomWhileOthersAreGettingSome() {
+    pending.start(0);
+    decline(Obstacle.QUEUED, 25);
+    decline(Obstacle.UNEVEN, 34);
+    assertThat(pending.failure(34 * SECOND)).isNull();
 
-decline(Obstacle.UNEVEN, 36);
-assertThat(pending.failure(36 * SECOND)).extracting(WriteResult.Failed::status).isEqualTo(429); }
+    decline(Obstacle.UNEVEN, 36);
+    assertThat(pending.failure(36 * SECOND)).extracting(WriteResult.Failed::status).isEqualTo(429);
+  }
 
-private void decline(Obstacle obstacle, int second) {
+  private void decline(Obstacle obstacle, int second) {
     pending.sent(second, 1, second * SECOND);
     pending.declined(second, obstacle, second * SECOND);
   }
