@@ -36,10 +36,10 @@ class PromiseUnderFaultsTest {
   /** With 4,999 words that stand still, the rarest tracked word is one of those that change. */
   @ParameterizedTest(name = "seed {0}, from {1}, beside {2}")
   @CsvSource({
-    "1, 0, 0, 12000",
-    "2, 35, 0, 12000",
-    "3, 100, 0, 12000",
-    "4, 300, 0, 12000",
+    "1, 0, 0, 40000",
+    "2, 35, 0, 40000",
+    "3, 100, 0, 40000",
+    "4, 300, 0, 40000",
     "5, 90, 4999, 3000",
     "6, 90, 4999, 3000"
   })
