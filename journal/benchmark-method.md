@@ -294,6 +294,59 @@ In the last row each second's p99 stays under 150 ms from the tenth second on. I
 From a cold start on 12 cores, `e7c2a4b` loaded 10,358 listings a second. In that earlier run, with seed 1000, 0.1.0 loaded 10,261 and
 OpenSearch 7,947. Each ran once, so the ratios are rough. The loaded data takes 38 GB of disk at `1ef5f6b`.
 
+## The comparison at `5bce0ca8`
+
+`bench` found no wrong, stale or partial answer in 3.2M, of which 1,612 were checked exactly.
+
+| Measure | Goal | Median | |
+|---|---|---|---|
+| Searches a second | 10,000 | 8,319 | Missed |
+| Against OpenSearch with 3 shards | 25x | 25.4x; 16x to 28x by round | Met, within the noise |
+| A server's whole CPU per search, at 30,000/s | 33 µs | 61 µs | Missed |
+| Searches that never repeat, against the everyday mix | 1.3x | 1.03x, in the kernel | Met |
+| The first 30 s after a restart | Half the peak, p99 under 100 ms | 4,813/s, p99 1.2 s | Missed |
+| The same after a load | The same | 820/s, p99 2.8 s | Missed |
+| One server's restart, until green | 10 s | 9.8 s | Met, barely |
+| Bulk load, three copies | 2x OpenSearch | 1.13x | Missed |
+| A server's CPU for 20 writes/s; idle | 4%; 1% | 10.9%; 2.0% | Missed |
+| A server's resident size | 2 GiB | 1,964 MiB | Met |
+
+A cover's first cost and an hour at 70% of the peak were not measured in these runs.
+
+Commit `5bce0ca8`, on a 32-core AMD EPYC virtual machine, with a seed not used for tuning. Listings have 400 words, and 240 are written a second.
+Evenkeel has 12 servers, a router, three coordinators and default settings. OpenSearch 3.5 has three [tuned](../docs/bench.md#comparing-with-opensearch) nodes,
+and a memory file system, which favours it. The engines take turns on 12 cores, and a rate must hold for 15 s.
+
+```sh
+bin/compare opensearch,evenkeel=11000 --peer ./opensearch-cluster --seed 1006 \
+  --warm-up 60 -- --seconds 15 --sample 50 --warm-up 6   # Evenkeel had --warm-up 10
+```
+
+| Every run, in order | Evenkeel | OpenSearch |
+|---|---|---|
+| Searches/s | 8,613, 5,585, 8,319 | 313, 356, 328 |
+| p50 ms | 46, 31, 47 | 11, 13, 14 |
+| p99 ms | 84, 58, 85 | 89, 99, 98 |
+| Write p99 ms | 64, 70, 84 | 38, 40, 56 |
+| Searches/s flat out, with too few in flight to fill Evenkeel | 4,903, 4,793, 4,498 | 726, 663, 672 |
+| CPU per search, ms | 1.09, 1.43, 1.19 | 21.5, 21.1, 23.0 |
+| Of that, each server, µs | 80, 106, 88 | |
+| Of that, the router, µs | 121, 146, 131 | |
+| The largest node, MiB with mapped files | 1,939, 1,964, 1,994 | 10,098, 10,141, 10,207 |
+| Seconds from restarting every node to a complete answer | 12, 13, 15 | 14, 15, 15 |
+| The same, to green | 34, 35, 36 | 14, 15, 16 |
+| Correct searches/s in the next 30 s | 4,815, 4,687, 4,813 of 5,500 | 148, 148, 130 of 150 |
+| Their p99, s | 0.7, 1.3, 1.2 | 2.7, 4.1, 10 |
+| Load, listings/s | 6,958 | 6,177 |
+| Correct searches/s in the next 30 s | 820 of 5,500 | 37 of 150 |
+| Write p99 then, s | 6.0 | 5.3 |
+
+Evenkeel refused its missing searches with 429. The two loads ran once, at the same time on separate cores, which
+[seems to have slowed both](#loading-both-engines-at-once).
+
+Each round ended by stopping one server at 70% of its peak, and running `up`. Green took 9.8, 7.9 and 10.0 s.
+Over those 28 s search p99 was 473, 78 and 380 ms, and the first round refused 1% of searches.
+
 ## Loading both engines at once
 
 At `5bce0ca8` the two engines loaded at the same time, on separate cores, to save five minutes. Separate cores did not keep them apart:
@@ -308,3 +361,20 @@ steps above it are the likely cause. Those steps' output was not kept.
 
 A loop that asked for `_count` timed the first complete answer after each restart. The router's slow log had two partial answers, where `bench`
 saw none in 3.2M. They were probably that loop's, from before every server was up, but the log was not kept to prove it.
+
+## `9936a04` against `d0e3946`
+
+The two took turns on a 32-core AMD EPYC virtual machine, with 6 servers and 120,000 listings.
+Each run was `bench --listings 120000 --seed 1000 --flat-out --warm-up 15`, and then 1,000 single writes and edits from one connection.
+
+| Measure | `d0e3946`, three runs | `9936a04`, three runs |
+|---|---|---|
+| Searches a second, flat out | 22,782; 23,625; 22,650 | 17,526; 18,836; 19,987 |
+| Their p99, in ms | 52; 54; 55 | 57; 54; 56 |
+| CPU for each, in µs | 268; 281; 288 | 356; 322; 305 |
+| Bulk load, listings a second | 5,905; 7,004; 7,521 | 5,277; 5,515; 5,589 |
+| A new listing, median ms | 3.8; 4.5; 3.8 | 4.8; 4.9; 4.3 |
+| An edit, median ms | 3.9; 4.8; 3.7 | 5.7; 5.6; 5.2 |
+| An edit, p99 ms | 20; 23; 18 | 42; 39; 40 |
+
+By the medians, a load is 21% slower. A new listing takes 1 ms more, and an edit 1.7 ms more and twice as long at p99. There are 17% fewer searches a second, each with 15% more CPU.
