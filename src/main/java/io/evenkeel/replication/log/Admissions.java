@@ -18,6 +18,7 @@ import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,9 @@ public final class Admissions {
 
   /** The thread that reads for so few writes can do the rest too, and keep no search waiting. */
   private static final int FEW_WRITES = 8;
+
+  /** About the least that a part's turn at a busy id takes. */
+  private static final long LEAST_TURN = 4 * Timing.MILLI;
 
   private record Asker(Address router, RequestId attempt) {}
 
@@ -206,7 +210,8 @@ public final class Admissions {
       return obstacle;
     }
     Dates dates = leader.datesOf(attempt);
-    if (leader.retries.holdsBack(part)) {
+    offer.placesAhead = leader.retries.placesAhead(part);
+    if (offer.placesAhead > 0) {
       obstacle = Obstacle.OVERTAKEN;
     } else if (part.isBarrier()) {
       obstacle = raiseBarrier(leader, part, dates, offer::tell);
@@ -215,7 +220,7 @@ public final class Admissions {
     }
     if (obstacle == Obstacle.OVERTAKEN || (obstacle == Obstacle.VAGUE && !part.isBarrier())) {
       leader.retries.keep(part, host.now());
-    } else {
+    } else if (obstacle != Obstacle.UNEVEN || offer.lackedRoom) {
       leader.retries.remove(part);
     }
     return obstacle;
@@ -317,6 +322,7 @@ public final class Admissions {
     private final Workload.Job job;
     private final long squeezedInBefore = squeezedIn;
     private boolean lackedRoom;
+    private long placesAhead;
 
     Offer(Address from, WriteAttempt attempt, Part part, Leader leader) {
       this.from = from;
@@ -334,9 +340,16 @@ public final class Admissions {
     public void decline(Obstacle obstacle) {
       job.end();
       boolean queued = obstacle == Obstacle.UNEVEN && part.bulk() && squeezedIn > squeezedInBefore;
-      declineSoon(
-          new Asker(from, attempt.attempt()),
-          new Verdict.Declined(part.request(), queued ? Obstacle.QUEUED : obstacle));
+      var verdict = new Verdict.Declined(part.request(), queued ? Obstacle.QUEUED : obstacle);
+      Runnable tell = () -> declineSoon(new Asker(from, attempt.attempt()), verdict);
+      if (placesAhead > 1) {
+        // Its router tries again at once, so it hears only when its turn at the id is nearer.
+        host.loop.schedule(
+            Duration.ofNanos(Math.min((placesAhead - 1) * LEAST_TURN, Timing.PLACE_KEPT / 3)),
+            tell);
+      } else {
+        tell.run();
+      }
     }
 
     void tell(Verdict verdict) {

@@ -32,8 +32,9 @@ final class RetryQueue {
 
   private final List<Place> places = new ArrayList<>();
 
-  boolean holdsBack(Part part) {
-    return ahead(part).anyMatch(place -> place.overlaps(part));
+  /** How many parts it must wait for. */
+  long placesAhead(Part part) {
+    return ahead(part).filter(place -> place.overlaps(part)).count();
   }
 
   /** Keeps the part's place, or gives it the last. */
