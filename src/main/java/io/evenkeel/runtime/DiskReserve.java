@@ -44,10 +44,15 @@ public final class DiskReserve {
   /** Makes it whole, if that leaves as much again free. */
   public synchronized void fill() {
     DiskSpace space = DiskSpace.of(folder);
-    long bytes = Math.min(wantedBytes, space.sizeBytes() / MOST_OF_DISK_ONE_IN);
+    long bytes = wholeBytes(space);
     if (space.has(2 * bytes - heldBytes())) {
       growTo(bytes);
     }
+  }
+
+  /** Its size on that disk when none has been given back. */
+  public long wholeBytes(DiskSpace space) {
+    return Math.min(wantedBytes, space.sizeBytes() / MOST_OF_DISK_ONE_IN);
   }
 
   /** Whether a {@link #draw} would leave that much free. */

@@ -20,6 +20,9 @@ final class RocksRoom {
    */
   private static final long IN_FLIGHT_BYTES = 1 << 20;
 
+  /** The part of the reserve for writes that a server cannot refuse, such as epochs and maps. */
+  private static final int KEPT_BACK_ONE_IN = 8;
+
   /** RocksDB can flush a write buffer a little before it is full. */
   private static final long FLUSH_FROM_BYTES = RocksSettings.WRITE_BUFFER_BYTES * 13 / 16;
 
@@ -44,8 +47,10 @@ final class RocksRoom {
   DiskSpace.Level level() throws RocksDBException {
     long now = System.nanoTime();
     if (now - last.nanos >= FRESH_NANOS) {
-      DiskSpace.Level level = DiskSpace.of(folder).level();
-      boolean exhausted = level.isFull() && !reserve.covers(IN_FLIGHT_BYTES + flushBytes());
+      DiskSpace space = DiskSpace.of(folder);
+      DiskSpace.Level level = space.level();
+      long kept = IN_FLIGHT_BYTES + reserve.wholeBytes(space) / KEPT_BACK_ONE_IN;
+      boolean exhausted = level.isFull() && !reserve.covers(kept + flushBytes());
       last = new Reading(exhausted ? DiskSpace.Level.EXHAUSTED : level, now);
     }
     return last.level;
@@ -53,7 +58,12 @@ final class RocksRoom {
 
   /** Makes room for a write of that size, and for the flush that it may set off. */
   void makeFor(long bytes) throws RocksDBException {
-    reserve.draw(bytes + (level().isFull() ? flushBytes() : 0));
+    boolean full = level().isFull();
+    reserve.draw(bytes + (full ? flushBytes() : 0));
+    if (full) {
+      // A few quick draws can spend what is kept back, so the next reading must be a new one.
+      last = new Reading(last.level, System.nanoTime() - FRESH_NANOS);
+    }
   }
 
   private long flushBytes() throws RocksDBException {

@@ -86,6 +86,23 @@ class FullDisksTest {
   }
 
   @Test
+  void serversDoNoHousekeepingOnExhaustedDisks() {
+    rig.delete("id0", Condition.NONE);
+    fillAll(Level.EXHAUSTED);
+    List<Long> before = batches();
+    rig.run(300);
+    assertThat(batches()).isEqualTo(before);
+
+    fillAll(Level.FULL);
+    rig.run(30);
+    assertThat(batches()).isNotEqualTo(before);
+  }
+
+  private List<Long> batches() {
+    return rig.disks.values().stream().map(disk -> disk.batches).toList();
+  }
+
+  @Test
   void aFullDiskTakesNoCopy() {
     fillAll(Level.LOW);
     rig.run(5);

@@ -45,7 +45,19 @@ class FullStoreTest {
     leave(0, dir);
     try (RocksDisk disk = RocksDisk.open(records)) {
       assertThat(disk.get(Disk.Table.RECORDS, Keys.slot(ROWS - 1))).hasSize(100_000);
+      while (disk.space() != DiskSpace.Level.EXHAUSTED) {
+        writeWithNoRoom(disk, dir);
+      }
+      // A server must still store new epochs and maps.
+      for (int i = 0; i < 12; i++) {
+        writeWithNoRoom(disk, dir);
+      }
     }
+  }
+
+  private static void writeWithNoRoom(RocksDisk disk, Path dir) throws IOException {
+    leave(0, dir);
+    RecordStore.writeNow(disk, List.of(RecordStore.put(Keys.slot(0), new byte[5_000])));
   }
 
   private static void leave(long freeBytes, Path dir) throws IOException {

@@ -153,6 +153,9 @@ public final class MemoryDisk {
   /** What it says of its room. Writes succeed all the same. */
   public DiskSpace.Level space = DiskSpace.Level.AMPLE;
 
+  /** How many batches it has been given. */
+  public long batches;
+
   private final class Mount implements Disk {
     private final Loop loop;
     private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
@@ -175,6 +178,7 @@ public final class MemoryDisk {
 
     @Override
     public void submit(Supplier<List<Step>> steps, boolean sync, Runnable done) {
+      batches++;
       toWrite.add(
           () -> {
             List<Step> batch = steps.get();

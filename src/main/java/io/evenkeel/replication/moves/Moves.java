@@ -7,10 +7,12 @@ import io.evenkeel.map.Group;
 import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.member.FullDisks;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.Proposer;
 import io.evenkeel.replication.member.Settling;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.store.Edit;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
@@ -113,7 +115,11 @@ public final class Moves {
   }
 
   private boolean mayLogBatch() {
-    return leader.established() && member.writable() && !underWay() && batch == null;
+    return leader.established()
+        && member.writable()
+        && !underWay()
+        && batch == null
+        && FullDisks.limit(member) != DiskSpace.Level.EXHAUSTED;
   }
 
   public boolean underWay() {

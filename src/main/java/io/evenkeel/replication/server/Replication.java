@@ -27,7 +27,6 @@ import io.evenkeel.replication.catchup.Mending;
 import io.evenkeel.replication.catchup.Scrub;
 import io.evenkeel.replication.log.Admissions;
 import io.evenkeel.replication.log.Leader;
-import io.evenkeel.replication.member.FullDisks;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.Positions;
@@ -37,7 +36,6 @@ import io.evenkeel.replication.moves.Moves;
 import io.evenkeel.replication.reads.Reads;
 import io.evenkeel.replication.reads.Refreshes;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.wire.Codec;
@@ -216,10 +214,7 @@ public final class Replication implements ShareGuard, Mover {
 
   private CompletableFuture<Integer> moveNow(int group, List<Move> moves) {
     Leader leader = groups.leader(group);
-    Member member = members.get(group);
-    return leader == null || member == null || FullDisks.limit(member) == DiskSpace.Level.EXHAUSTED
-        ? completedFuture(0)
-        : leader.moves().move(moves);
+    return leader == null ? completedFuture(0) : leader.moves().move(moves);
   }
 
   private Moves.Offer offer(int group) {

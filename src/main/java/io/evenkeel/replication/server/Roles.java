@@ -22,6 +22,7 @@ import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.Resignation;
 import io.evenkeel.replication.member.StallWatch;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.store.GroupLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -197,6 +198,9 @@ final class Roles {
   }
 
   private void trim(GroupLog log, Group group) {
+    if (host.store.space() == DiskSpace.Level.EXHAUSTED) {
+      return; // Forgetting is a write too.
+    }
     log.forgetReceiptsOlderThan(Timing.RECEIPT_LIFE);
     if (leader == null || !leader.needsOldEntries()) {
       // Old entries serve only members that are out. Dropped young, they never reach a table file.
