@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +18,31 @@ class FullStoreTest {
 
   @Test
   void deletesMakeRoomAndItOpensAgainWithNone(@TempDir Path dir) throws Exception {
-    Process child = Tmpfs.run(dir, "size=400m", getClass(), List.of(), dir.toString());
+    passesOnASmallDisk(getClass(), dir);
+  }
+
+  @Test
+  @KnownBug("spent-reserve-ends-searches")
+  void aMegabyteOfSmallWritesFitsInAReserveOfTwelve(@TempDir Path dir) throws Exception {
+    passesOnASmallDisk(SmallWrites.class, dir);
+  }
+
+  /** Like a server's epochs and maps, which it stores however full its disk is. */
+  static final class SmallWrites {
+    private SmallWrites() {}
+
+    public static void main(String[] args) throws Exception {
+      Path dir = Path.of(args[0]);
+      try (RocksDisk disk = RocksDisk.open(dir.resolve("records"))) {
+        for (int i = 0; i < 200; i++) {
+          writeWithNoRoom(disk, dir);
+        }
+      }
+    }
+  }
+
+  private static void passesOnASmallDisk(Class<?> main, Path dir) throws Exception {
+    Process child = Tmpfs.run(dir, "size=400m", main, List.of(), dir.toString());
     String output = child.inputReader().readAllAsString();
 
     assertThat(child.waitFor()).as(output).isZero();
