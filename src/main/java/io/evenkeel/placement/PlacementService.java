@@ -283,6 +283,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
               .toList();
       filling = (int) map.servers().stream().filter(ServerInfo::fillsNow).count();
     }
+    if (!map.indexes().equals(lastMap.indexes())) {
+      planning.execute(() -> watcher.indexesChanged(map::hasDeleted));
+    }
     lastMap = map;
     counter.mapChanged(map);
     List<Group> own = ownGroups.in(map);

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ final class Watcher {
   private final Map<Integer, Update> latest = new HashMap<>();
 
   private @Nullable Watch watch;
+  private LongPredicate isDeleted = _ -> false;
 
   private boolean promised;
   private Loop.@Nullable Timer patience;
@@ -64,6 +66,15 @@ final class Watcher {
     takeAll();
   }
 
+  /**
+   * Takes deleted indexes out of all totals at once. Otherwise the last server to report a deletion
+   * would look full, and be given too few of the next listings.
+   */
+  void indexesChanged(LongPredicate deleted) {
+    isDeleted = deleted;
+    takeAll();
+  }
+
   /** Returns whether it is the server's first report since it began to count its words again. */
   boolean receive(Update update) {
     Update before = latest.put(update.server(), update);
@@ -81,7 +92,12 @@ final class Watcher {
   private void take(Update update) {
     Report report = update.report();
     if (report != null) {
-      loads.take(report);
+      int deleted =
+          update.listings().entrySet().stream()
+              .filter(index -> isDeleted.test(index.getKey()))
+              .mapToInt(Map.Entry::getValue)
+              .sum();
+      loads.take(report.without(deleted));
     } else {
       loads.forgetReport(update.server());
     }

@@ -3,9 +3,11 @@ package io.evenkeel.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.placement.counts.Reporter.Update;
+import io.evenkeel.placement.rule.Choice;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.rule.Watch;
+import io.evenkeel.placement.rule.WordChange;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimNode;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class WatcherTest {
   private static final List<Integer> SERVERS = List.of(0, 1, 2);
+  private static final long INDEX = 7;
 
   private final SimWorld world = new SimWorld(1);
   private final SimNode node = world.boot(new Address("leader", 1));
@@ -60,7 +63,7 @@ class WatcherTest {
   @Test
   void writesWaitForABriefRecountButNotForALongOne() {
     watch(true);
-    watcher.receive(new Update(2, null));
+    watcher.receive(new Update(2, null, Map.of()));
     world.runFor(Duration.ofSeconds(2));
     assertThat(loads.binds(0)).isTrue();
     world.runFor(Duration.ofSeconds(2));
@@ -68,6 +71,40 @@ class WatcherTest {
 
     report(1_000, 1_000, 1_000);
     assertThat(loads.binds(0)).isTrue();
+  }
+
+  @Test
+  void theLastServerToReportThatAnIndexIsDeletedGetsItsShareOfTheNext() {
+    watch(true);
+    report(200, 200, 200);
+
+    watcher.indexesChanged(index -> index == INDEX);
+    report(200, 0, 0);
+
+    assertThat(place(300)[0]).isBetween(95, 105);
+  }
+
+  @Test
+  void onlyADeletedIndexLeavesTheTotalsAndItNeedsNoReport() {
+    watch(true);
+    report(200, 200, 200);
+
+    watcher.indexesChanged(index -> index != INDEX);
+    assertThat(loads.meanListings()).isEqualTo(200);
+
+    watcher.indexesChanged(index -> index == INDEX);
+    assertThat(loads.meanListings()).isZero();
+  }
+
+  private int[] place(int listings) {
+    int[] placed = new int[SERVERS.size()];
+    for (int i = 0; i < listings; i++) {
+      WordChange listing = WordChange.adding(new long[0]);
+      int server = new Choice(loads).best(new int[] {0, 1, 2}, listing);
+      var _ = loads.charge(0, server, listing);
+      placed[server]++;
+    }
+    return placed;
   }
 
   private void watch(boolean inSync, Integer... filling) {
@@ -78,7 +115,7 @@ class WatcherTest {
     for (int server : SERVERS) {
       int[] counts = {totals[server]};
       var report = new Report(server, SteeredWords.NONE.id(), counts, Map.of(), SERVERS);
-      watcher.receive(new Update(server, report));
+      watcher.receive(new Update(server, report, Map.of(INDEX, totals[server])));
     }
   }
 }

@@ -11,6 +11,7 @@ import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Network;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +42,10 @@ public final class Reporter {
    * A report on its way.
    *
    * @param report null while the server is counting its words again
+   * @param listings the report's total, by the id of the index
    */
-  public record Update(int server, @Nullable Report report) implements Message {
+  public record Update(int server, @Nullable Report report, Map<Long, Integer> listings)
+      implements Message {
     @Override
     public boolean bulky() {
       return true;
@@ -146,7 +149,7 @@ public final class Reporter {
       return;
     }
     sentCounts = counter.exact().isDone();
-    var update = new Update(self, sentCounts ? report() : null);
+    var update = new Update(self, sentCounts ? report() : null, counter.listings());
     watchers.forEach(watcher -> network.send(watcher, update));
     sentAtNanos = loop.nowNanos();
     changesSent = counter.changes();

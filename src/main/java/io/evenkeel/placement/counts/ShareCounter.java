@@ -190,6 +190,17 @@ public final class ShareCounter implements Ledger.Counts {
     return progress;
   }
 
+  /** How many listings are counted, by the id of their index. */
+  Map<Long, Integer> listings() {
+    var listings = new HashMap<Long, Integer>();
+    for (Share share : shares.values()) {
+      for (var index : share.listings) {
+        listings.merge(index.key, index.value, Integer::sum);
+      }
+    }
+    return listings;
+  }
+
   /** Whether the change can matter to this server's counts. Thread-safe. */
   public boolean concerns(Change change) {
     return concerns(change.before()) || concerns(change.after());

@@ -23,6 +23,16 @@ public record Report(
     }
   }
 
+  /** The same, with so many listings taken out of the total. */
+  public Report without(int listings) {
+    if (listings == 0) {
+      return this;
+    }
+    int[] rest = counts.clone();
+    rest[SteeredWords.TOTAL] -= listings;
+    return new Report(server, listId, rest, included, leaders);
+  }
+
   boolean isBy(SteeredWords list) {
     return listId == list.id() && counts.length == list.size();
   }
