@@ -40,11 +40,14 @@ The scale simulator's costs were not calibrated, so compare only within a row. E
 | Leaders limit their work in progress | 6 simulated servers, 50 routers, 60 loaders: writes a second, where 3 loaders get 3,100 | 0 to 250 | 2,600 over 14 s |
 | | Single writes at three times the peak of 1,200 | 200 to 870 | 1,220 to 1,460 |
 | A server in a mass delete offers room under its caps | `simulate employer`, 6 servers of 6,000, four seeds | 3.9 to 5.0 s | 2.8 to 3.6 s |
+| Routers behind a busy id hear only when their turn is near | 288 simulated servers, 5,760 writes a second: p99, where hashing has 87 ms | 1.0 to 1.7 s | 106 to 159 ms |
+
+A first load of 288 simulated servers by 100 loaders wrote 31,000, 40,000 and 60,000 copies a second in its first three steps of 2 s. It was not run further.
 
 ## On real processes
 
 `bin/balance-cost`: six servers, one router and 120,000 listings on six cores, one run each. Other work shared those cores, at load averages of 80 to 100, so differences under a third mean nothing.
-CPU is in µs a write. The last column was taken before the last row above, and before the changes to refusals below.
+CPU is in µs a write. The last column was taken before the last two rows above, and before the changes to refusals below.
 
 | Phase | Hashing | ed300521 | Now |
 |---|---|---|---|
@@ -55,6 +58,9 @@ CPU is in µs a write. The last column was taken before the last row above, and 
 | 20 writes a second: a server's core; writes that waited, of 3,600 | 19% | 28%; 82 | 21%; 1 |
 | Stored at three times the peak | 48%, not traced | 24% | 93% |
 
+A later run with all changes loaded in 50 s and stored 91% in the overload, but its one router's median 429 took 20 s. Its expiry took 18.5 s.
+So an expiry seems to be slower than in ed300521. That was not traced: room now takes two rounds to change sides, and waking rests after each refusal.
+
 The aim of 1.25 times hashing is missed. A first load is bound by rounds until a server has some 5,000 listings: hundreds of words are then near a mean of 32, and let it grow by 7% a census.
 
 ## What failed
@@ -64,3 +70,4 @@ The aim of 1.25 times hashing is missed. A first load is bound by rounds until a
 - **Waking by word is not enough.** A part has dozens of writes under different words, so every deal woke nearly every part. With four times the loaders, a first load is still a quarter slower.
 - **Less credit for a server under the mean,** and credit weighted less by past deletes, gained nothing in twelve seeds of `employer`.
 - We took the gate for the whole collapse. With 50 routers, attempts also expired in a leader's queues, and every router sent its bodies again.
+- We blamed a forwarder for the tail on 288 servers, and two changes to routers' probes did nothing for it. The busiest server's own messages showed the cause: fifty routers retrying an often-edited id every millisecond.
