@@ -171,9 +171,17 @@ final class Envelope {
     return names.contains("_source") || names.contains("evenkeel_export");
   }
 
-  /** One sign raises the doubt, unless the object is one of several that look like listings. */
+  /**
+   * One sign raises the doubt, unless the object is one of several that look like listings. A page
+   * can have an id too, so only a title outweighs being mostly lists.
+   */
   private boolean mayWrap(boolean alone) {
-    return signsOfWrapping() >= ((identified && !alone) ? BOTH_SIGNS : 1);
+    boolean likeAListing = isMostlyLists() ? titled : identified;
+    return signsOfWrapping() >= ((likeAListing && !alone) ? BOTH_SIGNS : 1);
+  }
+
+  private boolean isMostlyLists() {
+    return 2 * candidates.stream().mapToLong(Candidate::chars).sum() > chars;
   }
 
   /**
@@ -181,8 +189,7 @@ final class Envelope {
    */
   private int signsOfWrapping() {
     boolean named = candidates.stream().anyMatch(list -> list.namedLikeList() || list.titled());
-    boolean mostlyLists = 2 * candidates.stream().mapToLong(Candidate::chars).sum() > chars;
-    return isFromCluster() ? 0 : (named ? 1 : 0) + (mostlyLists ? 1 : 0);
+    return isFromCluster() ? 0 : (named ? 1 : 0) + (isMostlyLists() ? 1 : 0);
   }
 
   private List<String> paths() {

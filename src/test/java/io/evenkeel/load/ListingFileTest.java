@@ -60,6 +60,14 @@ class ListingFileTest {
   }
 
   @Test
+  void pagesWithIdsOfTheirOwnAreAskedAboutInAnyLanguage() throws IOException {
+    String page = "{\"id\": 7, \"stellen\": [{\"titel\": \"Koch\"}, {\"titel\": \"Pfleger\"}]}\n";
+
+    assertRefused(page + page, "--rows 'stellen'");
+    assertThat(Sample.read(folder, page + page, rowsIn("stellen")).rows()).hasSize(4);
+  }
+
+  @Test
   void anObjectThatMayBeOneListingOrSeveralIsNotGuessedAt() throws IOException {
     String text =
         "{\"firm\": \"Acme\", \"roles\": [{\"title\": \"Cook\"}, {\"title\": \"Porter\"}]}\n";
