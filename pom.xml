@@ -274,6 +274,8 @@
         <version>3.6.1</version>
         <configuration>
           <forkCount>${unitForks}</forkCount>
+          <!-- The simulators take longest, and so start first. -->
+          <runOrder>reversealphabetical</runOrder>
         </configuration>
       </plugin>
       <plugin>
@@ -314,6 +316,8 @@
         <version>3.6.1</version>
         <configuration>
           <forkCount>${integrationForks}</forkCount>
+          <!-- The upgrades in the package local take longest, and so start early. -->
+          <runOrder>alphabetical</runOrder>
           <properties>
             <!-- A test that waits for a process cannot be interrupted, so it runs on a thread that can be left behind. -->
             <configurationParameters>

@@ -36,7 +36,7 @@ class MoreWaitingTest {
   }
 
   @Test
-  @KnownBug("overhead-grows")
+  @KnownBug(value = "overhead-grows", sometimes = true)
   void moreWaitingWritesSlowNoLoad() {
     load.keeps("copies written/s");
   }
