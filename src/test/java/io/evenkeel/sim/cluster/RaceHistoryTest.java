@@ -1,0 +1,98 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.sim.cluster.Attempt.Kind;
+import io.evenkeel.sim.cluster.RaceHistory.Look;
+import org.junit.jupiter.api.Test;
+
+/** Each history is allowed until its last step. Times are in milliseconds. */
+class RaceHistoryTest {
+  private static final long MILLI = 1_000_000;
+
+  private final RaceHistory id = new RaceHistory("a");
+  private int version;
+
+  @Test
+  void aNewListingMayBeMissingFromSearchesForTwoSeconds() {
+    write(Kind.INDEX, 10, 20, "created");
+    id.absent(search(1_900));
+
+    assertBrokenBy(() -> id.absent(search(2_100)), "a listing is missing");
+  }
+
+  @Test
+  void anEditedListingMayNeverBeMissing() {
+    write(Kind.INDEX, 10, 20, "created");
+    write(Kind.INDEX, 30, 40, "updated");
+
+    assertBrokenBy(() -> id.absent(search(50)), "a listing is missing");
+  }
+
+  @Test
+  void aFacetThatHasCountedAnUnansweredWriteBindsLaterOnes() {
+    Attempt old = write(Kind.INDEX, 10, 20, "created");
+    Attempt unanswered = id.send(Kind.INDEX, 30 * MILLI);
+    id.counted(old.number, search(40));
+    id.counted(unanswered.number, search(50));
+
+    assertBrokenBy(() -> id.counted(old.number, search(60)), "an older version follows");
+  }
+
+  @Test
+  void anUnansweredDeleteThatHasBeenSeenIsFinal() {
+    Attempt old = write(Kind.INDEX, 10, 20, "created");
+    id.send(Kind.DELETE, 3_000 * MILLI);
+    id.absent(search(3_010));
+
+    assertBrokenBy(() -> id.counted(old.number, search(3_020)), "a listing is missing");
+  }
+
+  @Test
+  void aRefusedWriteIsNeverSeen() {
+    Attempt refused = id.send(Kind.INDEX, 10 * MILLI);
+    refused.refusal = 503;
+
+    assertBrokenBy(() -> id.counted(refused.number, search(20)), "a refused write was applied");
+  }
+
+  @Test
+  void aWriteWhoseClientHasHungUpFollowsNoLaterOne() {
+    Attempt abandoned = id.send(Kind.INDEX, 10 * MILLI);
+    abandoned.endedNanos = 20 * MILLI;
+    write(Kind.INDEX, 30, 40, "created");
+
+    assertBrokenBy(() -> id.counted(abandoned.number, search(50)), "an older version follows");
+  }
+
+  @Test
+  void racingWritesMayLandInEitherOrderOnlyIfTheyCameTogether() {
+    write(Kind.INDEX, 600, 610, "created");
+    write(Kind.INDEX, 400, 620, "updated");
+
+    assertBrokenBy(() -> write(Kind.INDEX, 100, 630, "updated"), "a late write replaced");
+  }
+
+  private Attempt write(Kind kind, long sent, long acknowledged, String result) {
+    Attempt write = id.send(kind, sent * MILLI);
+    write.endedNanos = acknowledged * MILLI;
+    version++;
+    ObjectNode reply = JsonNodeFactory.instance.objectNode().put("result", result);
+    reply.put("_seq_no", version).put("_version", version).put("_primary_term", 1);
+    reply.putObject("_shards").put("successful", 2);
+    id.acknowledged(write, reply, write.endedNanos);
+    return write;
+  }
+
+  private static Look search(long at) {
+    return new Look("a search", true, at * MILLI, (at + 1) * MILLI);
+  }
+
+  private void assertBrokenBy(Runnable step, String complaint) {
+    id.check();
+    step.run();
+    assertThatThrownBy(id::check).isInstanceOf(Violation.class).hasMessageContaining(complaint);
+  }
+}
