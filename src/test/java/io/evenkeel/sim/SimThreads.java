@@ -26,7 +26,7 @@ public final class SimThreads implements Threads, Platform.Simulated {
   private final SimNode node;
   private final SequencedSet<SimThread> woken = new LinkedHashSet<>();
   private boolean stalled;
-private long lagNanos;
+  private long lagNanos;
 
   SimThreads(SimNode node) {
     this.node = node;
@@ -43,9 +43,11 @@ private long lagNanos;
   }
 
   /** Makes those threads wake up to that much later each time. */
-public void lag(Duration longest) { lagNanos = longest.toNanos(); }
+  public void lag(Duration longest) {
+    lagNanos = longest.toNanos();
+  }
 
-/** Lets a dead node's threads run once more, to free its files and memory after the run. */
+  /** Lets a dead node's threads run once more, to free its files and memory after the run. */
   public void cleanUp(Runnable closing) {
     spawn(closing);
     while (!woken.isEmpty()) {
@@ -66,7 +68,7 @@ public void lag(Duration longest) { lagNanos = longest.toNanos(); }
     woken.add(thread);
     long most = random().nextInt(WAKES_PER_SLOW_ONE) == 0 ? SLOW_WAKE_NANOS : USUAL_WAKE_NANOS;
     long nanos = random().nextLong(most + (mayStall ? lagNanos : 0));
-schedule(Duration.ofNanos(nanos), () -> proceed(thread, mayStall));
+    schedule(Duration.ofNanos(nanos), () -> proceed(thread, mayStall));
   }
 
   private void proceed(SimThread thread, boolean mayStall) {

@@ -33,9 +33,9 @@ final class WholeNodes implements AutoCloseable {
   private static final Path MEMORY = Path.of("/dev/shm");
 
   /** Otherwise servers would differ on a write or a move too briefly for a search to meet it. */
-private static final Duration SLOW_INDEX = Duration.ofMillis(300);
+  private static final Duration SLOW_INDEX = Duration.ofMillis(300);
 
-private final InstantSource time;
+  private final InstantSource time;
   private final Path root;
   private final Map<SimNode, IndexedServer> runs = new LinkedHashMap<>();
   private final Map<ServerProcess, Path> folders = new HashMap<>();
@@ -63,8 +63,10 @@ private final InstantSource time;
     if (node.random().nextInt(5) == 0) {
       folders.remove(process);
     }
-    if (node.random().nextInt(3) == 0) { node.threads().lag(SLOW_INDEX); }
-var store = new RecordStore(process.disk.mount(node), "simulated");
+    if (node.random().nextInt(3) == 0) {
+      node.threads().lag(SLOW_INDEX);
+    }
+    var store = new RecordStore(process.disk.mount(node), "simulated");
     var host =
         new ServerWiring.Host(
             node.threads(),
