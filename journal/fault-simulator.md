@@ -154,3 +154,25 @@ The simulated links have no bandwidth limit, so a real start spreads the same by
 server's messages are nearly all heartbeats with its two dozen neighbours, and the busiest server is a
 relay or high in a tree. At 192 servers, `ScaleTest` holds that a server's messages do not grow in step
 with the cluster, and bounds every node's peers. [Between nodes](../docs/network.md#what-still-grows-with-the-cluster) lists what does grow.
+
+## Whole nodes
+
+The seeds ran none of `search`, `rest`, `router` or `placement`, and writers never raced on an id. Much of that code blocks. Rewriting it as state machines would have changed what was to be tested,
+so it runs on virtual threads that the seeded queue schedules. That needs `--add-opens` in the tests, and `runtime.Platform` in place of the JDK's clocks. A seed takes about 6 s.
+
+Three batches of 70, 150 and 40 seeds broke no promise. We also broke the product on purpose in nine ways, with ten seeds each.
+
+| Break | Caught |
+|---|---|
+| A member answers without confirming that its index has the edits | Seed 4 |
+| An unknown outcome is called a refusal | Seed 0 |
+| A late write is not refused | Seed 0 |
+| A write ignores its client's hanging up | Seed 2 |
+| Writes claim no room | Seed 1 |
+| Log entries are not synced | No |
+| An index may lag 20 s | No |
+| A cover's reply waits for no clearance | No |
+| A move changes the owner for every generation at once | No |
+
+So these runs have been seen to fail for promises 2, 4 and 5, and not yet for 1 and 3. Servers seldom differ for long enough for a search to meet it, so a third of them now have a slow index,
+and searches of everything are more frequent. The four misses have not been shown to be caught since.
