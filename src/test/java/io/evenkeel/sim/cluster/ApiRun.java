@@ -116,7 +116,7 @@ final class ApiRun extends SeededRun {
     repeat(pick(60, 150, 500), this::race);
     repeat(pick(50, 200), () -> readers.get(index, cluster.any(index.contested)));
     repeat(pick(50, 200), () -> readers.searchContested(index));
-    repeat(pick(200, 600), () -> readers.searchAll(index));
+    repeat(1_000, () -> readers.searchAll(index));
     repeat(pick(400, 1_500), this::skew);
     repeat(
         100,
