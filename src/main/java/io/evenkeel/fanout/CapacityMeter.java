@@ -48,6 +48,10 @@ final class CapacityMeter {
     return busy > 0 ? (float) (done / busy) : Load.UNKNOWN.capacity();
   }
 
+  synchronized float busyThreads() {
+    return (float) (threads * busySeconds.perSecond(clock.nowNanos()));
+  }
+
   /** The start of a long stretch, such as a pause, has faded by its end, as the answers have. */
   private void changeFrames(int by) {
     long now = clock.nowNanos();

@@ -157,9 +157,10 @@ public final class FanOut {
     if (batch.kind.scope().equals(Scope.ALL)) {
       lastOwners = Math.max(1, cut.owners().size());
     }
-    Pace.Flight flight =
-        pace.sent(
-            loop.nowNanos(), batch.size(), batch.waitNanos(), peers.credit.grant(loop.nowNanos()));
+    long gapNanos =
+        Pace.directGapNanos(
+            peers.credit.load(), cut.relayed() ? cut.units().size() : cut.owners().size());
+    Pace.Flight flight = pace.sent(loop.nowNanos(), batch.size(), batch.waitNanos(), gapNanos);
     var gather = new Gather(peers, lane, batch, cut, flight, this::sendSoon);
     if (out.isEmpty()) {
       loop.schedule(TICK, this::tick);

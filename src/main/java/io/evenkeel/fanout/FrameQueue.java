@@ -47,6 +47,6 @@ final class FrameQueue {
   }
 
   Load load() {
-    return new Load(meter.capacity(), Demand.NONE);
+    return new Load(meter.capacity(), meter.busyThreads(), Demand.NONE);
   }
 }

@@ -153,7 +153,7 @@ final class Gather {
   private void reachMedian(long nanos) {
     if (medianNanos < 0) {
       medianNanos = nanos;
-      flight.mostAnswered(peers.loop.nowNanos());
+      flight.mostAnswered();
       peers.loop.execute(whenRoom);
     }
   }

@@ -1,21 +1,23 @@
 package io.evenkeel.fanout;
 
+import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 
 import java.util.List;
 
 /**
  * What a server tells an asker about one lane, in searches a second. Every server answers every
- * search, so both figures are the whole cluster's.
+ * search, so both rates are the whole cluster's.
  *
  * @param capacity how many it could answer if its threads were never idle
+ * @param busyThreads how many of its threads have had a frame of late, on average
  * @param others the demand of all routers but the asker, or those that it relays for
  */
-record Load(float capacity, Demand others) {
-  static final Load UNKNOWN = new Load(Float.POSITIVE_INFINITY, Demand.NONE);
+record Load(float capacity, float busyThreads, Demand others) {
+  static final Load UNKNOWN = new Load(Float.POSITIVE_INFINITY, 0, Demand.NONE);
 
   Load plus(Demand demand) {
-    return new Load(capacity, others.plus(demand));
+    return new Load(capacity, busyThreads, others.plus(demand));
   }
 
   boolean isKnown() {
@@ -31,11 +33,11 @@ record Load(float capacity, Demand others) {
     if (count == 0) {
       return UNKNOWN;
     }
-    double[] capacities = servers.stream().mapToDouble(Load::capacity).sorted().toArray();
+    List<Load> slowestFirst = servers.stream().sorted(comparingDouble(Load::capacity)).toList();
     List<Demand> demands =
         servers.stream().map(Load::others).sorted(comparingLong(Demand::perSecond)).toList();
     int median = (count - 1) / 2;
-    int covered = Math.min(median, Peers.mostRelieved(count));
-    return new Load((float) capacities[covered], demands.get(median));
+    Load slowest = slowestFirst.get(Math.min(median, Peers.mostRelieved(count)));
+    return new Load(slowest.capacity, slowest.busyThreads, demands.get(median));
   }
 }

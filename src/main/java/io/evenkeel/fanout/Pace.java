@@ -3,21 +3,24 @@ package io.evenkeel.fanout;
 import java.time.Duration;
 
 /**
- * When the next frame may leave.
+ * When the next frame may leave. See journal/frame-pacing.md.
+ *
+ * <p>Much of a small frame's cost is waking every server, and frames that left at once would shrink
+ * until that had used up all spare CPU. So they leave a gap apart, which follows the servers' load
+ * and never their latency: a longer gap makes slower frames. While no search overlaps another, none
+ * waits.
  *
  * <p>Only a few frames are out that most servers have yet to answer, so searches queue at the
  * asker, where they make larger frames and can be dropped. One stalled server holds nothing up.
- *
- * <p>Much of a small frame's cost is waking every server, and frames that left at once would shrink
- * until that had used up all spare CPU. So they leave twice as far apart as they take, which leaves
- * servers room for their other work and adds little to a quick search. While no search overlaps
- * another, none waits. The busier the servers and the more askers share them, the longer the gap.
  */
 final class Pace {
-  private static final long LONGEST_GAP_NANOS = Duration.ofMillis(15).toNanos();
+  /** How far apart the frames of all askers together reach a busy server. */
+  static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** How far apart all askers' frames together reach a server that has no time to spare. */
-  private static final double SERVERS_GAP_NANOS = 2.5e6;
+  /** About twice what a request and its reply cost the asker, whose time counts too. */
+  private static final long GAP_PER_REQUEST_NANOS = 150_000;
+
+  private static final long LONGEST_GAP_NANOS = 5 * TICK_NANOS;
 
   /** Nor is a gap longer than this part of the time that searches are willing to wait. */
   private static final int GAPS_PER_WAIT = 5;
@@ -27,19 +30,13 @@ final class Pace {
   /** After this, one more frame may leave, as the messages of those that are out may be lost. */
   private static final long STALLED_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** The usual gap is a moving average over about this many frames. */
-  private static final int FRAMES_AVERAGED = 16;
-
   /** A frame that has left. */
   final class Flight {
     private final long number = ++sent;
-    private final long leftAtNanos = sentAtNanos;
 
     /** Servers take frames in turn, so this also shows that no earlier frame is in their queues. */
-    void mostAnswered(long nowNanos) {
+    void mostAnswered() {
       passed = Math.max(passed, number);
-      long gap = Math.min(2 * (nowNanos - leftAtNanos), LONGEST_GAP_NANOS);
-      gapNanos += (gap - gapNanos) / FRAMES_AVERAGED;
     }
 
     /** Whether most servers have answered a later frame. */
@@ -52,7 +49,6 @@ final class Pace {
   private long sent;
   private long passed;
   private long gapNanos;
-  private long leastGapNanos;
   private long sentAtNanos;
   private long overlappedAtNanos;
 
@@ -60,6 +56,13 @@ final class Pace {
     this.lane = lane;
     sentAtNanos = nowNanos;
     overlappedAtNanos = nowNanos - OVERLAP_REMEMBERED_NANOS;
+  }
+
+  /** The gap for a router that asks that many servers itself, as the other routers do. */
+  static long directGapNanos(Load load, int servers) {
+    int routers = load.others().routers() + 1;
+    double byLoad = Math.min(1.0, load.busyThreads()) * TICK_NANOS * routers;
+    return Math.min(Math.max((long) byLoad, servers * GAP_PER_REQUEST_NANOS), LONGEST_GAP_NANOS);
   }
 
   boolean hasRoom(long nowNanos) {
@@ -72,14 +75,12 @@ final class Pace {
     } else if (nowNanos - overlappedAtNanos >= OVERLAP_REMEMBERED_NANOS) {
       return 0;
     }
-    return Math.max(0, Math.max(gapNanos, leastGapNanos) - (nowNanos - sentAtNanos));
+    return Math.max(0, gapNanos - (nowNanos - sentAtNanos));
   }
 
-  Flight sent(long nowNanos, int searches, long waitNanos, Credit.Grant grant) {
-    double busy = Math.min(1, grant.utilization());
-    double turnNanos = Math.min(SERVERS_GAP_NANOS / grant.part(), lane.queue().toNanos() / 2.0);
-    leastGapNanos = Math.min((long) (busy * busy * turnNanos), waitNanos / GAPS_PER_WAIT);
-    gapNanos = Math.min(gapNanos, waitNanos / GAPS_PER_WAIT);
+  /** Notes a frame whose searches will wait that long, and the gap that is wanted after it. */
+  Flight sent(long nowNanos, int searches, long waitNanos, long wantedGapNanos) {
+    gapNanos = Math.min(wantedGapNanos, waitNanos / GAPS_PER_WAIT);
     sentAtNanos = nowNanos;
     overlappedAtNanos = searches > 1 ? nowNanos : overlappedAtNanos;
     return new Flight();

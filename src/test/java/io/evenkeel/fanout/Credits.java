@@ -9,7 +9,7 @@ public final class Credits {
   /** That of a router whose servers have told it these figures, in searches a second. */
   public static Credit of(Clock clock, int capacity, int otherRouters, int othersDemand) {
     var credit = new Credit(clock, Lane.CHEAP);
-    credit.heard(new Load(capacity, new Demand(othersDemand, otherRouters)));
+    credit.heard(new Load(capacity, 0, new Demand(othersDemand, otherRouters)));
     return credit;
   }
 }

@@ -49,14 +49,22 @@ class FanOutTest {
   }
 
   @Test
-  void overlappingSearchesShareFramesThatLeaveTwiceAsFarApartAsTheyTake() {
+  void overlappingSearchesShareFramesThatLeaveFurtherApartAsTheServersFill() {
     searchesTake(Duration.ZERO);
-    assertThat(framesOfABusySecond()).as("about 1 ms each").isBetween(450L, 600L);
-    searchesTake(Duration.ofMillis(3));
-    assertThat(framesOfABusySecond()).as("about 4 ms each").isBetween(120L, 145L);
+    assertThat(framesOfABusySecond()).as("as the router can afford").isBetween(450L, 600L);
+
     searchesTake(Duration.ofMillis(15));
-    var _ = framesOfABusySecond(); // The gap grows for most of this.
-    assertThat(framesOfABusySecond()).as("at most 15 ms apart").isBetween(64L, 72L);
+    for (int second = 0; second < 7; second++) {
+      var _ = framesOfABusySecond(); // The load is an average over 2 s.
+    }
+    assertThat(framesOfABusySecond()).as("one a tick").isBetween(95L, 105L);
+  }
+
+  @Test
+  void aSlowNetworkSpacesNoFramesOut() {
+    searchesTake(Duration.ZERO);
+    rig.world.weather(new SimWorld.Weather(Duration.ofMillis(4), 0, Duration.ZERO, 0, 0));
+    assertThat(framesOfABusySecond()).isBetween(450L, 600L);
   }
 
   private void searchesTake(Duration time) {
