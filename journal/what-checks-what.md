@@ -26,7 +26,7 @@
 | **Limits** | |
 | No request or connection takes a node down, and one past a [limit](../docs/limits.md) changes nothing | `SmallHeapIT`, `HttpLimitsTest`, `LargeReadsTest` |
 | More load never lowers the rate of answers, and one server's failure fails no search | `LoadTest`, `OutageTest`, the simulator |
-| A server's messages do not grow in step with the cluster | `ScaleTest` |
+| A server's messages do not grow in step with the cluster | `MoreServersTest` |
 | **Operating** | |
 | The cluster recovers from each fault by itself | `verify`, the simulator |
 | A refused `declare-lost`, `drain`, `pin` or index creation never takes effect later | The coordinators' `RejoinTest`, the simulator |

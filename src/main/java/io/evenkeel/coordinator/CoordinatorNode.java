@@ -2,7 +2,6 @@ package io.evenkeel.coordinator;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
-import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.net.NettyNetwork;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.ThreadLoop;
@@ -30,13 +29,9 @@ public final class CoordinatorNode implements AutoCloseable {
   public static CoordinatorNode start(ClusterConfig cluster, NodeConfig node) throws IOException {
     var started = new CoordinatorNode(NettyNetwork.open(cluster.clusterId(), node));
     try {
-      var network = new ForwardingNetwork(started.network);
-      var calls = new Calls(network, started.loop);
-      var coordinator =
-          Coordinator.start(
-              cluster, Tuning.DEFAULT, new FileDisk(node.data()), started.loop, network, calls);
-      network.useForwarders(
-          started.loop, calls.lateness(), coordinator::map, ForwardingNetwork.DIRECT_SERVERS);
+      var calls = new Calls(started.network, started.loop);
+      Coordinator.start(
+          cluster, Tuning.DEFAULT, new FileDisk(node.data()), started.loop, started.network, calls);
       return started;
     } catch (RuntimeException failure) {
       started.close();

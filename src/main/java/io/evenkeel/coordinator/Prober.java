@@ -111,11 +111,9 @@ final class Prober {
     if (server.state() != ServerInfo.State.GONE && asked.add(server.id())) {
       long patience = patienceNanos(server.id(), census);
       long askedNanos = loop.nowNanos();
-      boolean routine = server.live() && !isSuspect(server, census);
       Replies.onLoop(
           calls
-              .call(
-                  server.address(), new Probe(routine), server.live() ? TIMEOUT : TIMEOUT_WHEN_DOWN)
+              .call(server.address(), new Probe(), server.live() ? TIMEOUT : TIMEOUT_WHEN_DOWN)
               .whenCompleteAsync(
                   (_, failure) -> unreachable.set(server.id(), isRefusal(failure)), loop),
           loop,

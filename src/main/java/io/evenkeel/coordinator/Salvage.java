@@ -32,7 +32,7 @@ final class Salvage {
             .map(
                 address ->
                     calls
-                        .call(address, new Probe(false), PROBE_TIMEOUT)
+                        .call(address, new Probe(), PROBE_TIMEOUT)
                         .handle((r, _) -> new Found(address, r == null ? 0 : r.mapVersion())))
             .toList();
     return Futures.all(probes)

@@ -105,7 +105,7 @@ final class Ask {
       double allowances =
           gather.allowancesTaken(ageNanos, hops, peers.lateness.isLate(address)) / leeway;
       if (allowances >= 1 || ageNanos >= 3 * Lateness.GRACE_NANOS) {
-        peers.lateness.doubt(address, false);
+        peers.lateness.doubt(address);
       }
       if (peers.lateness.isLost(address)) {
         failed(false);
@@ -124,7 +124,7 @@ final class Ask {
       overdue = true;
       peers.get(server).overdue++;
       peers.get(server).overdueAtNanos = peers.loop.nowNanos();
-      debt = gather.frame.costly() ? null : peers.lateness.overdue(address, false);
+      debt = gather.frame.costly() ? null : peers.lateness.overdue(address);
     }
     int owners = units.getFirst().owners().size();
     double weight = owners * gather.weight;
@@ -169,7 +169,7 @@ final class Ask {
       }
     } else if (Futures.cause(requireNonNull(failure)) instanceof CallException call
         && call.kind() == CallException.Kind.UNREACHABLE) {
-      peers.lateness.unreachable(address, false);
+      peers.lateness.unreachable(address);
     }
     if (open && matters()) {
       if (got == null || got.isRefusal()) {

@@ -1,7 +1,6 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.fanout.Backlog.Merged;
-import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.result.PackedAnswers;
@@ -22,8 +21,7 @@ import java.util.function.LongConsumer;
  */
 public final class FanOut {
   /** Up to this many owners are asked directly, and more through relays. */
-  public static final int DIRECT_OWNERS =
-      Integer.getInteger("evenkeel.directOwners", ForwardingNetwork.DIRECT_SERVERS);
+  public static final int DIRECT_OWNERS = Integer.getInteger("evenkeel.directOwners", 256);
 
   /** The longest that a search waits for servers that are alive. */
   public static final Duration LONGEST_WAIT = Duration.ofSeconds(30);

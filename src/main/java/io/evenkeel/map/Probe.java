@@ -4,12 +4,8 @@ import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Message;
 import java.util.List;
 
-/**
- * The leading coordinator's question to a server: are you running, and which map do you have?
- *
- * @param forwardable true for a routine probe, whose failure only leads to direct ones
- */
-public record Probe(boolean forwardable) implements Bypass.Passable<Probe.Reply> {
+/** The leading coordinator's question to a server: are you running, and which map do you have? */
+public record Probe() implements Bypass.Passable<Probe.Reply> {
   /** The run that answered, its version of the map, its groups' commits, and its disk's level. */
   public record Reply(long bootId, long mapVersion, List<LogPosition> commits, Level disk) {}
 

@@ -100,7 +100,7 @@ public final class Registration {
     return server >= map.servers().size()
         ? completedFuture(true)
         : calls
-            .call(map.server(server).address(), new Probe(false), REACH_TIMEOUT)
+            .call(map.server(server).address(), new Probe(), REACH_TIMEOUT)
             .handle((reply, _) -> reply != null);
   }
 

@@ -15,11 +15,6 @@ public sealed interface ClientMessage extends Message {
   /** A reply with listings takes no more once it is this large. */
   long REPLY_BYTES = 1 << 20;
 
-  @Override
-  default boolean forwardable() {
-    return true;
-  }
-
   /**
    * The writes of one request to one group. Its receipt may cover only the first of them.
    *

@@ -2,7 +2,6 @@ package io.evenkeel.router;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
-import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.http.Departure;
 import io.evenkeel.http.HttpServer;
 import io.evenkeel.http.HttpSettings;
@@ -16,6 +15,7 @@ import io.evenkeel.rest.search.MockSearches;
 import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.SystemThreads;
@@ -93,10 +93,9 @@ public final class RouterNode implements AutoCloseable {
       NettyNetwork direct,
       MemoryBudget memory) {
     Loop loop = threads.loop("router");
-    var network = new ForwardingNetwork(direct);
+    var network = new DetourNetwork(direct);
     var calls = new Calls(network, loop);
     var maps = MapFollower.forRouter(cluster, node.data(), loop, network);
-    network.useForwarders(loop, calls.lateness(), maps::current, ForwardingNetwork.DIRECT_SERVERS);
     return new RouterApi.Host(threads, loop, network, calls, maps, memory);
   }
 

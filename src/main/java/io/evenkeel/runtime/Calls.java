@@ -42,11 +42,6 @@ public final class Calls {
     public boolean bulky() {
       return request.bulky();
     }
-
-    @Override
-    public boolean forwardable() {
-      return request.forwardable();
-    }
   }
 
   record Answer(long id, Object reply, boolean bulky) implements Envelope, Wrapper {

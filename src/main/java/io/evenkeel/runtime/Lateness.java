@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /**
- * A node's one judgement of its peers, shared by searches, reads and forwarding. Thread-safe.
+ * A node's one judgement of its peers, shared by searches and reads. Thread-safe.
  *
  * <ul>
  *   <li>A request is <em>overdue</em> once it has taken much longer than others like it. It may
@@ -50,7 +50,7 @@ public final class Lateness {
   sealed interface Signal extends Message {}
 
   /** Answered on the network's thread, to tell a busy peer from a frozen one. */
-  record Ping(Address peer, boolean forwardable) implements Signal {}
+  record Ping(Address peer) implements Signal {}
 
   record Pong(Address peer) implements Signal {}
 
@@ -173,25 +173,21 @@ public final class Lateness {
     return (long) (patienceSeconds() * 1e9);
   }
 
-  /**
-   * Pings the peer until it answers, and at most once a period.
-   *
-   * @param forwardable whether the pings may go through a forwarder, as the request did
-   */
-  public void doubt(Address peer, boolean forwardable) {
+  /** Pings the peer until it answers, and at most once a period. */
+  public void doubt(Address peer) {
     if (!doubts.containsKey(peer)) {
-      var _ = doubtOf(peer, forwardable);
+      var _ = doubtOf(peer);
     }
   }
 
   /** Notes an overdue request. */
-  public Debt overdue(Address peer, boolean forwardable) {
-    return owe(doubtOf(peer, forwardable), FORGIVEN_PERIODS);
+  public Debt overdue(Address peer) {
+    return owe(doubtOf(peer), FORGIVEN_PERIODS);
   }
 
   /** Notes a peer that left out what could be had elsewhere. It is late for a few seconds. */
   public void blame(Address peer) {
-    var _ = owe(doubtOf(peer, false), FORGOTTEN_PERIODS / 2);
+    var _ = owe(doubtOf(peer), FORGOTTEN_PERIODS / 2);
   }
 
   private synchronized Debt owe(Doubt doubt, int periods) {
@@ -200,17 +196,16 @@ public final class Lateness {
   }
 
   /** Notes a connection that was refused or broke. The peer is late until it answers a ping. */
-  public void unreachable(Address peer, boolean forwardable) {
-    Doubt doubt = doubtOf(peer, forwardable);
+  public void unreachable(Address peer) {
+    Doubt doubt = doubtOf(peer);
     synchronized (this) {
       doubt.owesPong = true;
       doubt.silentPeriods = Math.max(1, doubt.silentPeriods);
     }
   }
 
-  /** Pings are sent without the lock, because forwarding asks about other peers. */
-  private Doubt doubtOf(Address peer, boolean forwardable) {
-    var fresh = new Doubt(new Ping(peer, forwardable));
+  private Doubt doubtOf(Address peer) {
+    var fresh = new Doubt(new Ping(peer));
     fresh.pingedAtNanos = loop.nowNanos();
     Doubt held = doubts.putIfAbsent(peer, fresh);
     if (held != null) {

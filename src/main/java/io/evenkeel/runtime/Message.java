@@ -12,12 +12,4 @@ public interface Message {
   default boolean bulky() {
     return false;
   }
-
-  /**
-   * Whether this may travel through another server to save a connection. That suits a request that
-   * could be for any server, and that is made again if no reply comes.
-   */
-  default boolean forwardable() {
-    return false;
-  }
 }

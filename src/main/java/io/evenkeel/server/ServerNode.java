@@ -3,7 +3,6 @@ package io.evenkeel.server;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.fanout.ShareServer;
-import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.LogPosition;
@@ -15,6 +14,7 @@ import io.evenkeel.net.NettyNetwork;
 import io.evenkeel.replication.ReplicationParts;
 import io.evenkeel.replication.server.Replication;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.SystemThreads;
@@ -45,7 +45,7 @@ public final class ServerNode implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final RecordStore store;
   private final ClusterMap kept;
-  private final ForwardingNetwork network;
+  private final DetourNetwork network;
   private final ThreadLoop loop;
   private final Calls calls;
   private final MapFollower maps;
@@ -68,7 +68,7 @@ public final class ServerNode implements AutoCloseable {
       freeAddress.run();
       NettyNetwork direct = NettyNetwork.open(cluster.clusterId(), node);
       closers.push(direct::close);
-      network = new ForwardingNetwork(direct);
+      network = new DetourNetwork(direct);
     } catch (IOException | RuntimeException e) {
       store.close();
       throw e;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
-import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
@@ -22,12 +21,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes and answers {@link RollCall}s. Where searches and writes go straight to each server, so
- * does a roll call, and a broken link to any one of them shows. In a larger cluster the root takes
- * one for all routers, through the tree. A late head hides its subtree, so whoever is missing is
- * then asked again, directly, by a <em>deputy</em> that did answer.
+ * Takes and answers {@link RollCall}s. In a small cluster one goes straight to each server, so a
+ * broken link to any one of them shows. In a larger cluster the root takes one for all routers,
+ * through the tree. A late head hides its subtree, so whoever is missing is then asked again,
+ * directly, by a <em>deputy</em> that did answer.
  */
 public final class RollCalls {
+  private static final int MOST_ASKED_DIRECTLY = 256;
   private static final Duration DIRECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration TREE_TIMEOUT = Duration.ofMillis(1_500);
   private static final Duration RECALL_TIMEOUT = Duration.ofSeconds(1);
@@ -112,7 +112,7 @@ public final class RollCalls {
 
   private CompletableFuture<RollCall> takeNow() {
     List<ServerInfo> live = maps.current().servers().stream().filter(ServerInfo::live).toList();
-    return live.size() <= ForwardingNetwork.DIRECT_SERVERS
+    return live.size() <= MOST_ASKED_DIRECTLY
         ? askEach(live, DIRECT_TIMEOUT).thenApply(roll -> read(roll, List.of()))
         : shared
             .askAsOf(0, new Ask(), TREE_TIMEOUT.plus(RECALL_TIMEOUT).plus(HOP.multipliedBy(2)))

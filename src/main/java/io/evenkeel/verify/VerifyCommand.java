@@ -49,9 +49,8 @@ public final class VerifyCommand implements Callable<Integer> {
   private static final int ROUTERS = 3;
   private static final int FEWEST_SERVERS = 4;
 
-  /** Makes a router send its searches, reads and writes through relays. */
-  private static final String AS_IN_A_LARGE_CLUSTER =
-      "-Devenkeel.directOwners=1 -Devenkeel.directServers=1";
+  /** Makes a router send its searches through relays. */
+  private static final String AS_IN_A_LARGE_CLUSTER = "-Devenkeel.directOwners=1";
 
   /** What goes on while the clients work. */
   private interface Meanwhile {

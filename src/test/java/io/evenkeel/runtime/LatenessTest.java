@@ -15,8 +15,8 @@ class LatenessTest {
 
   @Test
   void aPeerIsLateUntilItHasAnsweredAllThatIsOverdue() {
-    Lateness.Debt first = lateness.overdue(peer.self(), false);
-    Lateness.Debt second = lateness.overdue(peer.self(), false);
+    Lateness.Debt first = lateness.overdue(peer.self());
+    Lateness.Debt second = lateness.overdue(peer.self());
 
     first.settle();
     assertThat(lateness.isLate(peer.self())).isTrue();
@@ -26,7 +26,7 @@ class LatenessTest {
 
   @Test
   void aRequestThatWasLostIsForgivenAndThePingsEnd() {
-    var _ = lateness.overdue(peer.self(), false);
+    var _ = lateness.overdue(peer.self());
 
     runMillis(900);
     assertThat(lateness.isLate(peer.self())).isTrue();
@@ -40,7 +40,7 @@ class LatenessTest {
   @Test
   void aFrozenPeerIsLateThenLostAndAtOnceNeitherWhenItWakes() {
     peer.pause();
-    lateness.doubt(peer.self(), false);
+    lateness.doubt(peer.self());
 
     runMillis(110);
     assertThat(lateness.isLate(peer.self())).isTrue();
@@ -55,7 +55,7 @@ class LatenessTest {
   @Test
   void theAskersOwnPauseLosesNobody() {
     world.cut(peer.self(), asker.self());
-    lateness.doubt(peer.self(), false);
+    lateness.doubt(peer.self());
 
     asker.pause();
     runMillis(5000);
@@ -70,7 +70,7 @@ class LatenessTest {
     long least = lateness.patienceNanos();
     for (int alarm = 0; alarm < 10; alarm++) {
       peer.pause();
-      lateness.doubt(peer.self(), false);
+      lateness.doubt(peer.self());
       runMillis(150);
       peer.resume();
       runMillis(100);

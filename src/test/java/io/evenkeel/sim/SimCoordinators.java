@@ -50,10 +50,6 @@ public final class SimCoordinators {
     running[i] =
         Coordinator.start(
             cluster, tuning, disks[i], nodes[i], nodes[i].network(), nodes[i].calls());
-    nodes[i]
-        .network()
-        .useForwarders(
-            nodes[i], nodes[i].calls().lateness(), running[i]::map, world.directServers());
   }
 
   public void kill(int i) {

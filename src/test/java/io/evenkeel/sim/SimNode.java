@@ -1,8 +1,8 @@
 package io.evenkeel.sim;
 
-import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Receivers;
@@ -21,7 +21,7 @@ public final class SimNode extends Receivers implements Loop {
   private final Address address;
   private final RandomGenerator random;
   private final Queue<Runnable> due = new ArrayDeque<>();
-  private final ForwardingNetwork network;
+  private final DetourNetwork network;
   private final Calls calls;
   private SimThreads threads;
   private long clockOffsetNanos;
@@ -39,12 +39,12 @@ public final class SimNode extends Receivers implements Loop {
     this.address = address;
     this.random = random;
     clockOffsetNanos = random.nextLong() >> 2;
-    network = new ForwardingNetwork(this);
+    network = new DetourNetwork(this);
     calls = new Calls(network, this);
   }
 
   /** This node's end of the network as the product uses it, with forwarding. */
-  public ForwardingNetwork network() {
+  public DetourNetwork network() {
     return network;
   }
 

@@ -1,6 +1,5 @@
 package io.evenkeel.sim;
 
-import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.wire.Codec;
@@ -61,7 +60,7 @@ public final class SimWorld {
   private Filter filter = (_, _, _) -> false;
   private Weather weather = Weather.CALM;
   private boolean encodes = true;
-  private int directServers = ForwardingNetwork.DIRECT_SERVERS;
+
   private long nowNanos;
   private long order;
   private String running = "";
@@ -105,15 +104,6 @@ public final class SimWorld {
   /** Whether messages pass through the codec, as they do by default. Without, runs are faster. */
   public void encodeMessages(boolean encodes) {
     this.encodes = encodes;
-  }
-
-  /** Sets the most servers that nodes booted from now on will reach without forwarders. */
-  public void directServers(int most) {
-    directServers = most;
-  }
-
-  public int directServers() {
-    return directServers;
   }
 
   /** Loses what {@code from} sends to {@code to}, in that direction only. */

@@ -1,8 +1,8 @@
 package io.evenkeel.replication.client;
 
-import io.evenkeel.forward.ReturnAddress;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.DetourNetwork;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -18,7 +18,7 @@ final class Detours {
 
   /** An address at which to try the leader through that peer. */
   Address through(ServerInfo peer, ServerInfo leader) {
-    Address detour = ReturnAddress.of(peer.address(), leader.address());
+    Address detour = DetourNetwork.through(peer.address(), leader.address());
     tried.computeIfAbsent(leader.id(), _ -> new HashSet<>()).add(detour);
     return detour;
   }

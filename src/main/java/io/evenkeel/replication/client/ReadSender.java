@@ -40,7 +40,7 @@ final class ReadSender {
   /** What a message weighs in the retry budget, against a frame of searches. */
   private static final double WEIGHT = 0.1;
 
-  /** A message may go through a forwarder. */
+  /** A read gets twice the grace, as every router would ping a server for each short pause. */
   private static final int HOPS = 2;
 
   /** The usual time is a moving average over about this many messages. */
@@ -291,7 +291,7 @@ final class ReadSender {
     sent.values()
         .removeIf(each -> map.server(each.to.server).address().equals(address) && lost.add(each));
     if (!lost.isEmpty()) {
-      lateness.unreachable(address, true);
+      lateness.unreachable(address);
     }
     for (Sent message : lost) {
       message.lookups.stream()
@@ -337,7 +337,7 @@ final class ReadSender {
     }
     int server = message.to.server;
     if (message.debt == null && !message.to.bulky && !message.held()) {
-      message.debt = lateness.overdue(map.server(server).address(), true);
+      message.debt = lateness.overdue(map.server(server).address());
     }
     List<Lookup> waiting =
         message.lookups.stream().filter(each -> each.open() && each.lastServer == server).toList();

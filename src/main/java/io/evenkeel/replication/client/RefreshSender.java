@@ -1,6 +1,5 @@
 package io.evenkeel.replication.client;
 
-import io.evenkeel.forward.ReturnAddress;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
@@ -9,6 +8,7 @@ import io.evenkeel.replication.ClientMessage.Searchable;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.Collection;
@@ -90,7 +90,7 @@ final class RefreshSender {
       }
       askedDirectly.remove(server.id());
       Address between = maps.current().server(confirmed.iterator().next()).address();
-      return ReturnAddress.of(between, server.address());
+      return DetourNetwork.through(between, server.address());
     }
 
     private void ask(ServerInfo server) {

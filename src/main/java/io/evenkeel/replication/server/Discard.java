@@ -80,7 +80,7 @@ final class Discard {
     Calls calls = host.parts.calls();
     if (!host.map.serves(id, group)) {
       return calls
-          .call(server.address(), new Probe(true), TIMEOUT)
+          .call(server.address(), new Probe(), TIMEOUT)
           .thenApply(reply -> reply.disk().isFull());
     }
     return calls

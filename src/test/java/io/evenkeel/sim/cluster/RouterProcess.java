@@ -37,8 +37,6 @@ final class RouterProcess {
     List<Address> seeds = cluster.servers.stream().limit(8).map(s -> s.address).toList();
     node = cluster.world.boot(address);
     maps = MapFollower.start(cluster.config, seeds, node, node.network());
-    node.network()
-        .useForwarders(node, node.calls().lateness(), maps::current, cluster.world.directServers());
     maps.subscribe(Runnable::run, cluster.maps::saw);
     if (cluster.whole != null) {
       node.threads().within(() -> http = cluster.whole.startRouter(cluster.config, this));

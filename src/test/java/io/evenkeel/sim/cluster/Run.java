@@ -31,7 +31,7 @@ final class Run extends SeededRun {
     cluster.await(
         () -> operator.idle() && cluster.unrest().isEmpty(), RECOVERY_LIMIT, () -> "no start");
     startLoad();
-    WideSearches wide = world.directServers() == 0 ? searchThroughRelays() : null;
+    WideSearches wide = world.seed() % 3 == 0 ? searchThroughRelays() : null;
     sufferFaults();
     for (Ledger ledger : ledgers) {
       new FinalAudit(cluster, clients, ledger).run();

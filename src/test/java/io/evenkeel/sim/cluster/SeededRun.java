@@ -33,7 +33,7 @@ abstract class SeededRun {
     world = new SimWorld(seed);
     random = world.random();
     world.encodeMessages(random.nextInt(8) == 0);
-    world.directServers(seed % 3 == 0 ? 0 : Integer.MAX_VALUE);
+
     WholeNodes nodes = whole.apply(world);
     cluster = new SimCluster(world, randomShape(nodes != null), TUNING, nodes);
     operator = new Operator(cluster);

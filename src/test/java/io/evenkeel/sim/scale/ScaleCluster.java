@@ -6,7 +6,6 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.coordinator.Coordinator;
 import io.evenkeel.coordinator.Tuning;
 import io.evenkeel.corpus.Corpus;
-import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.SmallIndex;
@@ -21,6 +20,7 @@ import io.evenkeel.replication.ReplicationParts;
 import io.evenkeel.router.RouterWiring;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Loop;
@@ -61,11 +61,7 @@ final class ScaleCluster {
   record Router(RouterWiring wiring, Executor http) {}
 
   /** What every process starts with. */
-  private record Booted(Node node, Loop loop, ForwardingNetwork network, Calls calls) {
-    void useForwarders(Supplier<ClusterMap> map) {
-      network.useForwarders(loop, calls.lateness(), map, ForwardingNetwork.DIRECT_SERVERS);
-    }
-  }
+  private record Booted(Node node, Loop loop, DetourNetwork network, Calls calls) {}
 
   final SimWorld world;
   final Scheduler scheduler;
@@ -135,9 +131,9 @@ final class ScaleCluster {
   private Booted boot(Address address, Machine machine, int cores, String mainLoop) {
     var node = new Node(machine, cores, random.split());
     ports.add(new Port(network, address, node));
-    var forwarding = new ForwardingNetwork(ports.getLast());
+    var detours = new DetourNetwork(ports.getLast());
     Loop loop = node.loop(mainLoop);
-    return new Booted(node, loop, forwarding, new Calls(forwarding, loop));
+    return new Booted(node, loop, detours, new Calls(detours, loop));
   }
 
   private Booted bootAlone(Address address, String mainLoop) {
@@ -152,13 +148,11 @@ final class ScaleCluster {
     var tuning =
         new Tuning(Duration.ofSeconds(settings.graceSeconds), Tuning.DEFAULT.checkpointEntries());
     coordinators.add(Coordinator.start(config, tuning, disk, own.loop, own.network, own.calls));
-    own.useForwarders(coordinators.getLast()::map);
   }
 
   private void startRouter(int number) {
     Booted own = bootAlone(new Address("router-" + number, 1), "router");
     var maps = MapFollower.start(config, own.loop, own.network);
-    own.useForwarders(maps::current);
     var memory = new MemoryBudget(ROUTER_MEMORY_BYTES);
     routers.add(
         new Router(

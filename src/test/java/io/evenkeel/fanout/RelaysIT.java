@@ -1,4 +1,4 @@
-package io.evenkeel.forward;
+package io.evenkeel.fanout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,13 +15,11 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Four real servers, told to behave as a large cluster does. Two are reached only by forwarding.
- */
-class ForwardingIT {
+/** Four real servers, told to behave as a large cluster does. */
+class RelaysIT {
   private static final int LISTINGS = 60;
   private static final Map<String, String> AS_IF_LARGE =
-      Map.of("EVENKEEL_JAVA_OPTS", "-Devenkeel.directServers=0 -Devenkeel.directOwners=1");
+      Map.of("EVENKEEL_JAVA_OPTS", "-Devenkeel.directOwners=1");
 
   @Test
   void listingsAreWrittenRefreshedAndFoundThroughRelays(@TempDir Path dir) throws IOException {
