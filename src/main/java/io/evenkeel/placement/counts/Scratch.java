@@ -8,6 +8,8 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.util.Objects;
+import io.evenkeel.index.base.Memory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -68,34 +70,42 @@ public final class Scratch implements AutoCloseable {
     private @Nullable Arena arena;
     private @Nullable FileChannel file;
 
+    // Those of the bytes. Reading through the segment itself costs more than the counting does.
+    private long address;
+    private long size;
+
     private Region() {}
 
+    private long addressOf(long at, int length) {
+      return address + Objects.checkIndex(at, size - length + 1);
+    }
+
     long size() {
-      return bytes.byteSize();
+      return size;
     }
 
     byte getByte(long at) {
-      return bytes.get(JAVA_BYTE, at);
+      return (byte) Memory.u8(addressOf(at, Byte.BYTES));
     }
 
     void setByte(long at, byte value) {
-      bytes.set(JAVA_BYTE, at, value);
+      Memory.put8(addressOf(at, Byte.BYTES), value);
     }
 
     int getInt(long at) {
-      return bytes.get(JAVA_INT_UNALIGNED, at);
+      return Memory.i32(addressOf(at, Integer.BYTES));
     }
 
     void setInt(long at, int value) {
-      bytes.set(JAVA_INT_UNALIGNED, at, value);
+      Memory.put32(addressOf(at, Integer.BYTES), value);
     }
 
     long getLong(long at) {
-      return bytes.get(JAVA_LONG_UNALIGNED, at);
+      return Memory.i64(addressOf(at, Long.BYTES));
     }
 
     void setLong(long at, long value) {
-      bytes.set(JAVA_LONG_UNALIGNED, at, value);
+      Memory.put64(addressOf(at, Long.BYTES), value);
     }
 
     byte[] getBytes(long at, int length) {
@@ -161,6 +171,8 @@ public final class Scratch implements AutoCloseable {
       }
       arena = owner;
       bytes = next;
+      address = next.address();
+      size = next.byteSize();
       file = channel;
     }
 

@@ -4,7 +4,6 @@ import static io.evenkeel.placement.counts.WordRows.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
-import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -27,15 +26,13 @@ import org.jspecify.annotations.Nullable;
  * One server's exact count of every word, so that a word can join the steered list with no recount.
  * Counts are also kept by group, so that one group can be recounted alone.
  *
- * <p>Nothing bounds the number of words, so all that is kept for each is in {@link Scratch}. Most
- * are <em>rare</em>: too rare to be steered. A census looks at none of those.
+ * <p>Nothing bounds the number of words, so all that is kept for each is in {@link Scratch}. But
+ * most of a listing's words are <em>listed</em>: on the steered list that was last asked about.
+ * Their totals are in an array by slot, and their rows say 0.
  */
 public final class WordCounts {
   /** Only a word this common on some server can be tracked, and so be named in a report. */
   private static final int NAMED_FROM = Means.FLOOR;
-
-  /** A word with a lower total is rare. */
-  static final int COMMON_FROM = Floors.NONE.steeredFrom(SteeredWords.EVERY_LISTING);
 
   /** One group's counts by word number. Nearly all are small, so they take a byte each. */
   private static final class GroupCounts {
@@ -72,36 +69,35 @@ public final class WordCounts {
   private final WordRows rows;
   private final IntObjectHashMap<GroupCounts> byGroup = new IntObjectHashMap<>();
 
-  /** A bit for each number, which is set if its word is common. */
-  private final Scratch.Region common;
+  private final UnlistedTotals unlisted;
 
-  /** How many rare words each word space has of each total from 1 up. */
-  private final int[] rare = new int[WordKeys.SPACES * COMMON_FROM];
-
-  /** The sums of the common words' totals, by the low bits of their keys. */
-  private final int[] commonSums = new int[1 << 16];
-
-  // The last list that was counted, with each word's present number or UNKNOWN.
+  // The listed words, with their numbers and totals by slot.
   private SteeredWords listed = SteeredWords.NONE;
-  private int[] listedNumbers = {UNKNOWN};
+  private int[] listedNumbers;
+  private int[] listedTotals = {0};
 
   WordCounts(Scratch scratch) {
     this.scratch = scratch;
     rows = new WordRows(scratch);
-    common = scratch.region();
+    unlisted = new UnlistedTotals(scratch, rows);
+    listedNumbers = new int[] {rows.add(SteeredWords.EVERY_LISTING)};
   }
 
   /** Counts distinct words once more. Their names, in UTF-8, are asked for by index and seldom. */
   void add(int group, long[] words, IntFunction<byte[]> nameAt) {
     // A loop that does nothing else lets the processor wait for several cache misses at once.
-    int[] numbered = new int[words.length];
+    int[] slots = new int[words.length];
+    int[] numbers = new int[words.length];
     for (int i = 0; i < words.length; i++) {
-      numbered[i] = numberOf(words[i]);
+      slots[i] = listed.slotOf(words[i]);
+    }
+    for (int i = 0; i < words.length; i++) {
+      numbers[i] = numberOf(words[i], slots[i]);
     }
     GroupCounts counts = of(group);
     for (int i = 0; i < words.length; i++) {
-      if (change(counts, numbered[i], 1) == NAMED_FROM) {
-        name(numbered[i], nameAt.apply(i));
+      if (change(counts, numbers[i], slots[i], 1) == NAMED_FROM) {
+        name(numbers[i], nameAt.apply(i));
       }
     }
   }
@@ -116,7 +112,8 @@ public final class WordCounts {
   }
 
   void remove(int group, long word) {
-    change(of(group), numberOf(word), -1);
+    int slot = listed.slotOf(word);
+    change(of(group), numberOf(word, slot), slot, -1);
   }
 
   /** Forgets a group, and returns the number of listings that were counted for it. */
@@ -159,22 +156,18 @@ public final class WordCounts {
   }
 
   public int count(long word) {
-    return rows.total(rows.find(word));
+    int slot = listed.slotOf(word);
+    return slot >= 0 ? listedTotals[slot] : rows.total(rows.find(word));
   }
 
-  /** A bound on the count, which takes one look at a small array. */
   int atMost(long word) {
-    return Math.max(COMMON_FROM - 1, commonSums[(char) word]);
+    return count(word);
   }
 
-  /** The counts by slot. The same long list comes again and again, so its numbers are kept. */
+  /** The counts by slot. */
   public int[] counts(SteeredWords list) {
     follow(list);
-    int[] counts = new int[listedNumbers.length];
-    for (int slot = 0; slot < counts.length; slot++) {
-      counts[slot] = rows.total(listedNumbers[slot]);
-    }
-    return counts;
+    return listedTotals.clone();
   }
 
   /**
@@ -184,18 +177,28 @@ public final class WordCounts {
   public List<Long> unsteered(SteeredWords list, LongToIntFunction fromCount) {
     int[] from = new int[WordKeys.SPACES];
     Arrays.setAll(from, space -> fromCount.applyAsInt(WordKeys.of(space, 0)));
-    var spaces = new BitSet();
-    forEachOutside(list, from, number -> spaces.set(spaceOf(number)));
+    int[] most = mostOutside(list);
+    List<Integer> spaces =
+        IntStream.range(0, WordKeys.SPACES).filter(each -> most[each] >= from[each]).boxed().toList();
+    if (spaces.isEmpty()) {
+      return List.of();
+    }
     LongHeap[] commonest = new LongHeap[WordKeys.SPACES];
-    spaces.stream()
-        .forEach(space -> commonest[space] = new LongHeap(News.MOST_COMMON / spaces.cardinality()));
-    forEachOutside(
-        list,
-        from,
-        number ->
-            commonest[spaceOf(number)].insertWithOverflow(
-                (long) rows.total(number) << 32 | number));
-    return News.inTurn(spaces.stream().mapToObj(space -> drain(commonest[space])).toList());
+    int least = Integer.MAX_VALUE;
+    for (int space : spaces) {
+      int found = unlisted.countFrom(space, from[space]);
+      commonest[space] = new LongHeap(Math.min(found, News.MOST_COMMON / spaces.size()));
+      least = Math.min(least, from[space]);
+    }
+    unlisted.forEachFrom(
+        least,
+        number -> {
+          int total = rows.total(number);
+          if (total >= from[spaceOf(number)]) {
+            commonest[spaceOf(number)].insertWithOverflow((long) total << 32 | number);
+          }
+        });
+    return News.inTurn(spaces.stream().map(space -> drain(commonest[space])).toList());
   }
 
   /** Takes the words of totals that have their numbers below them, the commonest first. */
@@ -213,52 +216,8 @@ public final class WordCounts {
 
   /** By word space, the highest count of a word that the list lacks. */
   int[] mostOutside(SteeredWords list) {
-    int[] outside = rare.clone();
-    int[] counts = counts(list);
-    for (int slot = 0; slot < counts.length; slot++) {
-      addIfRare(outside, list.hashes()[slot], counts[slot], -1);
-    }
-    int[] most = new int[WordKeys.SPACES];
-    for (int at = 0; at < outside.length; at++) {
-      if (outside[at] > 0) {
-        most[at / COMMON_FROM] = at % COMMON_FROM;
-      }
-    }
-    forEachCommonOutside(
-        list,
-        number -> {
-          int space = spaceOf(number);
-          most[space] = Math.max(most[space], rows.total(number));
-        });
-    return most;
-  }
-
-  /** It looks at the rare words only if some are wanted. */
-  private void forEachOutside(SteeredWords list, int[] fromBySpace, IntConsumer action) {
-    IntConsumer ifEnough =
-        number -> {
-          if (rows.total(number) >= fromBySpace[spaceOf(number)]) {
-            action.accept(number);
-          }
-        };
-    if (Arrays.stream(fromBySpace).allMatch(from -> from >= COMMON_FROM)) {
-      forEachCommonOutside(list, ifEnough);
-    } else {
-      IntStream.range(UNKNOWN + 1, rows.end())
-          .filter(number -> rows.total(number) > 0 && list.slotOf(rows.word(number)) < 0)
-          .forEach(ifEnough);
-    }
-  }
-
-  private void forEachCommonOutside(SteeredWords list, IntConsumer action) {
-    for (int at = 0; at + Long.BYTES <= common.size(); at += Long.BYTES) {
-      for (long bits = common.getLong(at); bits != 0; bits &= bits - 1) {
-        int number = at * Byte.SIZE + Long.numberOfTrailingZeros(bits);
-        if (list.slotOf(rows.word(number)) < 0) {
-          action.accept(number);
-        }
-      }
-    }
+    follow(list);
+    return unlisted.highest();
   }
 
   /** These words' counts in each group. */
@@ -271,25 +230,31 @@ public final class WordCounts {
     return found;
   }
 
+  /** Moves the totals of the words that join the list or leave it. */
   private void follow(SteeredWords list) {
-    if (list.id() != listed.id()) {
-      int[] oldSlots = list.slotsIn(listed);
-      int[] before = listedNumbers;
-      listed = list;
-      listedNumbers = new int[list.size()];
-      for (int slot = 0; slot < oldSlots.length; slot++) {
-        int old = oldSlots[slot];
-        listedNumbers[slot] = old >= 0 ? before[old] : rows.find(list.hashes()[slot]);
+    if (list.id() == listed.id()) {
+      return;
+    }
+    int[] oldSlots = list.slotsIn(listed);
+    int[] numbers = new int[list.size()];
+    int[] totals = new int[list.size()];
+    var leaving = new BitSet();
+    leaving.set(0, listed.size());
+    for (int slot = 0; slot < oldSlots.length; slot++) {
+      int old = oldSlots[slot];
+      numbers[slot] = numberOf(list.hashes()[slot], old);
+      if (old >= 0) {
+        totals[slot] = listedTotals[old];
+        leaving.clear(old);
+      } else {
+        totals[slot] = rows.total(numbers[slot]);
+        unlisted.set(numbers[slot], 0);
       }
     }
-  }
-
-  /** Gives a word's slot, if it has one, its new number. */
-  private void renumber(long word, int number) {
-    int slot = listed.slotOf(word);
-    if (slot >= 0) {
-      listedNumbers[slot] = number;
-    }
+    leaving.stream().forEach(old -> setUnlisted(listedNumbers[old], listedTotals[old]));
+    listed = list;
+    listedNumbers = numbers;
+    listedTotals = totals;
   }
 
   /** The word's text, or its hash in hex if this server has too few of it to know that. */
@@ -302,46 +267,40 @@ public final class WordCounts {
     return name == null ? null : new String(name, UTF_8);
   }
 
-  /** A word keeps its number, which is never 0, until its count falls to 0. */
+  /** A word keeps its number, which is never 0, while it is listed or has a count. */
   int numberOf(long word) {
     int number = rows.find(word);
-    if (number == UNKNOWN) {
-      number = rows.add(word);
-      renumber(word, number);
-    }
-    return number;
+    return number == UNKNOWN ? rows.add(word) : number;
   }
 
-  /** Returns the word's new total. */
+  private int numberOf(long word, int slot) {
+    return slot >= 0 ? listedNumbers[slot] : numberOf(word);
+  }
+
   private int change(GroupCounts group, int number, int amount) {
+    return change(group, number, listed.slotOf(rows.word(number)), amount);
+  }
+
+  /** Returns the word's new total. Its slot is negative unless it is listed. */
+  private int change(GroupCounts group, int number, int slot, int amount) {
     group.add(number, amount);
-    int before = rows.total(number);
+    int before = slot >= 0 ? listedTotals[slot] : rows.total(number);
     int total = before + amount;
-    rows.setTotal(number, total);
-    long word = rows.word(number);
-    commonSums[(char) word] +=
-        (total < COMMON_FROM ? 0 : total) - (before < COMMON_FROM ? 0 : before);
-    if (Math.min(before, total) >= NAMED_FROM) {
-      return total;
+    if (Math.min(before, total) < NAMED_FROM) {
+      rows.dropName(number);
     }
-    rows.dropName(number);
-    addIfRare(rare, word, before, -1);
-    addIfRare(rare, word, total, 1);
-    if ((before < COMMON_FROM) != (total < COMMON_FROM)) {
-      long at = (long) (number / Long.SIZE) * Long.BYTES;
-      common.reserve(at + Long.BYTES);
-      common.setLong(at, common.getLong(at) ^ (1L << number));
-    }
-    if (total == 0 && isUnused(number)) {
-      rows.remove(number);
-      renumber(word, UNKNOWN);
+    if (slot >= 0) {
+      listedTotals[slot] = total;
+    } else {
+      setUnlisted(number, total);
     }
     return total;
   }
 
-  private static void addIfRare(int[] rare, long word, int total, int words) {
-    if (total > 0 && total < COMMON_FROM) {
-      rare[WordKeys.spaceOf(word) * COMMON_FROM + total] += words;
+  private void setUnlisted(int number, int total) {
+    unlisted.set(number, total);
+    if (total == 0 && isUnused(number)) {
+      rows.remove(number);
     }
   }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WordCountsTest {
   private static final int GROUPS = 3;
   private static final int WORDS = 12;
+  private static final int COMMON_FROM = 24;
 
   @TempDir Path folder;
 
@@ -54,7 +55,7 @@ class WordCountsTest {
       }
       counts.add(0, counts.numberOf(WordKeys.of(1, 5)), 30);
 
-      assertThat(counts.unsteered(SteeredWords.NONE, _ -> WordCounts.COMMON_FROM))
+      assertThat(counts.unsteered(SteeredWords.NONE, _ -> COMMON_FROM))
           .hasSizeLessThanOrEqualTo(News.MOST_COMMON)
           .startsWith(WordKeys.of(0, 77 << 8), WordKeys.of(1, 5));
     }
@@ -118,7 +119,7 @@ class WordCountsTest {
       }
       int[] bySlot = counts.counts(list);
       List<Long> others = counts.unsteered(list, _ -> 1);
-      List<Long> common = counts.unsteered(list, _ -> WordCounts.COMMON_FROM);
+      List<Long> common = counts.unsteered(list, _ -> COMMON_FROM);
       int mostOutside = 0;
       for (int each = 0; each < WORDS; each++) {
         int slot = list.slotOf(each);
@@ -126,7 +127,7 @@ class WordCountsTest {
         assertThat(slot < 0 ? sum : bySlot[slot]).isEqualTo(sum);
         assertThat(others.contains((long) each)).isEqualTo(slot < 0 && sum > 0);
         assertThat(common.contains((long) each))
-            .isEqualTo(slot < 0 && sum >= WordCounts.COMMON_FROM);
+            .isEqualTo(slot < 0 && sum >= COMMON_FROM);
         mostOutside = Math.max(mostOutside, slot < 0 ? sum : 0);
       }
       assertThat(counts.mostOutside(list)[0]).isEqualTo(mostOutside);
