@@ -104,6 +104,7 @@ public sealed interface PeerMessage extends Message {
    * @param round rises whenever the leader goes back, so that it can ignore old complaints
    * @param cleared no member answers a search from a version that was overwritten up to here
    * @param rollCall rises whenever the leader wants to know that the follower still follows it
+   * @param wantsAnswer whether to report even what was reported before, which may have been lost
    */
   record Append(
       int group,
@@ -118,7 +119,8 @@ public sealed interface PeerMessage extends Message {
       long cleared,
       @Nullable Pledge pledge,
       boolean wantsSearchable,
-      long rollCall)
+      long rollCall,
+      boolean wantsAnswer)
       implements GroupMessage {
     @Override
     public boolean bulky() {
@@ -152,7 +154,12 @@ public sealed interface PeerMessage extends Message {
       boolean fenced,
       boolean pledged,
       long rollCall)
-      implements GroupMessage {}
+      implements GroupMessage {
+    public Progress withApplied(long position) {
+      return new Progress(
+          group, epoch, from, durable, position, released, searchable, fenced, pledged, rollCall);
+    }
+  }
 
   /**
    * A follower's log does not hold the point that an append went on from.

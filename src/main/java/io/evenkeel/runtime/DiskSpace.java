@@ -31,6 +31,11 @@ public record DiskSpace(long freeBytes, long sizeBytes) {
     return new DiskSpace(file.getUsableSpace(), file.getTotalSpace());
   }
 
+  /** True only if a disk of any size would not be full after such a write. One system call. */
+  public static boolean isFarFromFull(Path folder, long bytes) {
+    return folder.toFile().getUsableSpace() - bytes > LARGEST_BYTES * (101 - FULL_PERCENT) / 100;
+  }
+
   /** At worst {@link Level#FULL}, since it knows of no reserve. */
   public Level level() {
     return reaches(FULL_PERCENT) ? Level.FULL : reaches(LOW_PERCENT) ? Level.LOW : Level.AMPLE;

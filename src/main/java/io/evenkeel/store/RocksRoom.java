@@ -58,6 +58,9 @@ final class RocksRoom {
 
   /** Makes room for a write of that size, and for the flush that it may set off. */
   void makeFor(long bytes) throws RocksDBException {
+    if (DiskSpace.isFarFromFull(folder, bytes)) {
+      return;
+    }
     boolean full = level().isFull();
     reserve.draw(bytes + (full ? flushBytes() : 0));
     if (full) {

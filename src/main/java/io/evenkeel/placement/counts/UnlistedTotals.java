@@ -1,8 +1,8 @@
 package io.evenkeel.placement.counts;
 
-import java.util.stream.IntStream;
 import io.evenkeel.schema.WordKeys;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 
 /**

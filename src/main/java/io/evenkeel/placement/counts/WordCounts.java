@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
@@ -179,7 +178,10 @@ public final class WordCounts {
     Arrays.setAll(from, space -> fromCount.applyAsInt(WordKeys.of(space, 0)));
     int[] most = mostOutside(list);
     List<Integer> spaces =
-        IntStream.range(0, WordKeys.SPACES).filter(each -> most[each] >= from[each]).boxed().toList();
+        IntStream.range(0, WordKeys.SPACES)
+            .filter(each -> most[each] >= from[each])
+            .boxed()
+            .toList();
     if (spaces.isEmpty()) {
       return List.of();
     }

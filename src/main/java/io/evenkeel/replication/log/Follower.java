@@ -88,8 +88,10 @@ public final class Follower {
     wantsSearchable = append.wantsSearchable();
     rollCall = Math.max(rollCall, append.rollCall());
 
-    boolean repeated = entries.isEmpty() && log.applied() == log.committed();
-    report(repeated);
+    if (append.wantsAnswer() && log.applied() == log.committed()) {
+      reported = null;
+    }
+    report();
   }
 
   /**
@@ -119,8 +121,19 @@ public final class Follower {
     return member.inSync() || member.writable() ? member.searchable() : member.searchableIfNeeded();
   }
 
-  /** Tells the leader how far this member has got, if that has changed or it has asked again. */
-  public void report(boolean evenIfUnchanged) {
+  /**
+   * Tells the leader how far this member has got, if that has changed. An edit is released a moment
+   * after it is applied, so one report serves for both unless a tick comes between.
+   */
+  public void report() {
+    report(/* mayWait= */ member.host.index.keepsUp());
+  }
+
+  public void tick() {
+    report(/* mayWait= */ false);
+  }
+
+  private void report(boolean mayWait) {
     if (matched < 0) {
       return;
     }
@@ -136,7 +149,8 @@ public final class Follower {
             member.fence.holds(),
             member.pledge() != null,
             rollCall);
-    if (evenIfUnchanged || !progress.equals(reported)) {
+    if (reported == null
+        || !reported.equals(mayWait ? progress.withApplied(reported.applied()) : progress)) {
       reported = progress;
       member.host.send(member.group().leader(), progress);
     }

@@ -302,7 +302,7 @@ public final class Leader implements Leading {
     }
     if (member.clearance().clear(released)) {
       // Before the router hears, so that the followers can show these edits if this server dies.
-      needed.forEach(Link::probe);
+      needed.forEach(Link::inform);
     }
     while (!waiters.isEmpty()
         && waiters.getFirst().position <= released

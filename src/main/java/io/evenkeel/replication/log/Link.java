@@ -25,6 +25,12 @@ final class Link {
   private static final long BATCH_BYTES = 512 << 10;
   private static final long PROBE = 150 * Timing.MILLI;
 
+  private enum Purpose {
+    ENTRIES,
+    NOTICE,
+    PROBE
+  }
+
   final Replica replica;
   private final Member member;
   private final Host host;
@@ -115,10 +121,10 @@ final class Link {
     GroupLog log = member.log();
     boolean needed = needed();
     while (sent < log.last().position() && (needed || digested()) && sent >= log.start()) {
-      send(true);
+      send(Purpose.ENTRIES);
     }
     if ((sentCommitted < log.committed() || sentCall < rollCall) && durable >= 0) {
-      probe();
+      inform();
     }
   }
 
@@ -127,13 +133,20 @@ final class Link {
     return durable >= sent && released >= Math.min(sent, sentCommitted);
   }
 
-  void probe() {
+  /** Tells the follower what is committed and cleared. It answers only if it has news. */
+  void inform() {
     if (copy == null) {
-      send(false);
+      send(Purpose.NOTICE);
     }
   }
 
-  private void send(boolean withEntries) {
+  void probe() {
+    if (copy == null) {
+      send(Purpose.PROBE);
+    }
+  }
+
+  private void send(Purpose purpose) {
     GroupLog log = member.log();
     if (sent < log.start()) {
       startCopy();
@@ -141,6 +154,7 @@ final class Link {
     }
     LogPoint previous = log.pointAt(sent);
     var entries = new ArrayList<LiveEntry>();
+    boolean withEntries = purpose == Purpose.ENTRIES;
     for (long bytes = 0; withEntries && bytes < BATCH_BYTES && sent < log.last().position(); ) {
       entries.add(log.entry(++sent));
       bytes += entries.getLast().bytes();
@@ -163,7 +177,8 @@ final class Link {
             log.overwrites().cleared(),
             member.pledge(),
             wantsSearchable,
-            rollCall));
+            rollCall,
+            entries.isEmpty() && purpose != Purpose.NOTICE));
   }
 
   void receive(GroupMessage message) {
@@ -211,7 +226,7 @@ final class Link {
     } else {
       sent = after;
     }
-    send(true);
+    send(Purpose.ENTRIES);
   }
 
   private void startCopy() {

@@ -161,7 +161,7 @@ final class Roles {
     if (leader != null) {
       leader.advance();
     } else {
-      follower.report(false);
+      follower.report();
     }
     member.apply();
   }
@@ -194,6 +194,8 @@ final class Roles {
     }
     if (leader != null) {
       leader.tick();
+    } else {
+      follower.tick();
     }
   }
 

@@ -126,8 +126,7 @@ class WordCountsTest {
         int sum = Arrays.stream(plain[each]).sum();
         assertThat(slot < 0 ? sum : bySlot[slot]).isEqualTo(sum);
         assertThat(others.contains((long) each)).isEqualTo(slot < 0 && sum > 0);
-        assertThat(common.contains((long) each))
-            .isEqualTo(slot < 0 && sum >= COMMON_FROM);
+        assertThat(common.contains((long) each)).isEqualTo(slot < 0 && sum >= COMMON_FROM);
         mostOutside = Math.max(mostOutside, slot < 0 ? sum : 0);
       }
       assertThat(counts.mostOutside(list)[0]).isEqualTo(mostOutside);
