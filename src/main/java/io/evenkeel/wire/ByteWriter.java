@@ -50,13 +50,17 @@ public final class ByteWriter {
 
   /** Seven bits to a byte, so small counts take one. A negative value takes ten. */
   public void writeUnsigned(long value) {
-    makeRoom(LONGEST_NUMBER);
+    makeRoom(LONGEST_NUMBER + 1);
     long rest = value;
-    while ((rest & ~0x7FL) != 0) {
-      bytes[size++] = (byte) (rest | 0x80);
-      rest >>>= 7;
+    int at = size;
+    for (; rest >>> 14 != 0; rest >>>= 7) {
+      bytes[at++] = (byte) (rest | 0x80);
     }
-    bytes[size++] = (byte) rest;
+    // Whether one byte or two are left is as good as random, so it is decided without a branch.
+    int second = (0x7F - (int) rest) >>> 31;
+    bytes[at] = (byte) (rest | second << 7);
+    bytes[at + 1] = (byte) (rest >>> 7);
+    size = at + 1 + second;
   }
 
   /** Short for values near zero, of either sign. */

@@ -15,6 +15,7 @@ import io.evenkeel.query.result.Partial;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
+import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -29,6 +30,12 @@ public final class SmallIndex {
   private static final Selection ALL = new Selection(Map.of(0, new Selection.Owners(0, Set.of(0))));
 
   private SmallIndex() {}
+
+  /** A listing whose id and sequence number follow from its number. */
+  public static Listing listing(int number, byte[] source) {
+    String id = "id" + number;
+    return new Listing(1, Hashes.of(id), id, source, 1, false, number, 1, 1, Owner.of(0));
+  }
 
   /** As many deltas as the listings need. */
   public static List<LiveSegment> deltas(Schema schema, List<Listing> listings) {

@@ -1,88 +1,121 @@
 package io.evenkeel.index.facet;
 
+import io.evenkeel.index.segment.ColumnVectors;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 
-/** Counts by number, with a bit for each that is in use, so that a few are quick to list. */
+/**
+ * Counts by number. It is quick to list a few counts among many numbers, or the largest of many.
+ */
 final class Tally {
-  private static final int FEW = 256;
-  private static final int LANES = 4;
+  /** Counts are taken as rows of this length, to find a floor below the largest. */
+  private static final int ROW = 1024 + 16;
 
   /** What {@link #drain} found. */
   int[] numbers = {};
 
   int[] counts = {};
 
+  /** The sum of the counts that {@link #drain} left out. */
+  int leftOut;
+
   /** By number plus one. All are 0 between uses. */
   private int[] byNumber = {};
 
+  /** A bit for each count that is in use, unless {@link #crowded}. */
   private long[] used = {};
-  private final int[] lanes = new int[LANES * FEW];
+
+  private final int[] largest = new int[ROW];
   private int words;
-  private boolean allUsed;
+  private boolean crowded;
+  private long added;
 
   /** Gets ready for numbers below that. */
   void start(int size) {
-    if (words > 0) {
-      drain(); // The last search failed half way.
+    if (words > 0) { // The last search failed half way.
+      Arrays.fill(byNumber, 0);
+      Arrays.fill(used, 0);
     }
     words = (size + Long.SIZE) >>> 6;
-    allUsed = false;
-    byNumber = ArrayUtil.grow(byNumber, words * Long.SIZE);
-    used = ArrayUtil.grow(used, words);
-    numbers = ArrayUtil.growNoCopy(numbers, byNumber.length + 1);
-    counts = ArrayUtil.growNoCopy(counts, byNumber.length + 1);
+    crowded = words <= 16;
+    added = 0;
+    if (used.length < words) {
+      used = new long[ArrayUtil.oversize(words, Long.BYTES)];
+      byNumber = new int[used.length * Long.SIZE];
+      numbers = new int[byNumber.length];
+      counts = new int[byNumber.length];
+    }
   }
 
-  /**
-   * Adds {@code step} for each of some numbers. A 0 among them stands for none.
-   *
-   * @param many whether so many will come that all numbers may as well be listed
-   */
-  void addAll(int[] numbersPlusOne, int length, int step, boolean many) {
+  /** Adds {@code step} for each of some numbers. A 0 among them stands for none. */
+  void addAll(int[] numbersPlusOne, int length, int step) {
     int[] tally = byNumber;
-    allUsed |= many;
-    if (words * Long.SIZE <= FEW && length > 2 * FEW) {
-      addInLanes(numbersPlusOne, length, step);
-    } else {
-      for (int i = 0; i < length; i++) {
-        tally[numbersPlusOne[i]] += step;
-      }
+    // Neighbouring slots often share a value, and each addition would wait for the one before.
+    int quarter = length >>> 2;
+    for (int i = 0; i < quarter; i++) {
+      tally[numbersPlusOne[i]] += step;
+      tally[numbersPlusOne[i + quarter]] += step;
+      tally[numbersPlusOne[i + 2 * quarter]] += step;
+      tally[numbersPlusOne[i + 3 * quarter]] += step;
     }
-    for (int i = 0; i < length && !many; i++) {
+    for (int i = 4 * quarter; i < length; i++) {
+      tally[numbersPlusOne[i]] += step;
+    }
+    added += length;
+    crowded |= added > words;
+    for (int i = 0; i < length && !crowded; i++) {
       used[numbersPlusOne[i] >>> 6] |= 1L << numbersPlusOne[i];
     }
   }
 
-  /** With few numbers, each addition would wait for the last one to the same count. */
-  private void addInLanes(int[] numbersPlusOne, int length, int step) {
-    for (int i = 0; i < length; i++) {
-      lanes[(numbersPlusOne[i] * LANES + (i & (LANES - 1))) & (LANES * FEW - 1)]++;
+  /** Adds the counts of an array that is by number plus one. */
+  void addCounts(int[] more, int length) {
+    crowded = true;
+    for (int i = 1; i < length; i++) {
+      byNumber[i] += more[i];
     }
-    for (int at = 0; at < LANES * words * Long.SIZE; at += LANES) {
-      byNumber[at / LANES] += step * (lanes[at] + lanes[at + 1] + lanes[at + 2] + lanes[at + 3]);
-    }
-    Arrays.fill(lanes, 0, LANES * words * Long.SIZE, 0);
   }
 
   void add(int number, int count) {
     byNumber[number + 1] += count;
-    used[(number + 1) >>> 6] |= 1L << (number + 1);
+    added += count;
+    if (!crowded) {
+      used[(number + 1) >>> 6] |= 1L << (number + 1);
+      crowded = added > words;
+    }
   }
 
   /** Moves the counts that are not 0 to {@link #numbers} and {@link #counts}, in order. */
   int drain() {
-    byNumber[0] = 0;
+    return drain(Integer.MAX_VALUE);
+  }
+
+  /** The same, but it may leave out a count if more than {@code wanted} others are larger. */
+  int drain(int wanted) {
+    int[] tally = byNumber;
+    tally[0] = 0;
+    int length = words * Long.SIZE;
+    int floor = 0;
+    int sum = 0;
+    if (crowded && length > 2 * ROW && added > 2L * wanted && added < Integer.MAX_VALUE) {
+      sum = ColumnVectors.largestByColumn(tally, length, largest);
+      floor = Math.max(0, TermBuckets.nthLargest(largest, ROW, wanted + 1, sum) - 1);
+    }
     int size = 0;
     for (int word = 0; word < words; word++) {
-      for (long rest = allUsed ? -1 : used[word]; rest != 0; rest &= rest - 1) {
+      long rest = crowded ? ColumnVectors.above(tally, word << 6, floor) : used[word];
+      for (used[word] = 0; rest != 0; rest &= rest - 1) {
         int at = (word << 6) + Long.numberOfTrailingZeros(rest);
         numbers[size] = at - 1;
-        counts[size] = byNumber[at];
-        size += -byNumber[at] >>> 31;
-        byNumber[at] = 0;
+        counts[size] = tally[at];
+        size += -tally[at] >>> 31;
+        sum -= tally[at];
+        tally[at] = 0;
       }
-      used[word] = 0;
+    }
+    leftOut = floor > 0 ? sum : 0;
+    if (floor > 0) {
+      Arrays.fill(tally, 0, length, 0);
     }
     words = 0;
     return size;

@@ -1,24 +1,45 @@
 package io.evenkeel.index.facet;
 
+import static io.evenkeel.index.segment.ColumnVectors.COUNTS_AT_ONCE;
+
+import io.evenkeel.index.segment.ColumnVectors;
+import io.evenkeel.index.segment.KeywordNotes;
 import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.FacetValue;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntFunction;
 
 /** A terms aggregation's buckets that are not empty, in ascending order of their values. */
 final class TermBuckets {
-  private static final int SMALL_COUNTS = 64;
-
   /** The first {@code size} buckets are kept. The rest are as in {@code AggPartial.Terms}. */
   record Kept(int size, long otherCount, long errorBound) {}
 
   private final int[] keys;
   private final int[] counts;
   private final int size;
+  private final int leftOut;
   private final IntFunction<FacetValue> values;
+  private final AtomicLongArray sent;
 
   /** It takes the arrays over. {@code values} gives the value of a key. */
   TermBuckets(int[] keys, int[] counts, int size, IntFunction<FacetValue> values) {
+    this(keys, counts, size, 0, values, KeywordNotes.NOTHING_SENT);
+  }
+
+  /**
+   * {@code leftOut} is the sum of further buckets, which are too small to be next after the limit.
+   */
+  TermBuckets(
+      int[] keys,
+      int[] counts,
+      int size,
+      int leftOut,
+      IntFunction<FacetValue> values,
+      AtomicLongArray sent) {
+    this.sent = sent;
+    this.leftOut = leftOut;
     this.keys = keys;
     this.counts = counts;
     this.size = size;
@@ -37,6 +58,11 @@ final class TermBuckets {
     return counts[bucket];
   }
 
+  /** Writes the first buckets. */
+  void write(int buckets, AnswerWriter out) {
+    out.terms(keys, counts, buckets, values, sent);
+  }
+
   /** Moves the buckets within the plan's limit to the front. */
   Kept limit(AggPlan.Terms plan) {
     int limit = plan.limit();
@@ -51,13 +77,13 @@ final class TermBuckets {
           case KEY_ASCENDING, KEY_DESCENDING -> 0;
         };
     int skipped = plan.order() == AggPlan.Order.KEY_DESCENDING ? size - limit : 0;
-    int cut = sign == 0 ? 0 : sign * countAt(sign > 0 ? size - limit : limit - 1);
+    int cut = sign == 0 ? 0 : sign * nthLargest(sign > 0 ? limit : size - limit + 1);
     int roomAtCut = limit;
     for (int i = 0; i < size; i++) {
       roomAtCut -= (cut - sign * counts[i]) >>> 31;
     }
     int kept = 0;
-    long otherCount = 0;
+    long otherCount = leftOut;
     int largestOther = 0;
     for (int i = 0; i < size; i++) {
       int count = counts[i];
@@ -74,28 +100,25 @@ final class TermBuckets {
     return new Kept(kept, otherCount, largestOther);
   }
 
-  /**
-   * The count that would have that index if they were sorted. Most are small, so it seldom sorts.
-   */
-  private int countAt(int index) {
-    int[] byCount = new int[SMALL_COUNTS + 1];
+  /** The count that would be the nth if they were sorted from the largest down. */
+  private int nthLargest(int nth) {
+    int length = Math.ceilDiv(size, COUNTS_AT_ONCE) * COUNTS_AT_ONCE;
+    int[] padded = counts.length < length ? Arrays.copyOf(counts, length) : counts;
+    Arrays.fill(padded, size, length, 0);
+    long sum = 0;
     for (int i = 0; i < size; i++) {
-      byCount[Math.min(counts[i], SMALL_COUNTS)]++;
+      sum += counts[i];
     }
-    int smaller = 0;
-    for (int count = 0; count < SMALL_COUNTS; count++) {
-      smaller += byCount[count];
-      if (smaller > index) {
-        return count;
-      }
-    }
-    int[] large = new int[size - smaller + 1];
+    return nthLargest(padded, length, nth, sum);
+  }
+
+  /** The same for counts that fill whole vectors, and have that sum. It finds one bit at a time. */
+  static int nthLargest(int[] counts, int length, int nth, long sum) {
     int found = 0;
-    for (int i = 0; i < size; i++) {
-      large[found] = counts[i];
-      found += (SMALL_COUNTS - 1 - counts[i]) >>> 31;
+    int most = (int) Math.min(Integer.MAX_VALUE, sum / nth);
+    for (int bit = Integer.highestOneBit(most); bit > 0; bit >>>= 1) {
+      found += bit & ((nth - 1 - ColumnVectors.countAbove(counts, length, found + bit - 1)) >> 31);
     }
-    Arrays.sort(large, 0, found);
-    return large[index - smaller];
+    return found;
   }
 }

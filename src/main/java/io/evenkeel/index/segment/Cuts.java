@@ -27,6 +27,11 @@ public record Cuts(long[] lows, long[] highs, int[] totals) {
 
   /** The first bin with a value of at least that, or {@link #size}. */
   public int firstReaching(long value) {
+    return firstReaching(highs, value);
+  }
+
+  /** How many of some ascending numbers, of which there is one at least, are below the value. */
+  static int firstReaching(long[] highs, long value) {
     int bin = 0;
     for (int left = highs.length; left > 1; ) {
       int half = left >>> 1;

@@ -4,6 +4,8 @@ import io.evenkeel.query.result.FacetValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ public final class KeywordNotes {
   private record Translation(@Nullable TermField into, int[] numbers) {}
 
   private static final @Nullable FacetValue[] NO_VALUES = {};
+  public static final AtomicLongArray NOTHING_SENT = new AtomicLongArray(0);
   private static final Translation NO_TRANSLATION = new Translation(null, new int[0]);
 
   /** The notes that have arrays. It guards itself, {@link #heldBytes} and changes of arrays. */
@@ -37,6 +40,7 @@ public final class KeywordNotes {
   private static long heldBytes;
 
   private volatile @Nullable FacetValue[] values = NO_VALUES;
+  private volatile AtomicLongArray sent = NOTHING_SENT;
   private volatile Translation translation = NO_TRANSLATION;
 
   /** A keyword of the field that these notes are of. */
@@ -57,6 +61,18 @@ public final class KeywordNotes {
       }
     }
     return value;
+  }
+
+  /** Room for an answer writer's notes on the keywords that it has sent. */
+  public AtomicLongArray sent(TermField field) {
+    if (sent.length() < field.size() && field.size() <= MOST_KEYWORDS / 2) {
+      synchronized (HOLDERS) {
+        int length = ArrayUtil.oversize(field.size(), Long.BYTES);
+        holdArray(2 * length);
+        sent = new AtomicLongArray(length);
+      }
+    }
+    return sent;
   }
 
   private static FacetValue read(TermField field, int number) {
@@ -120,6 +136,7 @@ public final class KeywordNotes {
       if (heldBytes > MOST_BYTES) {
         for (KeywordNotes notes : HOLDERS) {
           notes.values = NO_VALUES;
+          notes.sent = NOTHING_SENT;
           notes.translation = NO_TRANSLATION;
         }
         HOLDERS.clear();

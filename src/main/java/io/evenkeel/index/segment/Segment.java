@@ -13,6 +13,8 @@ public abstract class Segment {
   /** So that the runs of a segment are the bits of one long. */
   public static final int MAX_SLOTS = Long.SIZE * Slots.RUN;
 
+  private final JointColumns jointColumns = new JointColumns();
+
   /** The number of slots. */
   public abstract int size();
 
@@ -70,6 +72,10 @@ public abstract class Segment {
 
   public final @Nullable NumberField numbers(String field) {
     return numberFields().get(field);
+  }
+
+  public final JointColumns jointColumns() {
+    return jointColumns;
   }
 
   /** The ids of a segment that is not empty. */

@@ -8,6 +8,8 @@ import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.wire.ByteWriter;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntFunction;
 
 /**
  * Writes the answers to a frame's plans as {@linkplain Packing bytes}, and allocates nothing once
@@ -157,6 +159,36 @@ public final class AnswerWriter implements AutoCloseable {
     keyBytes += KEY_WEIGHT * (long) value.utf8().length;
     results.writeUnsigned(glossary.numberOf(value));
     results.writeUnsigned(count);
+  }
+
+  /**
+   * As {@link #term} for each of that many buckets, whose values are named by keys.
+   *
+   * @param notes by key, what earlier calls with the same values have noted, which saves fetching
+   *     them. It starts as zeros, threads may share it, and keys may lie outside it
+   */
+  public void terms(
+      int[] keys,
+      int[] counts,
+      int buckets,
+      IntFunction<FacetValue> values,
+      AtomicLongArray notes) {
+    for (int i = 0; i < buckets; i++) {
+      boolean noted = Integer.compareUnsigned(keys[i], notes.length()) < 0;
+      long note = noted ? notes.getAcquire(keys[i]) : 0;
+      if (glossary.wrote(note)) {
+        keyBytes += KEY_WEIGHT * Glossary.lengthIn(note);
+        results.writeUnsigned(Glossary.numberIn(note));
+        results.writeUnsigned(counts[i]);
+      } else {
+        FacetValue value = values.apply(keys[i]);
+        term(value, counts[i]);
+        if (noted) {
+          notes.setRelease(keys[i], glossary.noteOn(value));
+        }
+      }
+    }
+    makeRoom(0);
   }
 
   /**

@@ -17,6 +17,7 @@ public final class Glossary {
   private static final int FULL_VALUES = 65_536;
   private static final int FULL_BYTES = 1 << 20;
 
+  private static final int LENGTH_BITS = 10;
   private static final AtomicInteger SERIALS = new AtomicInteger();
 
   /** The first {@code count} values of the glossary with that id. */
@@ -63,6 +64,26 @@ public final class Glossary {
   int numberOf(FacetValue value) {
     long numbering = value.numbering;
     return (int) (numbering >>> Integer.SIZE) == serial ? (int) numbering : findOrAdd(value);
+  }
+
+  /** This glossary's serial number, and a value's number and length. It is 0 if they do not fit. */
+  long noteOn(FacetValue value) {
+    long number = numberOf(value);
+    int length = value.utf8().length;
+    boolean fits = length >>> LENGTH_BITS == 0 && number >>> (Integer.SIZE - LENGTH_BITS) == 0;
+    return fits ? (long) serial << Integer.SIZE | number << LENGTH_BITS | length : 0;
+  }
+
+  boolean wrote(long note) {
+    return note != 0 && (int) (note >>> Integer.SIZE) == serial;
+  }
+
+  static int numberIn(long note) {
+    return (int) note >>> LENGTH_BITS;
+  }
+
+  static long lengthIn(long note) {
+    return note & ((1 << LENGTH_BITS) - 1);
   }
 
   FacetValue value(int number) {

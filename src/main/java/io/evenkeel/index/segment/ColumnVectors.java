@@ -1,0 +1,141 @@
+package io.evenkeel.index.segment;
+
+import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
+import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.XOR;
+
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/** As {@link Vectors}, for the loops over columns and counts. */
+public final class ColumnVectors {
+  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+
+  /** The words of a bitmap that one vector holds. */
+  public static final int WORDS_AT_ONCE = LONGS.length();
+
+  /** Lengths of arrays of counts are multiples of this. */
+  public static final int COUNTS_AT_ONCE = INTS.length();
+
+  private ColumnVectors() {}
+
+  /**
+   * Counts the slots of a set that have each of the eight values from {@code first}.
+   *
+   * @param starts where each of the set's vectors that are in use starts
+   * @param planes for each vector of slots, a vector for each of {@code bits} bits, three at least
+   */
+  static void countEight(
+      long[] set, int[] starts, int vectors, long[] planes, int bits, int first, int[] out) {
+    // Each sum is named for the low bits that its slots must have. Other low bits may be anything.
+    var any = LongVector.zero(LONGS);
+    var has1 = any;
+    var has2 = any;
+    var has3 = any;
+    var has4 = any;
+    var has5 = any;
+    var has6 = any;
+    var has7 = any;
+    for (int i = 0; i < vectors; i++) {
+      int at = starts[i] * bits;
+      var slots = LongVector.fromArray(LONGS, set, starts[i]);
+      for (int bit = 3; bit < bits; bit++) {
+        slots =
+            LongVector.fromArray(LONGS, planes, at + bit * WORDS_AT_ONCE)
+                .lanewise(XOR, ((first >>> bit) & 1) - 1L)
+                .and(slots);
+      }
+      var fours = LongVector.fromArray(LONGS, planes, at + 2 * WORDS_AT_ONCE);
+      var ones = LongVector.fromArray(LONGS, planes, at).and(slots);
+      var twos = LongVector.fromArray(LONGS, planes, at + WORDS_AT_ONCE).and(slots);
+      var threes = ones.and(twos);
+      any = any.add(slots.lanewise(BIT_COUNT));
+      has1 = has1.add(ones.lanewise(BIT_COUNT));
+      has2 = has2.add(twos.lanewise(BIT_COUNT));
+      has3 = has3.add(threes.lanewise(BIT_COUNT));
+      has4 = has4.add(slots.and(fours).lanewise(BIT_COUNT));
+      has5 = has5.add(ones.and(fours).lanewise(BIT_COUNT));
+      has6 = has6.add(twos.and(fours).lanewise(BIT_COUNT));
+      has7 = has7.add(threes.and(fours).lanewise(BIT_COUNT));
+    }
+    // Two sums share a long. Taking away those that have a further bit leaves the exact counts.
+    long last = has7.lanewise(LSHL, 32).add(has6).reduceLanes(ADD);
+    long third = has5.lanewise(LSHL, 32).add(has4).reduceLanes(ADD) - last;
+    long second = has3.lanewise(LSHL, 32).add(has2).reduceLanes(ADD) - last;
+    split(has1.lanewise(LSHL, 32).add(any).reduceLanes(ADD) - second - third - last, out, first);
+    split(second, out, first + 2);
+    split(third, out, first + 4);
+    split(last, out, first + 6);
+  }
+
+  private static void split(long oddAndBoth, int[] out, int even) {
+    out[even + 1] = (int) (oddAndBoth >>> 32);
+    out[even] = (int) oddAndBoth - out[even + 1];
+  }
+
+  /**
+   * Adds a row of counts to the row at the array's start, zeroes it, and returns its sum. Its
+   * length is a power of two.
+   */
+  public static int foldRow(int[] counts, int row, int length) {
+    if (length < COUNTS_AT_ONCE) {
+      int sum = 0;
+      for (int i = 0; i < length; i++) {
+        sum += counts[row + i];
+        counts[i] += counts[row + i];
+        counts[row + i] = 0;
+      }
+      return sum;
+    }
+    var sum = IntVector.zero(INTS);
+    for (int i = 0; i < length; i += COUNTS_AT_ONCE) {
+      var some = IntVector.fromArray(INTS, counts, row + i);
+      some.add(IntVector.fromArray(INTS, counts, i)).intoArray(counts, i);
+      IntVector.zero(INTS).intoArray(counts, row + i);
+      sum = sum.add(some);
+    }
+    return sum.reduceLanes(ADD);
+  }
+
+  /** A bit for each of 64 counts that is above the floor. */
+  public static long above(int[] counts, int at, int floor) {
+    long found = 0;
+    for (int i = 0; i < Long.SIZE; i += COUNTS_AT_ONCE) {
+      found |= IntVector.fromArray(INTS, counts, at + i).compare(GT, floor).toLong() << i;
+    }
+    return found;
+  }
+
+  /** How many of the first counts are above the floor. None is negative. */
+  public static int countAbove(int[] counts, int length, int floor) {
+    var floors = IntVector.broadcast(INTS, floor);
+    var found = IntVector.zero(INTS);
+    for (int i = 0; i < length; i += COUNTS_AT_ONCE) {
+      found = found.add(floors.sub(IntVector.fromArray(INTS, counts, i)).lanewise(LSHR, 31));
+    }
+    return found.reduceLanes(ADD);
+  }
+
+  /**
+   * Takes the first counts as rows as long as {@code out}, writes the largest in each column, and
+   * returns the sum of all.
+   */
+  public static int largestByColumn(int[] counts, int length, int[] out) {
+    var sum = IntVector.zero(INTS);
+    for (int column = 0; column < out.length; column += COUNTS_AT_ONCE) {
+      var largest = IntVector.zero(INTS);
+      for (int at = column; at < length; at += out.length) {
+        var some = IntVector.fromArray(INTS, counts, at);
+        largest = largest.max(some);
+        sum = sum.add(some);
+      }
+      largest.intoArray(out, column);
+    }
+    return sum.reduceLanes(ADD);
+  }
+}
