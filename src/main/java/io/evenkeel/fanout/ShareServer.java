@@ -2,6 +2,7 @@ package io.evenkeel.fanout;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.fanout.FrameTimes.Cause;
 import io.evenkeel.fanout.Protocol.AskShares;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.index.Share;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +79,9 @@ public final class ShareServer {
     }
   }
 
+  /** One request's stay on this server. */
+  private record Visit(AskShares ask, Desk desk, long deadlineNanos, FrameTimes times) {}
+
   private final int self;
   private final ShareIndex index;
   private final ShareGuard guard;
@@ -84,6 +89,7 @@ public final class ShareServer {
   private final AnswerRoom room = AnswerRoom.ofHeap();
   private final Desk cheap;
   private final Desk costly;
+  private final SlowFrames slowFrames;
 
   private ShareServer(
       int self, ShareIndex index, ShareGuard guard, MapWait mapWait, Threads threads) {
@@ -91,6 +97,7 @@ public final class ShareServer {
     this.index = index;
     this.guard = guard;
     this.mapWait = mapWait;
+    slowFrames = new SlowFrames(mapWait.loop(), LOG::info);
     cheap = new Desk(mapWait.loop(), Lane.CHEAP, threads.cheap, threads.each);
     costly = new Desk(mapWait.loop(), Lane.COSTLY, threads.costly, threads.each);
   }
@@ -123,52 +130,67 @@ public final class ShareServer {
   private CompletableFuture<Reply> receive(AskShares ask) {
     Frame frame = ask.frame();
     Desk desk = frame.costly() ? costly : cheap;
-    long deadlineNanos = nowNanos() + frame.waitNanos();
+    var visit =
+        new Visit(ask, desk, nowNanos() + frame.waitNanos(), new FrameTimes(mapWait.loop()));
     return desk.askers.serve(
-        frame,
-        () -> mapWait.asOf(frame, map -> confirmAndQueue(ask, map, deadlineNanos)),
-        desk.queue::load);
+        frame, () -> mapWait.asOf(frame, map -> confirmAndQueue(visit, map)), desk.queue::load);
   }
 
-  private CompletableFuture<Reply> confirmAndQueue(
-      AskShares ask, ClusterMap asOf, long deadlineNanos) {
-    long indexId = ask.frame().indexId();
+  private CompletableFuture<Reply> confirmAndQueue(Visit visit, ClusterMap asOf) {
+    visit.times.waitedFor(Cause.MAP);
+    long indexId = visit.ask.frame().indexId();
     return Verdicts.passing(
-            ask.shares(), it -> guard.confirm(it.group(), it.owner(), indexId, asOf))
-        .thenCompose(confirmed -> queue(ask, asOf, confirmed, deadlineNanos));
+            visit.ask.shares(), it -> guard.confirm(it.group(), it.owner(), indexId, asOf))
+        .thenCompose(confirmed -> queue(visit, asOf, confirmed));
   }
 
   /** The reply is held until its shares are cleared. If one is not, it starts over without. */
-  private CompletableFuture<Reply> queue(
-      AskShares ask, ClusterMap asOf, List<Share> confirmed, long deadlineNanos) {
-    Desk desk = ask.frame().costly() ? costly : cheap;
-    if (desk.queue.isFull()) {
-      desk.count(SearchWork.DROPPED_FRAME);
+  private CompletableFuture<Reply> queue(Visit visit, ClusterMap asOf, List<Share> confirmed) {
+    visit.times.waitedFor(Cause.EDITS);
+    if (visit.desk.queue.isFull()) {
+      visit.desk.count(SearchWork.DROPPED_FRAME);
       return completedFuture(mapWait.refusal());
     }
     Map<Share, CompletableFuture<Boolean>> holds = new LinkedHashMap<>();
-    return desk.queue
-        .add(ask.frame(), () -> answer(ask, asOf, confirmed, holds, desk, deadlineNanos))
+    Supplier<Reply> answering =
+        () -> {
+          visit.times.searchBegan();
+          Reply reply = answer(visit, asOf, confirmed, holds);
+          visit.times.searchEnded();
+          return reply;
+        };
+    return visit
+        .desk
+        .queue
+        .add(visit.ask.frame(), answering)
         .thenCompose(
             reply ->
                 Verdicts.remaining(confirmed, holds)
                     .thenCompose(
                         cleared ->
                             cleared.size() == confirmed.size()
-                                ? completedFuture(reply)
-                                : queue(ask, asOf, cleared, deadlineNanos)));
+                                ? release(visit, reply)
+                                : queue(visit, asOf, cleared)));
+  }
+
+  private CompletableFuture<Reply> release(Visit visit, Reply reply) {
+    if (!visit.ask.frame().costly()) {
+      visit.times.waitedFor(Cause.EDITS);
+      slowFrames.ended(visit.times);
+    }
+    return completedFuture(reply);
   }
 
   /**
    * If a lease ends during the search, the answers cannot be unmixed, so it starts over without.
    */
   private Reply answer(
-      AskShares ask,
+      Visit visit,
       ClusterMap asOf,
       List<Share> confirmed,
-      Map<Share, CompletableFuture<Boolean>> holds,
-      Desk desk,
-      long deadlineNanos) {
+      Map<Share, CompletableFuture<Boolean>> holds) {
+    AskShares ask = visit.ask;
+    Desk desk = visit.desk;
     long indexId = ask.frame().indexId();
     index.awaitNew(indexId);
     List<Share> shares = allowed(confirmed, indexId, asOf);
@@ -183,7 +205,7 @@ public final class ShareServer {
         PackedAnswers answers =
             searched.isEmpty()
                 ? null
-                : run(ask.frame(), snapshot, searched, desk, writer, deadlineNanos);
+                : run(ask.frame(), snapshot, searched, desk, writer, visit.deadlineNanos);
         if (answers == null) {
           break;
         }
