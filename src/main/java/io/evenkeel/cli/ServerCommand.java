@@ -3,7 +3,6 @@ package io.evenkeel.cli;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.local.NodeLog;
-import io.evenkeel.server.HeapTrim;
 import io.evenkeel.server.Server;
 import java.io.IOException;
 import java.util.logging.Level;
@@ -30,7 +29,6 @@ final class ServerCommand extends NodeCommand {
     VECTOR_LOG.setLevel(Level.SEVERE);
     NodeConfig node = node(address.get(), location.machine(), location.zone());
     metrics.serve(node, settings());
-    HeapTrim.start();
     Server server = Server.start(cluster, node);
     server.joined().thenAccept(version -> LOG.info("{}{}{}", name(), NodeLog.JOINED, version));
     return server;
