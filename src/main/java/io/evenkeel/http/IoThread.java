@@ -17,8 +17,8 @@ import java.util.function.BooleanSupplier;
  * clients never wait, and many wait a little for much less CPU. See journal/router-cpu.md.
  */
 final class IoThread extends SingleThreadIoEventLoop {
-  private static final long NANOS_PER_REQUEST = 100_000;
-  private static final long MAX_GAP_NANOS = 8_000_000;
+  private static final long NANOS_PER_REQUEST = 25_000;
+  private static final long MAX_GAP_NANOS = 2_000_000;
 
   /** Up to this many in flight, there is too little to gather. */
   private static final int LEAST_REQUESTS = 16;

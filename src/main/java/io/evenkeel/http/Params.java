@@ -107,7 +107,8 @@ public record Params(Map<String, String> values) {
     if (value == null) {
       return List.of();
     }
-    List<String> names = Arrays.stream(value.split(",", -1)).map(String::strip).toList();
+    List<String> names = Arrays.asList(value.split(",", -1));
+    names.replaceAll(String::strip);
     if (names.contains("") || names.contains("-")) {
       throw ApiException.badRequest("[" + name + "] has a blank name: [" + value + "]");
     }

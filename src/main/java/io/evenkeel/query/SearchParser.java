@@ -125,7 +125,7 @@ public record SearchParser(
             json.set(name, sortParameter(value));
           }
         });
-    boolean sourceInUrl = !Collections.disjoint(parameters.keySet(), SourceFilter.PARAMETERS);
+    boolean sourceInUrl = !Collections.disjoint(SourceFilter.PARAMETERS, parameters.keySet());
     return search(
         newContext(),
         ParseContext.options(json, "search"),
@@ -407,7 +407,7 @@ public record SearchParser(
     if (json.path("query").isNull()) {
       throw new ApiException(400, "parsing_exception", "[query] is null");
     }
-    if (!Collections.disjoint(parameters.keySet(), QUERY_PARAMETERS)) {
+    if (!Collections.disjoint(QUERY_PARAMETERS, parameters.keySet())) {
       json.putObject("query")
           .putObject("query_string")
           .put("query", parameters.get("q"))

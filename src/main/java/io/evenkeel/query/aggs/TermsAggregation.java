@@ -19,9 +19,10 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code terms} aggregation. */
@@ -191,20 +192,34 @@ final class TermsAggregation implements Aggregation {
 
   /** The buckets to show, in order. There are usually many more, which are not worth sorting. */
   private List<Integer> first(AggPartial.Terms terms) {
-    Comparator<Integer> order = order(terms);
-    var kept = new PriorityQueue<Integer>(order.reversed());
-    for (int bucket = 0; bucket < terms.counts().length; bucket++) {
-      if (terms.counts()[bucket] >= minCount
-          && (kept.size() < size || order.compare(bucket, kept.element()) < 0)) {
-        kept.add(bucket);
-        if (kept.size() > size) {
-          kept.remove();
-        }
+    long[] counts = terms.counts();
+    long least = Math.max(minCount, leastShown(counts));
+    List<Integer> first = new ArrayList<>();
+    for (int bucket = 0; bucket < counts.length; bucket++) {
+      if (counts[bucket] >= least) {
+        first.add(bucket);
       }
     }
-    List<Integer> first = new ArrayList<>(kept);
-    first.sort(order);
-    return first;
+    Integer[] buckets = first.toArray(Integer[]::new);
+    Comparator<Integer> order = order(terms);
+    if (buckets.length > size) {
+      ArrayUtil.select(buckets, 0, buckets.length, size, order);
+      buckets = Arrays.copyOf(buckets, size);
+    }
+    Arrays.sort(buckets, order);
+    return Arrays.asList(buckets);
+  }
+
+  /** A count that every shown bucket reaches. It rules most out without a look at their keys. */
+  private long leastShown(long[] counts) {
+    if (plan.order() != AggPlan.Order.COUNT_DESCENDING || counts.length <= size) {
+      return 0;
+    }
+    var largest = new LongHeap(size);
+    for (long count : counts) {
+      largest.insertWithOverflow(count);
+    }
+    return largest.top();
   }
 
   /** The most that a count may lack for the servers' limits, or -1 if that is unknown. */

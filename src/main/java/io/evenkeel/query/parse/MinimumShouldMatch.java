@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class MinimumShouldMatch {
   private static final int MAX_LENGTH = 200;
   private static final Pattern RULE = Pattern.compile("(?:(\\d{1,6})<)?([+-]?\\d{1,6})(%?)");
+  private static final Pattern LESS = Pattern.compile("\\s*<\\s*");
+  private static final Pattern SPACE = Pattern.compile("\\s+");
 
   private MinimumShouldMatch() {}
 
@@ -22,7 +24,7 @@ final class MinimumShouldMatch {
           "[minimum_should_match] is limited to " + MAX_LENGTH + " characters");
     }
     int required = optional;
-    for (String text : rules.trim().replaceAll("\\s*<\\s*", "<").split("\\s+", -1)) {
+    for (String text : SPACE.split(LESS.matcher(rules.trim()).replaceAll("<"), -1)) {
       Matcher rule = RULE.matcher(text);
       if (!rule.matches()) {
         throw ApiException.badRequest("cannot read the [minimum_should_match] [" + rules + "]");

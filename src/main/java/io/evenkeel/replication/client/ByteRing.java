@@ -20,8 +20,13 @@ final class ByteRing {
   /** The table's longs for one set of four places, which is a cache line. */
   private static final int SET_LONGS = 8;
 
-  /** The table has a place for this many bytes of entries, which is half of a usual one. */
-  private static final int BYTES_PER_PLACE = 200;
+  private static final int LINE_BYTES = 64;
+
+  /** That of a hit with a few short fields. */
+  private static final int USUAL_ENTRY_BYTES = 200;
+
+  /** The table has a place for this many bytes of entries. */
+  private static final int BYTES_PER_PLACE = USUAL_ENTRY_BYTES / 2;
 
   private final byte[][] chunks;
   private final long capacity;
@@ -31,6 +36,10 @@ final class ByteRing {
 
   /** Starts a lap on, so that the address 0 of an empty place is long overwritten. */
   private long end;
+
+  /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
+  @SuppressWarnings("UnusedVariable")
+  private long loaded;
 
   ByteRing(long bytes) {
     chunks = new byte[(int) (bytes / CHUNK_BYTES)][];
@@ -43,6 +52,27 @@ final class ByteRing {
     int place = placeFor(hash);
     long address = table[place + 1];
     return table[place] == hash && end - address < capacity ? address : NOWHERE;
+  }
+
+  /**
+   * Has the processor load what finding and reading these entries will need. Each would otherwise
+   * wait for memory twice, and here all wait at once.
+   */
+  void prefetch(long[] hashes) {
+    long sum = 0;
+    for (long hash : hashes) {
+      sum += table[setOf(hash)] + table[setOf(hash) + SET_LONGS - 1];
+    }
+    for (long hash : hashes) {
+      long address = find(hash);
+      if (address != NOWHERE) {
+        byte[] chunk = chunks[chunkOf(address)];
+        for (int line = 0; line <= USUAL_ENTRY_BYTES; line += LINE_BYTES) {
+          sum += chunk[offsetOf(address + line)];
+        }
+      }
+    }
+    loaded += sum;
   }
 
   /** The reader is good until the next {@link #put}, and does not know where the entry ends. */
@@ -83,7 +113,7 @@ final class ByteRing {
 
   /** The place that has the hash, or else the one in its set with the oldest entry. */
   private int placeFor(long hash) {
-    int set = (int) hash * SET_LONGS & (table.length - 1);
+    int set = setOf(hash);
     int oldest = set;
     for (int place = set; place < set + SET_LONGS; place += 2) {
       if (table[place] == hash) {
@@ -92,6 +122,10 @@ final class ByteRing {
       oldest = table[place + 1] < table[oldest + 1] ? place : oldest;
     }
     return oldest;
+  }
+
+  private int setOf(long hash) {
+    return (int) hash * SET_LONGS & (table.length - 1);
   }
 
   private void growTableFor(long bytes) {

@@ -23,6 +23,14 @@ final class ListingCache {
     ring = new ByteRing(bytes);
   }
 
+  /** Makes finding the ids with those hashes quicker. It takes the array over. */
+  void prefetch(long indexId, long[] hashes) {
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] ^= indexId;
+    }
+    ring.prefetch(hashes);
+  }
+
   @Nullable Listing find(long indexId, Wanted wanted, long hash, long excerptNumber) {
     long address = wanted.namesAVersion() ? ring.find(hash ^ indexId) : ByteRing.NOWHERE;
     if (address == ByteRing.NOWHERE) {

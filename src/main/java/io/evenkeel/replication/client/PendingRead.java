@@ -11,6 +11,7 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -87,6 +88,16 @@ final class PendingRead {
   /** Whether its messages keep off the urgent connection. */
   boolean isLarge() {
     return results.length > MOST_URGENT_IDS;
+  }
+
+  /** The hashes of the ids that it will ask for first. */
+  long[] firstHashes() {
+    long[] hashes = new long[Math.min(unasked.size(), MOST_URGENT_IDS)];
+    Iterator<Lookup> lookups = unasked.iterator();
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] = lookups.next().hash;
+    }
+    return hashes;
   }
 
   long likelyBytes() {

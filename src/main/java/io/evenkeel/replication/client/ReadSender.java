@@ -143,7 +143,10 @@ final class ReadSender {
   }
 
   private void startThoseThatFit(ClusterMap map) {
-    room.admit().forEach(read -> ask(map, read));
+    for (PendingRead read : room.admit()) {
+      cache.prefetch(read.indexId, read.firstHashes());
+      ask(map, read);
+    }
   }
 
   /** Asks for what the read has room for, and the cache lacks. */

@@ -1,5 +1,6 @@
 package io.evenkeel.rest.index;
 
+import com.carrotsearch.hppc.LongObjectHashMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
 import java.util.Collection;
@@ -18,6 +19,7 @@ public final class Catalog {
 
   private final List<IndexInfo> infos;
   private final SortedMap<String, OpenIndex> byName = new TreeMap<>();
+  private final LongObjectHashMap<OpenIndex> byId = new LongObjectHashMap<>();
 
   /** What each name and each alias stands for, in order of name. */
   private final Map<String, List<OpenIndex>> meanings = new HashMap<>();
@@ -26,6 +28,7 @@ public final class Catalog {
     this.infos = infos;
     infos.forEach(info -> byName.put(info.name(), OpenIndex.of(info)));
     for (OpenIndex index : byName.values()) {
+      byId.put(index.id(), index);
       meanings.put(index.name(), List.of(index));
       index
           .schema()
@@ -54,7 +57,7 @@ public final class Catalog {
   }
 
   @Nullable OpenIndex index(long id) {
-    return all().stream().filter(index -> index.id() == id).findAny().orElse(null);
+    return byId.get(id);
   }
 
   /** The indexes that have that name or alias. */

@@ -1,6 +1,7 @@
 package io.evenkeel.rest.search;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import io.evenkeel.http.Params;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.query.Collapse;
@@ -34,6 +35,11 @@ record Answer(
   static final Answer NO_INDEX = new Answer("", null);
 
   private static final int QUICK_BYTES = 256 * 1024;
+
+  // Every hit has these, so they are encoded once.
+  private static final SerializedString INDEX = new SerializedString("_index");
+  private static final SerializedString ID = new SerializedString("_id");
+  private static final SerializedString SOURCE = new SerializedString("_source");
 
   /** A page of a scroll gives the first page's total, and hides the sort that breaks its ties. */
   record Scrolled(long total, int shownSorts) {}
@@ -184,7 +190,8 @@ record Answer(
     startHit(json, request, listing);
     writeScore(json, "_score", request.shown().score(), shown.hit().score());
     if (request.source().enabled()) {
-      RawJson.writeField(json, "_source", shown.whole() ? request.source().apply(source) : source);
+      json.writeFieldName(SOURCE);
+      RawJson.write(json, shown.whole() ? request.source().apply(source) : source);
     }
     request.writeHighlight(source, json);
     request.writeSort(
@@ -204,8 +211,10 @@ record Answer(
   /** Opens a hit, and writes which listing it is. */
   void startHit(JsonGenerator json, SearchRequest request, Listing listing) throws IOException {
     json.writeStartObject();
-    json.writeStringField("_index", index);
-    json.writeStringField("_id", listing.id());
+    json.writeFieldName(INDEX);
+    json.writeString(index);
+    json.writeFieldName(ID);
+    json.writeString(listing.id());
     if (request.shown().version()) {
       json.writeNumberField("_version", listing.version());
     }
