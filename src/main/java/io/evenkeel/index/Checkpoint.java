@@ -11,11 +11,10 @@ import java.util.Map;
  * <p>It says something only of immutable files and of points in logs, so it never turns false. It
  * just stops being of use, once one of its files is gone or a log no longer reaches back to it.
  *
- * @param served each base's live slots as a bitmap, by the name of its file
+ * @param shelves for each, its files' live slots as bitmaps, by name
  * @param groups those that were ready
  */
-record Checkpoint(
-    Map<String, long[]> served, Map<String, long[]> standby, Map<Integer, Group> groups) {
+record Checkpoint(List<Map<String, long[]>> shelves, Map<Integer, Group> groups) {
   /**
    * Says that the group's live slots were exactly its listings at that point, but for some.
    *

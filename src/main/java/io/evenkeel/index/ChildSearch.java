@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Searches some nested objects of one listing, as if each were a listing. */
-public final class ChildSearch {
+public final class ChildSearch implements AutoCloseable {
   private static final byte[] NO_SOURCE = {};
 
   private final List<ShownSegment> segments = new ArrayList<>();
@@ -41,5 +41,11 @@ public final class ChildSearch {
     return Kernel.search(segments, plan.withTopN(count)).hits().stream()
         .sorted(Hit.order(plan).thenComparingLong(Hit::seqNo))
         .toList();
+  }
+
+  @Override
+  public void close() {
+    segments.forEach(shown -> shown.segment().release());
+    segments.clear();
   }
 }

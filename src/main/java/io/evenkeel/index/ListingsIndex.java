@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** A search index of a few listings, made from their sources. For one thread at a time. */
-public final class ListingsIndex {
+public final class ListingsIndex implements AutoCloseable {
   private final Schema schema;
   private final List<Delta> deltas = new ArrayList<>();
   private final Set<Integer> owners = new HashSet<>();
@@ -27,17 +27,15 @@ public final class ListingsIndex {
     this.schema = schema;
   }
 
-  /** Takes a whole listing, and returns about how much of the heap that took. */
-  public long add(Listing listing) {
+  /** Takes a whole listing. */
+  public void add(Listing listing) {
     if (deltas.isEmpty() || deltas.getLast().fullness() >= 1) {
       deltas.add(new Delta());
     }
     Delta last = deltas.getLast();
-    long before = last.heapBytes();
     last.add(
         0, listing, schema.analyse(requireNonNull(listing.source()), listing.mappingVersion()));
     owners.add(listing.owner().server());
-    return last.heapBytes() - before;
   }
 
   public Partial search(Plan plan) {
@@ -46,5 +44,11 @@ public final class ListingsIndex {
             deltas.stream().map(delta -> LiveSegment.of(delta.view())).toList(),
             new Selection(Map.of(0, new Selection.Owners(Long.MAX_VALUE, owners)))),
         plan);
+  }
+
+  @Override
+  public void close() {
+    deltas.forEach(Delta::close);
+    deltas.clear();
   }
 }

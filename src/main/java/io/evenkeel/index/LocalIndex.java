@@ -21,21 +21,25 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IOUtils;
 
 /**
- * This server's copies of one index's listings: a shelf of those that it serves, and a shelf of the
- * rest. Confined to the indexer's thread.
+ * This server's copies of one index's listings: a shelf of those that it serves, and a few shelves
+ * of the rest. Confined to the indexer's thread.
  */
 final class LocalIndex implements AutoCloseable {
+  /** Each owner's listings are on one of them, so that a cover reads one base and one delta. */
+  private static final int STANDBY_SHELVES = 4;
+
   private final Edition edition;
   private final int self;
   private final Clock clock;
   private final Shelf served;
-  private final Shelf standby;
+  private final List<Shelf> standby = new ArrayList<>();
   private long servedChanges;
   private boolean changed = true;
 
@@ -48,10 +52,16 @@ final class LocalIndex implements AutoCloseable {
     Path folder = folderOf(serversFolder, edition);
     served = new Shelf(folder.resolve("served"), FoldPolicy.of(true, self), wake, clock.nowNanos());
     try {
-      standby =
-          new Shelf(folder.resolve("standby"), FoldPolicy.of(false, self), wake, clock.nowNanos());
+      Path parent = folder.resolve("standby");
+      List<Path> paths =
+          IntStream.range(0, STANDBY_SHELVES).mapToObj(i -> parent.resolve("" + i)).toList();
+      deleteAllBut(parent, paths);
+      for (Path path : paths) {
+        FoldPolicy policy = FoldPolicy.of(false, self + standby.size());
+        standby.add(new Shelf(path, policy, wake, clock.nowNanos()));
+      }
     } catch (IOException | RuntimeException e) {
-      served.close();
+      close();
       throw e;
     }
     servedChanges = clock.nowNanos();
@@ -64,7 +74,11 @@ final class LocalIndex implements AutoCloseable {
   /** Deletes all else in the server's folder: deleted indexes, and those of earlier releases. */
   static void keepOnly(Path serversFolder, Set<Edition> editions) throws IOException {
     List<Path> kept = editions.stream().map(edition -> folderOf(serversFolder, edition)).toList();
-    try (Stream<Path> all = Files.list(Files.createDirectories(serversFolder))) {
+    deleteAllBut(serversFolder, kept);
+  }
+
+  private static void deleteAllBut(Path folder, List<Path> kept) throws IOException {
+    try (Stream<Path> all = Files.list(Files.createDirectories(folder))) {
       IOUtils.rm(all.filter(path -> !kept.contains(path)).toArray(Path[]::new));
     }
   }
@@ -86,7 +100,8 @@ final class LocalIndex implements AutoCloseable {
   /** Indexes a listing that is not a tombstone, and whose id has no live slot. */
   void add(int group, Listing listing, AnalysedListing values) throws IOException {
     boolean own = listing.owner().server() == self;
-    (own ? served : standby).add(group, listing, values, clock.nowNanos());
+    (own ? served : standby.get(Math.floorMod(listing.owner().server(), STANDBY_SHELVES)))
+        .add(group, listing, values, clock.nowNanos());
     servedChanges += own ? 1 : 0;
     changed = true;
   }
@@ -99,7 +114,7 @@ final class LocalIndex implements AutoCloseable {
   void remove(String listingId, long hash) {
     var bytes = new BytesRef(listingId);
     servedChanges += served.remove(bytes, hash) ? 1 : 0;
-    standby.remove(bytes, hash);
+    standby.forEach(shelf -> shelf.remove(bytes, hash));
     changed = true;
   }
 
@@ -108,7 +123,7 @@ final class LocalIndex implements AutoCloseable {
     Map<Integer, Checkpoint.Group> groups = new HashMap<>();
     points.forEach((group, at) -> groups.put(group, new Checkpoint.Group(at, new ArrayList<>())));
     var buffer = new BytesRefBuilder();
-    for (LiveSegment delta : Stream.of(served, standby).flatMap(Shelf::deltas).toList()) {
+    for (LiveSegment delta : shelves().flatMap(Shelf::unsaved).toList()) {
       Segment segment = delta.segment();
       delta.forEachLive(
           slot -> {
@@ -118,22 +133,27 @@ final class LocalIndex implements AutoCloseable {
             }
           });
     }
-    return new Checkpoint(served.liveSlots(), standby.liveSlots(), groups);
+    return new Checkpoint(shelves().map(Shelf::liveSlots).toList(), groups);
   }
 
-  /** Puts a newly opened index as it was, less its deltas. Returns false if a file is missing. */
+  /**
+   * Puts a newly opened index as it was, less what was in no file. Returns false if a file is
+   * missing.
+   */
   boolean restore(Checkpoint checkpoint) {
-    if (!served.hasAll(checkpoint.served()) || !standby.hasAll(checkpoint.standby())) {
+    List<Shelf> shelves = shelves().toList();
+    List<Map<String, long[]>> saved = checkpoint.shelves();
+    if (saved.size() != shelves.size()
+        || !IntStream.range(0, saved.size()).allMatch(i -> shelves.get(i).hasAll(saved.get(i)))) {
       return false;
     }
-    served.keepOnly(checkpoint.served());
-    standby.keepOnly(checkpoint.standby());
+    IntStream.range(0, saved.size()).forEach(i -> shelves.get(i).keepOnly(saved.get(i)));
     return true;
   }
 
   /** Rises whenever a base comes or goes. */
   long baseChanges() {
-    return served.baseChanges() + standby.baseChanges();
+    return shelves().mapToLong(Shelf::baseChanges).sum();
   }
 
   /** Returns the stamps of a group's listings, and removes any second slot with the same stamp. */
@@ -176,13 +196,15 @@ final class LocalIndex implements AutoCloseable {
         };
     boolean fromServed = served.removeIf(doomed);
     servedChanges += fromServed ? 1 : 0;
-    changed |= standby.removeIf(doomed) || fromServed;
+    changed |= fromServed;
+    standby.forEach(shelf -> changed |= shelf.removeIf(doomed));
   }
 
   /** Takes in finished folds, and starts those that are due. */
   void maintain() throws IOException {
-    changed |= served.maintain(clock.nowNanos());
-    changed |= standby.maintain(clock.nowNanos());
+    for (Shelf shelf : shelves().toList()) {
+      changed |= shelf.maintain(clock.nowNanos());
+    }
   }
 
   /** Whether its segments have changed since this was last called. */
@@ -193,11 +215,11 @@ final class LocalIndex implements AutoCloseable {
   }
 
   boolean isBehind() {
-    return served.isBehind() || standby.isBehind();
+    return shelves().anyMatch(Shelf::isBehind);
   }
 
   boolean isFolding() {
-    return !served.isSettled() || !standby.isSettled();
+    return !shelves().allMatch(Shelf::isSettled);
   }
 
   ServedListings served() {
@@ -205,12 +227,15 @@ final class LocalIndex implements AutoCloseable {
   }
 
   List<LiveSegment> standby() {
-    return standby.segments();
+    return standby.stream().flatMap(shelf -> shelf.segments().stream()).toList();
+  }
+
+  private Stream<Shelf> shelves() {
+    return Stream.concat(Stream.of(served), standby.stream());
   }
 
   @Override
   public void close() {
-    served.close();
-    standby.close();
+    shelves().forEach(Shelf::close);
   }
 }

@@ -31,17 +31,20 @@ public final class Recheck {
             1,
             plan.scored(),
             List.of());
-    List<Hit> hits = alone(schema, listing).search(hitOnly).hits();
-    return hits.isEmpty() ? null : hits.getFirst();
+    try (ListingsIndex index = alone(schema, listing)) {
+      List<Hit> hits = index.search(hitOnly).hits();
+      return hits.isEmpty() ? null : hits.getFirst();
+    }
   }
 
   /** The names of the queries that a listing matches. It must have its whole source. */
   public static List<String> matching(Schema schema, Map<String, Node> named, Listing listing) {
-    ListingsIndex index = alone(schema, listing);
-    return named.entrySet().stream()
-        .filter(query -> index.search(Plan.of(query.getValue(), 0)).total() > 0)
-        .map(Map.Entry::getKey)
-        .toList();
+    try (ListingsIndex index = alone(schema, listing)) {
+      return named.entrySet().stream()
+          .filter(query -> index.search(Plan.of(query.getValue(), 0)).total() > 0)
+          .map(Map.Entry::getKey)
+          .toList();
+    }
   }
 
   private static ListingsIndex alone(Schema schema, Listing listing) {

@@ -130,9 +130,7 @@ class IndexRestartTest extends OneIndexedServer {
               && saved.groups().get(IndexedServer.groupOf("id0")).point().position()
                   == server.listing("id0").seqNo();
         });
-    assertThat(
-            Stream.concat(
-                file.read().served().keySet().stream(), file.read().standby().keySet().stream()))
+    assertThat(file.read().shelves().stream().flatMap(files -> files.keySet().stream()))
         .containsExactlyInAnyOrderElementsOf(
             files().map(each -> each.getFileName().toString()).toList());
   }

@@ -1,6 +1,8 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Slots;
+import io.evenkeel.index.segment.Vectors;
 
 /** What the two forms of an {@link Entry} have in common. */
 abstract sealed class BasePostings extends Postings permits BitmapPostings, ListPostings {
@@ -16,6 +18,20 @@ abstract sealed class BasePostings extends Postings permits BitmapPostings, List
 
   /** Writes the details of some slots that it has, which are in order. */
   abstract void details(int[] slots, int count, int[] out);
+
+  /** Writes the 64 words of one of its runs. */
+  abstract void spread(int run, long[] words);
+
+  @Override
+  public final long read(int run, long[] words) {
+    spread(run, words);
+    // A delta's entry may have later slots than its view does.
+    int shown = Math.max(0, field.slots() - (run << Slots.RUN_SHIFT));
+    for (int word = shown >>> 6; word < Slots.WORDS; word++) {
+      words[word] &= word == shown >>> 6 ? ~(-1L << shown) : 0;
+    }
+    return Vectors.summary(words, 0);
+  }
 
   @Override
   public final int number() {

@@ -12,7 +12,7 @@ final class BitmapPostings extends BasePostings {
 
   BitmapPostings(BaseTerms field, long entry, Buffer buffer) {
     super(field, entry, buffer);
-    wordCount = Entry.words(field.slots());
+    wordCount = Entry.words(field.capacity());
     words = Entry.aligned(Entry.body(entry));
     marks = words + 8L * wordCount;
     details = marks + 4L * wordCount;
@@ -24,12 +24,11 @@ final class BitmapPostings extends BasePostings {
   }
 
   @Override
-  public long read(int run, long[] out) {
+  void spread(int run, long[] out) {
     for (int word = 0; word < Slots.WORDS; word++) {
       int at = (run << 6) + word;
       out[word] = at < wordCount ? Memory.i64(words + 8L * at) : 0;
     }
-    return Vectors.summary(out, 0);
   }
 
   @Override

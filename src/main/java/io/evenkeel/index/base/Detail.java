@@ -53,6 +53,11 @@ final class Detail {
     return Math.max(0, (SmallFloat.intToByte4((int) averageLength) & 0xFF) - NORMS / 2);
   }
 
+  /** What a unit's place in a text of that many is multiplied by, to put its hint above 32 bits. */
+  static long hintsPerUnit(int units) {
+    return ((long) HINTS << 32) / (units + 1);
+  }
+
   /** The bits that all the details of one listing's text share. */
   static int ofNorm(byte norm, int floor) {
     int above = (norm & 0xFF) - floor;

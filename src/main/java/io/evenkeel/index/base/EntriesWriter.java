@@ -1,7 +1,6 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Slots;
-import io.evenkeel.query.plan.Bm25;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -61,8 +60,7 @@ final class EntriesWriter implements AutoCloseable {
   }
 
   private int peak(int frequency, byte norm) {
-    float saturation = Bm25.score(1, frequency, Bm25.lengthFactor(norm, averageLength));
-    return Math.min(0xFF, (int) (saturation * Entry.PEAK_STEPS) + 1);
+    return Entry.peak(frequency, norm, averageLength);
   }
 
   /**
@@ -103,7 +101,7 @@ final class EntriesWriter implements AutoCloseable {
     for (int i = 0; i < term.length; i++) {
       Memory.put8(entry + Entry.TERM + i, term.bytes[term.offset + i]);
     }
-    long body = entry + Entry.TERM + term.length;
+    long body = Entry.body(entry);
     long end = bitmap ? writeBitmap(body, count) : writeList(body, Long.bitCount(runs), count);
     int place = Math.toIntExact(bufferPlace + buffered);
     buffered = (int) (end - buffer.address());

@@ -2,6 +2,7 @@ package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
+import io.evenkeel.query.plan.Bm25;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
@@ -37,13 +38,18 @@ final class Entry {
 
   private Entry() {}
 
+  static int peak(int frequency, byte norm, float averageLength) {
+    float saturation = Bm25.score(1, frequency, Bm25.lengthFactor(norm, averageLength));
+    return Math.min(0xFF, (int) (saturation * PEAK_STEPS) + 1);
+  }
+
   static boolean takesBitmap(int postings, int slots) {
     return postings > Math.max(slots / BITMAP_FROM, Slots.WORDS);
   }
 
-  /** Where a list's starts begin. */
+  /** Where a list's starts begin: an even way into the entry, so that each is read whole. */
   static long body(long entry) {
-    return entry + TERM + Memory.u16(entry + TERM_LENGTH);
+    return entry + TERM + ((Memory.u16(entry + TERM_LENGTH) + 1) & -2);
   }
 
   /** Where a bitmap's words begin. */

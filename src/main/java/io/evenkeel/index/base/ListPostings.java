@@ -1,7 +1,7 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Slots;
-import io.evenkeel.index.segment.Vectors;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /** An {@link Entry} in the form of a list. Matching spreads one run of it at a time into words. */
@@ -23,6 +23,13 @@ final class ListPostings extends BasePostings {
   /** The address of a run's start, for a run that it has. The run's end follows. */
   private long startOf(int run) {
     return starts + 2L * Long.bitCount(runs & ~(-1L << run));
+  }
+
+  /** In a delta it may be growing, and then the postings before it are read after it. */
+  private int endOf(int run) {
+    int end = Memory.u16(startOf(run) + 2);
+    VarHandle.loadLoadFence();
+    return end;
   }
 
   private long posting(int index) {
@@ -63,15 +70,10 @@ final class ListPostings extends BasePostings {
   }
 
   @Override
-  public long read(int run, long[] words) {
-    spread(run, words);
-    return Vectors.summary(words, 0);
-  }
-
-  private void spread(int run, long[] words) {
+  void spread(int run, long[] words) {
     long start = startOf(run);
     Arrays.fill(words, 0);
-    for (int i = Memory.u16(start), end = Memory.u16(start + 2); i < end; i++) {
+    for (int i = Memory.u16(start), end = endOf(run); i < end; i++) {
       int slot = Memory.u16(posting(i));
       words[Slots.wordOf(slot)] |= 1L << slot;
     }
@@ -85,7 +87,7 @@ final class ListPostings extends BasePostings {
         to++;
       }
       int first = Memory.u16(startOf(run));
-      int length = Memory.u16(startOf(run) + 2) - first;
+      int length = endOf(run) - first;
       if (length > POSTINGS_WORTH_SEARCHING * (to - from)) {
         for (int i = from; i < to; i++) {
           out[i] = detail(indexOf(slots[i] & (Slots.RUN - 1), first, length));

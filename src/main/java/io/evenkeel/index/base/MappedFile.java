@@ -21,7 +21,7 @@ final class MappedFile {
   private static final int CHECKED_AT_ONCE = 4 << 20;
 
   /** Unmapping a large file takes many milliseconds, and its last holder may be a search. */
-  private static final ScheduledExecutorService CLOSER =
+  static final ScheduledExecutorService CLOSER =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("unmap").daemon().factory());
 

@@ -128,7 +128,7 @@ final class TermsWriter {
 
   private void sight(int slot, int[] tokens, int length, int units, Sightings sightings) {
     pairs = ArrayUtil.growNoCopy(pairs, length + 1);
-    long hintsPerUnit = ((long) Detail.HINTS << 32) / (units + 1);
+    long hintsPerUnit = Detail.hintsPerUnit(units);
     int pairCount = 0;
     int previous = -1;
     int previousHint = 0;

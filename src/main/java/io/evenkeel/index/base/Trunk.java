@@ -41,7 +41,8 @@ final class Trunk {
     List<LiveSegment> sources = seating.sources();
     for (int source = 0; source < sources.size(); source++) {
       if (2 * sources.get(source).liveCount() >= seating.size()
-          && sources.get(source).segment().terms(name) instanceof BaseTerms field
+          && sources.get(source).segment() instanceof Base base
+          && base.terms(name) instanceof BaseTerms field
           && field.isText()) {
         return of(seating, source, field);
       }

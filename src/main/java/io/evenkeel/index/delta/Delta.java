@@ -1,11 +1,12 @@
 package io.evenkeel.index.delta;
 
+import io.evenkeel.index.base.GrowingTerms;
+import io.evenkeel.index.base.Region;
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
-import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TokenBuffer;
 import io.evenkeel.schema.AnalysedListing;
@@ -22,9 +23,23 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRef;
 
-/** A segment that takes listings one at a time, up to one run of them. One thread adds. */
-public final class Delta {
-  private static final long MAX_BYTES = 40 << 20;
+/**
+ * A segment that takes listings one at a time. One thread adds. Its memory is freed once it is
+ * closed and each retained {@link #view} is released.
+ */
+public final class Delta implements AutoCloseable {
+  public static final int MAX_SLOTS = GrowingTerms.CAPACITY;
+
+  private static final long MAX_BYTES = 100 << 20;
+
+  /** Sorting and folding its terms takes up to this much of the heap for each, for a moment. */
+  private static final int BYTES_TO_FOLD_TERM = 128;
+
+  /** A server has several times its heap outside it, so a byte there weighs less. */
+  private static final int OFF_HEAP_DISCOUNT = 4;
+
+  /** A field's objects, with a view of them and their entries in maps. */
+  private static final int BYTES_PER_FIELD = 700;
 
   /** Its objects and maps, and those of a view. */
   private static final int BYTES_PER_DELTA = 1024;
@@ -41,24 +56,26 @@ public final class Delta {
   private final Map<String, GrowingNumbers> numbers = new HashMap<>();
   private final Map<String, GrowingChildren> children = new HashMap<>();
   private final Map<Role, Integer> rolePlaces = new HashMap<>();
-  private final Map<String, GrowingTerms.Room> rooms = new HashMap<>();
   private Role[] roles = {};
   private long[] rows = {};
   private int size;
 
-  /** About what its rooms take once their fields have come. */
-  private long promisedBytes;
-
-  private final Weight weight;
+  private final Commons commons;
 
   public Delta() {
-    this(new Weight());
+    this(new Commons());
   }
 
-  /** One that adds to the weight of the delta that it is within. */
-  Delta(Weight weight) {
-    this.weight = weight;
-    weight.add(0, BYTES_PER_DELTA);
+  /** One that is laid out for listings like those of a base. */
+  public Delta(Segment model) {
+    this();
+    commons.modelOn(model);
+  }
+
+  /** One for the nested objects of another. */
+  Delta(Commons commons) {
+    this.commons = commons;
+    commons.takeHeap(BYTES_PER_DELTA);
   }
 
   /** Puts a listing, which must not be a tombstone, in the next slot. */
@@ -66,7 +83,7 @@ public final class Delta {
     int slot = size++;
     int rowsBefore = rows.length;
     rows = ArrayUtil.grow(rows, ROW * size);
-    weight.add(0, 8L * (rows.length - rowsBefore));
+    commons.takeHeap(8L * (rows.length - rowsBefore));
     rows[ROW * slot + TIE_BREAK] = Hashes.tieBreak(listing.hash());
     rows[ROW * slot + SEQ_NO] = listing.seqNo();
     rows[ROW * slot + PRIMARY_TERM] = listing.term();
@@ -79,25 +96,27 @@ public final class Delta {
     for (AnalysedListing.Numbers field : values.numbers()) {
       numbers
           .computeIfAbsent(field.field(), _ -> new GrowingNumbers(field.points()))
-          .add(slot, field.values(), weight);
+          .add(slot, field.values(), commons);
     }
     values
         .children()
         .forEach(
             (path, objects) ->
                 children
-                    .computeIfAbsent(path, _ -> new GrowingChildren(weight))
+                    .computeIfAbsent(path, _ -> new GrowingChildren(commons))
                     .add(slot, group, listing, objects));
   }
 
   private void add(int slot, FieldTokens tokens) {
-    terms
-        .computeIfAbsent(
-            tokens.field(),
-            _ ->
-                new GrowingTerms(
-                    tokens.isText(), rooms.getOrDefault(tokens.field(), GrowingTerms.Room.NONE)))
-        .add(slot, tokens, weight);
+    GrowingTerms field = terms.get(tokens.field());
+    if (field == null) {
+      field = commons.newField(tokens);
+      terms.put(tokens.field(), field);
+      commons.takeHeap(BYTES_PER_FIELD);
+    }
+    int before = field.size();
+    field.add(slot, tokens);
+    commons.terms += field.size() - before;
   }
 
   private int placeOf(Role role) {
@@ -107,60 +126,54 @@ public final class Delta {
       rolePlaces.put(role, place);
       roles = ArrayUtil.grow(roles, place + 1);
       roles[place] = role;
-      weight.add(0, BYTES_PER_ROLE);
+      commons.takeHeap(BYTES_PER_ROLE);
     }
     return place;
-  }
-
-  /**
-   * An empty delta that takes as much room as this one at its first listing. Growing to that size
-   * would allocate four times as much, and keep the collector marking.
-   */
-  public Delta nextAsLarge() {
-    var next = new Delta();
-    terms.forEach((name, field) -> next.rooms.put(name, field.room()));
-    next.promisedBytes = weight.heapBytes();
-    return next;
-  }
-
-  /** Whether it holds, or is about to take, more room than its listings need. */
-  public boolean isRoomy() {
-    return !rooms.isEmpty();
   }
 
   public int size() {
     return size;
   }
 
-  /** How much of the heap it takes, with the room that it has yet to take or fill. */
-  public long heapBytes() {
-    return Math.max(promisedBytes, size == 0 ? 0 : weight.heapBytes());
+  /** The memory that it takes, in bytes of the heap. */
+  public long weight() {
+    return size == 0 ? 0 : commons.heapBytes() + commons.region.usedBytes() / OFF_HEAP_DISCOUNT;
   }
 
   /** Whether some slot has the id, whose hash is given. */
   public boolean hasId(BytesRef id, long hash) {
     GrowingTerms ids = terms.get(LuceneLayout.ID);
-    return ids != null && ids.has(id, hash);
+    return ids != null && ids.view(size).find(id, hash) != TermField.NO_TERM;
   }
 
   /** How full it is, from 0 up. At 1 it must take no more. */
   public double fullness() {
-    return Math.max((double) size / Slots.RUN, (double) weight.usedBytes() / MAX_BYTES);
+    long bytes = commons.region.usedBytes() + 2 * commons.heapBytes();
+    long most = Math.max(bytes, 2L * BYTES_TO_FOLD_TERM * commons.terms);
+    return Math.max((double) size / MAX_SLOTS, (double) most / MAX_BYTES);
+  }
+
+  /** The same as releasing one of its views that was not retained. */
+  @Override
+  public void close() {
+    commons.region.release();
   }
 
   /** The listings added so far. Any thread may read it while more are added. */
   public Segment view() {
     Map<String, TermField> termViews = HashMap.newHashMap(terms.size());
-    terms.forEach((name, field) -> termViews.put(name, field.view()));
+    terms.forEach((name, field) -> termViews.put(name, field.view(size)));
     Map<String, NumberField> numberViews = HashMap.newHashMap(numbers.size());
     numbers.forEach((name, field) -> numberViews.put(name, field.view()));
     List<Role> known = Arrays.asList(roles).subList(0, rolePlaces.size());
     Map<String, List<Children>> childViews = HashMap.newHashMap(children.size());
     children.forEach((path, objects) -> childViews.put(path, objects.view()));
-    return new View(size, heapBytes(), termViews, numberViews, childViews, known, rows);
+    return new View(
+        commons.region, size, weight(), termViews, numberViews, childViews, known, rows);
   }
 
   private static final class View extends Segment {
+    private final Region region;
     private final int size;
     private final long bytes;
     private final Map<String, TermField> terms;
@@ -170,6 +183,7 @@ public final class Delta {
     private final long[] rows;
 
     View(
+        Region region,
         int size,
         long bytes,
         Map<String, TermField> terms,
@@ -178,6 +192,7 @@ public final class Delta {
         List<Role> roles,
         long[] rows) {
       this.children = children;
+      this.region = region;
       this.size = size;
       this.bytes = bytes;
       this.terms = terms;
@@ -245,6 +260,16 @@ public final class Delta {
     @Override
     public long bytes() {
       return bytes;
+    }
+
+    @Override
+    public void retain() {
+      region.retain();
+    }
+
+    @Override
+    public void release() {
+      region.release();
     }
   }
 }

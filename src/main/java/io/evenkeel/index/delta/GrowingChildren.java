@@ -2,7 +2,6 @@ package io.evenkeel.index.delta;
 
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.Segment;
-import io.evenkeel.index.segment.Slots;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.store.Listing;
 import java.util.ArrayList;
@@ -13,20 +12,16 @@ import org.apache.lucene.util.ArrayUtil;
 
 /** The nested objects of a delta under one path, in deltas of their own. */
 final class GrowingChildren {
-  /** What an object takes besides its fields. */
-  private static final int BYTES_PER_CHILD = 48;
-
   private static final byte[] NO_SOURCE = {};
 
   private final List<Children> full = new ArrayList<>();
-  private final Weight weight;
+  private final Commons commons;
   private Delta open;
   private int[] parents = {};
 
-  /** Its objects add to that weight. */
-  GrowingChildren(Weight weight) {
-    this.weight = weight;
-    open = new Delta(weight);
+  GrowingChildren(Commons commons) {
+    this.commons = commons;
+    open = new Delta(commons);
   }
 
   /** Takes the objects of a slot that is above all earlier ones. */
@@ -34,15 +29,15 @@ final class GrowingChildren {
     // Each would otherwise have the whole source hashed for a stamp that nothing reads.
     Listing bare = listing.cutTo(_ -> NO_SOURCE);
     for (AnalysedListing child : children) {
-      if (open.size() == Slots.RUN) {
+      if (open.size() == Delta.MAX_SLOTS) {
         full.add(new View(open.view(), parents));
-        open = new Delta(weight);
+        open = new Delta(commons);
         parents = new int[0];
       }
       parents = ArrayUtil.grow(parents, open.size() + 1);
       parents[open.size()] = parent;
       open.add(group, bare, child);
-      weight.add(BYTES_PER_CHILD, 2 * Integer.BYTES);
+      commons.takeHeap(2 * Integer.BYTES);
     }
   }
 

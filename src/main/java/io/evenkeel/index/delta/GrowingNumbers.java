@@ -25,7 +25,7 @@ final class GrowingNumbers {
   }
 
   /** Takes the values of a slot that is above all earlier ones, and adds what they weigh. */
-  void add(int slot, long[] given, Weight weight) {
+  void add(int slot, long[] given, Commons commons) {
     int rank = holders.add(slot);
     int start = starts[rank];
     int end = start + given.length;
@@ -40,7 +40,7 @@ final class GrowingNumbers {
         Balls.locate(values[index], coordinates, 3 * index);
       }
     }
-    weight.add(given.length * (points ? 20L : 8L), heapBytes() - weighedBytes);
+    commons.takeHeap(heapBytes() - weighedBytes);
     weighedBytes = heapBytes();
   }
 

@@ -1,6 +1,5 @@
 package io.evenkeel.index.delta;
 
-import io.evenkeel.index.segment.Slots;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 
@@ -34,7 +33,7 @@ final class Holders {
 
   /** Takes a slot that is above all earlier ones, and returns its rank. */
   int add(int slot) {
-    int word = Slots.wordOf(slot);
+    int word = slot >>> 6;
     words = ArrayUtil.grow(words, word + 1);
     before = ArrayUtil.grow(before, word + 1);
     Arrays.fill(before, Math.ceilDiv(end, Long.SIZE), word + 1, count);
@@ -53,7 +52,7 @@ final class Holders {
   }
 
   boolean has(int slot) {
-    return slot < end && (words[Slots.wordOf(slot)] & (1L << slot)) != 0;
+    return slot < end && (words[slot >>> 6] & (1L << slot)) != 0;
   }
 
   /** How many holders are below the slot. */
@@ -61,7 +60,7 @@ final class Holders {
     if (slot >= end || count == end) {
       return Math.min(slot, count);
     }
-    int word = Slots.wordOf(slot);
+    int word = slot >>> 6;
     return before[word] + Long.bitCount(words[word] & ~(-1L << slot));
   }
 

@@ -154,7 +154,7 @@ final class FieldTerms extends Terms {
 
     @Override
     public int docFreq() {
-      return field.listings(number);
+      return Math.max(1, field.listings(number)); // A delta's paired terms may have none.
     }
 
     /** An underestimate, which Lucene uses only to guess costs. Weights come with the plan. */

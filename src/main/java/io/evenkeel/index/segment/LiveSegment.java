@@ -32,6 +32,13 @@ public final class LiveSegment {
     return new LiveSegment(later, live);
   }
 
+  /** The same without the slots below one. */
+  public LiveSegment from(int slot) {
+    Slots live = Slots.range(slot, segment.size());
+    live.setAnd(live, slots);
+    return new LiveSegment(segment, live);
+  }
+
   public LiveSegment without(IntArrayList killed) {
     if (killed.isEmpty()) {
       return this;

@@ -99,18 +99,23 @@ final class FoldJob {
    * @param now gives a source as it is now
    */
   LiveSegment finish(Function<Segment, LiveSegment> now) throws IOException {
-    Fold fold;
-    try {
-      fold = result.join();
-    } catch (CompletionException e) {
-      throw new IOException("a fold failed", e.getCause());
-    }
+    Fold fold = await();
     List<LiveSegment> later = sources.stream().map(source -> now.apply(source.segment())).toList();
     fold.base().loadSoon();
     Seating seating = fold.seating();
-    LISTINGS.inc(seating.size());
     return LiveSegment.of(fold.base())
         .without(slot -> !later.get(seating.source(slot)).isLive(seating.sourceSlot(slot)));
+  }
+
+  /** Waits for the new base, which the caller then holds. */
+  Fold await() throws IOException {
+    try {
+      Fold fold = result.join();
+      LISTINGS.inc(fold.base().size());
+      return fold;
+    } catch (CompletionException e) {
+      throw new IOException("a fold failed", e.getCause());
+    }
   }
 
   /** Stops it, and waits until it reads its sources no more. */

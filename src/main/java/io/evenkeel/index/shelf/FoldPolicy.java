@@ -15,18 +15,18 @@ import java.util.List;
  * and its own dead slots, come to one <em>ratio</em>th of it. The faster listings arrive, the lower
  * the ratio.
  *
- * @param deltaListings how many listings a delta takes before it is folded, unless they pour in
+ * @param deltaListings how many listings a delta takes at least before it is folded
  * @param calmRatio the ratio while few listings arrive
  */
 public record FoldPolicy(int deltaListings, double calmRatio) {
-  /** Every search reads these, so they are kept to a large base, a small one and the delta. */
+  /** Every search reads these, so they are kept to one base and the delta. */
   private static final FoldPolicy SERVED = new FoldPolicy(384, 24);
 
   /**
    * These are read only to cover for a neighbour. They are two thirds of a server's memory, which a
-   * lower ratio would let dead slots swell by more than a sixth.
+   * lower ratio would let dead slots swell by more than a ninth.
    */
-  private static final FoldPolicy STANDBY = new FoldPolicy(2048, 8);
+  private static final FoldPolicy STANDBY = new FoldPolicy(512, 12);
 
   /** In a bulk load, eight bases of a size make one of the next. */
   private static final double LEAST_RATIO = 1 / 7.0;
@@ -56,6 +56,14 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
   double ratio(double changesPerSecond) {
     double calmness = CALM_RATE / Math.max(CALM_RATE, changesPerSecond);
     return Math.max(LEAST_RATIO, calmRatio * calmness * calmness);
+  }
+
+  /** Whether a delta is to be folded: it stays open until the rule joins it with some base. */
+  boolean isDue(LiveSegment delta, List<LiveSegment> bases, double changesPerSecond) {
+    return delta.segment().size() >= deltaListings
+        && (bases.isEmpty()
+            || choose(List.of(delta), bases, ratio(changesPerSecond), Segment.MAX_SLOTS).size()
+                > 1);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.evenkeel.index.shelf;
 
 import com.carrotsearch.hppc.IntArrayList;
+import io.evenkeel.index.base.Base;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Segment;
@@ -14,6 +15,9 @@ import org.apache.lucene.util.BytesRef;
  * of deletes copies the set of live slots only once.
  */
 final class Held {
+  /** A base has none. */
+  final Backups backups = new Backups();
+
   private final IntArrayList killed = new IntArrayList();
   private LiveSegment live;
 
@@ -74,5 +78,21 @@ final class Held {
     int before = live().liveCount();
     live = live.without(test);
     return before - live.liveCount();
+  }
+
+  /** Lets go of the segment, and leaves its files. */
+  void close() {
+    backups.stop();
+    segment().release();
+  }
+
+  /** Deletes its files too. Searches that still hold it read on. */
+  void discard() {
+    if (segment() instanceof Base base) {
+      BaseFolder.discard(base);
+    } else {
+      close();
+      backups.delete();
+    }
   }
 }

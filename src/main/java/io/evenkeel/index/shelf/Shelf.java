@@ -42,7 +42,7 @@ public final class Shelf implements AutoCloseable {
   /** A delta is only ever in a fold of up to this size, which may run beside a large one. */
   private static final int MOST_IN_SMALL_FOLD = 40_000;
 
-  /** With this many sealed deltas on the heap, the next waits. */
+  /** With this many sealed deltas, the next waits. */
   private static final int MOST_SEALED = 2;
 
   private final BaseFolder folder;
@@ -96,15 +96,20 @@ public final class Shelf implements AutoCloseable {
     return all;
   }
 
-  /** The segments that have no file. */
-  public Stream<LiveSegment> deltas() {
-    return Stream.concat(sealedDeltas().stream(), Stream.of(open())).map(Held::live);
+  /** The listings that are in no file. */
+  public Stream<LiveSegment> unsaved() {
+    return deltas().map(held -> held.backups.unsaved(held.live()));
   }
 
-  /** Each base's live slots as a bitmap, by the name of its file. */
+  private Stream<Held> deltas() {
+    return Stream.concat(sealedDeltas().stream(), Stream.of(open()));
+  }
+
+  /** Each file's live slots as a bitmap, by its name. */
   public Map<String, long[]> liveSlots() {
     Map<String, long[]> bitmaps = new HashMap<>();
     bases().forEach((name, held) -> bitmaps.put(name, held.bitmap()));
+    deltas().forEach(held -> held.backups.describe(held.live(), bitmaps));
     return bitmaps;
   }
 
@@ -152,18 +157,30 @@ public final class Shelf implements AutoCloseable {
   /** Adds a listing whose id has no live slot. If folding is far behind, it waits for that. */
   public void add(int group, Listing listing, AnalysedListing values, long nowNanos)
       throws IOException {
-    if (delta.size() == 0 && delta.isRoomy() && room.isTooLarge()) {
-      begin(new Delta());
+    if (delta.size() == 0) {
+      remodel();
     }
     delta.add(group, listing, values);
     changesSinceRate++;
-    room.hold(sealedBytes + delta.heapBytes());
+    room.hold(sealedBytes + delta.weight());
     makeRoom();
     if (delta.fullness() >= 1 || room.isTooLarge()) {
       foldUntil(() -> !isBehind());
       seal(true, nowNanos);
       maintain(nowNanos);
       makeRoom();
+    }
+  }
+
+  /** Replaces the empty delta with one that is laid out as the largest base is. */
+  private void remodel() {
+    for (Held held : sealed) {
+      if (held.segment() instanceof Base largest) {
+        var modelled = new Delta(largest);
+        open.close();
+        begin(modelled);
+        return;
+      }
     }
   }
 
@@ -217,20 +234,31 @@ public final class Shelf implements AutoCloseable {
     for (FoldJob fold : done) {
       finish(fold);
     }
-    if ((delta.size() >= policy.deltaListings() || delta.isRoomy() || room.isTooLarge())
-        && changesPerSecond < POURING_RATE
-        && nowNanos - openSinceNanos >= LEAST_DELTA_NANOS
-        && sealedDeltas().isEmpty()) {
-      seal(false, nowNanos);
+    for (Held held : deltas().toList()) {
+      baseChanges += held.backups.finishIfDone() ? 1 : 0;
+    }
+
+    if (changesPerSecond < POURING_RATE) {
+      if (nowNanos - openSinceNanos >= LEAST_DELTA_NANOS && sealedDeltas().isEmpty() && isDue()) {
+        seal(false, nowNanos);
+      } else {
+        open.backups.startIfDue(open().live(), folder, wake);
+      }
     }
     return startFolds() || !done.isEmpty();
+  }
+
+  private boolean isDue() {
+    List<LiveSegment> bases = sealed.stream().map(Held::live).toList();
+    return room.isTooLarge()
+        || (folds.isEmpty() && policy.isDue(open().live(), bases, changesPerSecond));
   }
 
   private void seal(boolean full, long nowNanos) {
     pouring = full;
     sealed.add(open());
     openSinceNanos = nowNanos;
-    begin(delta.fullness() >= 1 ? delta.nextAsLarge() : new Delta());
+    begin(new Delta());
   }
 
   private void begin(Delta next) {
@@ -241,7 +269,7 @@ public final class Shelf implements AutoCloseable {
 
   private void weighDeltas() {
     sealedBytes = sealedDeltas().stream().mapToLong(held -> held.segment().bytes()).sum();
-    room.hold(sealedBytes + delta.heapBytes());
+    room.hold(sealedBytes + delta.weight());
   }
 
   private List<Held> sealedDeltas() {
@@ -301,14 +329,12 @@ public final class Shelf implements AutoCloseable {
     sealed.remove(live);
     weighDeltas();
     baseChanges++;
-    if (live.segment() instanceof Base base) {
-      BaseFolder.discard(base);
-    }
+    live.discard();
   }
 
   /** Whether no fold is running. */
   public boolean isSettled() {
-    return folds.isEmpty();
+    return folds.isEmpty() && deltas().noneMatch(held -> held.backups.isRunning());
   }
 
   /** Leaves the files. What is only in a delta is indexed again after the next start. */
@@ -316,7 +342,8 @@ public final class Shelf implements AutoCloseable {
   public void close() {
     folds.forEach(FoldJob::abandon);
     folds.clear();
-    sealed.forEach(live -> live.segment().release());
+    sealed.forEach(Held::close);
+    open.close();
     sealed.clear();
     room.hold(0);
   }

@@ -56,10 +56,12 @@ final class NestedHitsWriter {
     for (NestedHits each : lists) {
       SearchRequest list = each.list();
       List<Found> objects = under(holder, each.levels());
-      var search =
+      List<Hit> hits;
+      try (var search =
           new ChildSearch(
-              listing.id(), objects.stream().map(found -> found.object().values()).toList());
-      List<Hit> hits = search.hits(list.plan());
+              listing.id(), objects.stream().map(found -> found.object().values()).toList())) {
+        hits = search.hits(list.plan());
+      }
       float best = (float) hits.stream().mapToDouble(Hit::score).max().orElse(Double.NaN);
       var all =
           new AggPartial.TopHits(list.plan().sort(), hits.size(), false, hits.size(), best, hits);
@@ -137,10 +139,11 @@ final class NestedHitsWriter {
     if (named.isEmpty()) {
       return List.of();
     }
-    var alone = new ChildSearch(listing.id(), List.of(found.object().values()));
-    return named.entrySet().stream()
-        .filter(query -> !alone.hits(Plan.of(query.getValue(), 0)).isEmpty())
-        .map(Map.Entry::getKey)
-        .toList();
+    try (var alone = new ChildSearch(listing.id(), List.of(found.object().values()))) {
+      return named.entrySet().stream()
+          .filter(query -> !alone.hits(Plan.of(query.getValue(), 0)).isEmpty())
+          .map(Map.Entry::getKey)
+          .toList();
+    }
   }
 }

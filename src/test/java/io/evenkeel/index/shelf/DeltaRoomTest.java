@@ -73,7 +73,7 @@ class DeltaRoomTest {
 
     add(shelf, 1);
 
-    assertThat(shelf.deltas().mapToInt(LiveSegment::liveCount).sum())
+    assertThat(shelf.unsaved().mapToInt(LiveSegment::liveCount).sum())
         .as("a delta that had outgrown the room would have been folded")
         .isOne();
     assertThat(deltaBytes()).isLessThan(ROOM_BYTES);
@@ -97,6 +97,6 @@ class DeltaRoomTest {
   }
 
   private long deltaBytes() {
-    return shelves.stream().flatMap(Shelf::deltas).mapToLong(live -> live.segment().bytes()).sum();
+    return shelves.stream().flatMap(Shelf::unsaved).mapToLong(live -> live.segment().bytes()).sum();
   }
 }

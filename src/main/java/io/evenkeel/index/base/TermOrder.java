@@ -1,8 +1,10 @@
-package io.evenkeel.index.delta;
+package io.evenkeel.index.base;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * A growing dictionary's terms in byte order. Only folding and the queries that walk the terms need
@@ -12,23 +14,31 @@ final class TermOrder {
   private static final int NUMBER_BITS = 28;
   private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
 
-  private int[] sorted = {};
+  private static final int TOUCHED_AT_ONCE = 128;
 
-  /** The numbers of the dictionary's terms, in byte order. */
-  synchronized int[] of(Dictionary terms) {
-    if (terms.size() < sorted.length) {
-      return Arrays.stream(sorted).filter(number -> number < terms.size()).toArray();
-    } else if (terms.size() > sorted.length) {
-      sorted = merge(terms, sorted, sortFrom(terms, sorted.length));
+  private final AtomicReference<int[]> longest = new AtomicReference<>(new int[0]);
+
+  /**
+   * The numbers of the terms, in byte order. Threads may do the same work twice, so that no search
+   * waits for a fold.
+   */
+  int[] of(DeltaTerms terms) {
+    int[] known = longest.get();
+    if (terms.size() < known.length) {
+      return Arrays.stream(known).filter(number -> number < terms.size()).toArray();
+    } else if (terms.size() == known.length) {
+      return known;
     }
+    int[] sorted = merge(terms, known, sortFrom(terms, known.length));
+    longest.accumulateAndGet(sorted, (a, b) -> a.length < b.length ? b : a);
     return sorted;
   }
 
   /** Sorts by four bytes at a time, packed in longs, so that it seldom reads a term twice. */
-  private static int[] sortFrom(Dictionary terms, int first) {
+  private static int[] sortFrom(DeltaTerms terms, int first) {
     long[] keys = new long[terms.size() - first];
     Arrays.setAll(keys, i -> first + i);
-    var term = new BytesRef();
+    var term = new BytesRefBuilder();
     // Each stretch that is still to be sorted is its start, its end and the bytes that it shares.
     IntArrayList stretches = IntArrayList.from(0, keys.length, 0);
     while (!stretches.isEmpty()) {
@@ -36,6 +46,9 @@ final class TermOrder {
       int to = stretches.removeLast();
       int from = stretches.removeLast();
       for (int i = from; i < to; i++) {
+        if ((i - from) % TOUCHED_AT_ONCE == 0) {
+          touch(terms, keys, i, Math.min(to, i + TOUCHED_AT_ONCE));
+        }
         int number = (int) keys[i] & NUMBER_MASK;
         keys[i] = key(terms.term(number, term), shared) << NUMBER_BITS | number;
       }
@@ -55,6 +68,14 @@ final class TermOrder {
     return numbers;
   }
 
+  private static void touch(DeltaTerms terms, long[] keys, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += terms.touchTerm((int) keys[i] & NUMBER_MASK);
+    }
+    Fetch.keep(sum);
+  }
+
   /** Four bytes of a term, padded with zeros, and then how many of them and the next it has. */
   private static long key(BytesRef term, int from) {
     long key = 0;
@@ -64,20 +85,20 @@ final class TermOrder {
     return key << 3 | Math.min(term.length - from, Integer.BYTES + 1);
   }
 
-  private static int[] merge(Dictionary terms, int[] older, int[] newer) {
+  private static int[] merge(DeltaTerms terms, int[] older, int[] newer) {
     if (older.length == 0) {
       return newer;
     }
     int[] merged = new int[older.length + newer.length];
-    var a = new BytesRef();
-    var b = new BytesRef();
+    var a = new BytesRefBuilder();
+    var b = new BytesRefBuilder();
     int taken = 0;
     for (int i = 0; i < newer.length; i++) {
       terms.term(newer[i], a);
       int low = taken;
       for (int high = older.length; low < high; ) {
         int middle = (low + high) >>> 1;
-        if (terms.term(older[middle], b).compareTo(a) < 0) {
+        if (terms.term(older[middle], b).compareTo(a.get()) < 0) {
           low = middle + 1;
         } else {
           high = middle;

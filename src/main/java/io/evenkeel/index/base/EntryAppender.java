@@ -1,0 +1,151 @@
+package io.evenkeel.index.base;
+
+import io.evenkeel.index.segment.Slots;
+import java.lang.invoke.VarHandle;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * Adds postings to {@linkplain Entry entries} in a {@link Region}, while other threads read them.
+ *
+ * <p>A new posting's slot is above all that any reader can see, so a reader may meet it or not. It
+ * is written before whatever leads to it. An entry has room for a power of two of postings. A full
+ * one is copied, and stays as it was.
+ */
+final class EntryAppender {
+  private static final int FIRST_ROOM = 4;
+  private static final int STARTS = Slots.runsOf(GrowingTerms.CAPACITY) + 1;
+  private static final int WORDS = Entry.words(GrowingTerms.CAPACITY);
+  private static final int MARKS = Long.BYTES * WORDS;
+  private static final int DETAILS = MARKS + Integer.BYTES * WORDS;
+
+  private EntryAppender() {}
+
+  /** Makes an entry without postings, and returns its place. */
+  static long create(Region region, int key, BytesRef term) {
+    long place = region.take(Entry.TERM + term.length + 1L + listBytes(FIRST_ROOM), Long.BYTES);
+    long entry = region.start() + place;
+    Memory.put32(entry + Entry.NUMBER, key);
+    Memory.put16(entry + Entry.TERM_LENGTH, term.length);
+    Memory.put8(entry + Entry.STARTS, STARTS);
+    for (int i = 0; i < term.length; i++) {
+      Memory.put8(entry + Entry.TERM + i, term.bytes[term.offset + i]);
+    }
+    return place;
+  }
+
+  private static long listBytes(int postings) {
+    return 2L * STARTS + (long) Entry.POSTING_BYTES * postings;
+  }
+
+  private static boolean isBitmap(long entry) {
+    return Memory.u8(entry + Entry.STARTS) == 0;
+  }
+
+  /** Brings in where the next posting will go. Its result means nothing. */
+  static int touchEnd(long entry) {
+    long count = Memory.i32(entry + Entry.COUNT);
+    long body = Entry.body(entry);
+    long isBitmap = (Memory.u8(entry + Entry.STARTS) - 1L) >> 63;
+    long inBitmap = Entry.aligned(body) + DETAILS + 2 * count;
+    return Memory.u8((inBitmap & isBitmap) | ((body + listBytes((int) count)) & ~isBitmap));
+  }
+
+  static boolean isFull(long entry) {
+    int count = Memory.i32(entry + Entry.COUNT);
+    return ((count & (count - 1)) | (count - FIRST_ROOM) >>> 31) == 0;
+  }
+
+  /** Copies a full entry of a delta of that many slots, and returns the place of the copy. */
+  static long enlarge(Region region, long place, int slots) {
+    long old = region.start() + place;
+    int count = Memory.i32(old + Entry.COUNT);
+    long header = Entry.body(old) - old;
+    boolean bitmap = isBitmap(old) || Entry.takesBitmap(count + count / 2, slots);
+    long copy =
+        region.take(
+            header + (bitmap ? 64 + DETAILS + 4L * count : listBytes(2 * count)), Long.BYTES);
+
+    old = region.start() + place;
+    long entry = region.start() + copy;
+    if (!bitmap) {
+      Region.copy(old, entry, header + listBytes(count));
+    } else if (isBitmap(old)) {
+      Region.copy(old, entry, header);
+      Region.copy(Entry.aligned(old + header), Entry.aligned(entry + header), DETAILS + 2L * count);
+    } else {
+      Region.copy(old, entry, header);
+      Memory.put8(entry + Entry.STARTS, 0);
+      spread(old, Entry.aligned(entry + header));
+    }
+    return copy;
+  }
+
+  /** Writes a list's postings as a bitmap. Each of their words gets the whole list's peak. */
+  private static void spread(long list, long words) {
+    long start = Entry.body(list);
+    long postings = start + 2L * STARTS;
+    int peak = Memory.u8(list + Entry.PEAK);
+    for (long runs = Memory.i64(list + Entry.RUNS); runs != 0; runs &= runs - 1, start += 2) {
+      for (int i = Memory.u16(start); i < Memory.u16(start + 2); i++) {
+        long posting = postings + (long) Entry.POSTING_BYTES * i;
+        int bits = Memory.u16(posting) | Memory.u8(posting + 2) << 16;
+        int slot = Slots.lowest(runs) << Slots.RUN_SHIFT | (bits & (Slots.RUN - 1));
+        addToBitmap(words, i, slot, bits >>> Slots.RUN_SHIFT, peak);
+      }
+    }
+  }
+
+  /** Adds a posting to an entry that has room for it. */
+  static void add(long entry, int slot, int detail, int peak) {
+    int count = Memory.i32(entry + Entry.COUNT);
+    long runs = Memory.i64(entry + Entry.RUNS) | 1L << (slot >>> Slots.RUN_SHIFT);
+    long body = Entry.body(entry);
+    if (isBitmap(entry)) {
+      addToBitmap(Entry.aligned(body), count, slot, detail, peak);
+    } else {
+      int bits = detail << Slots.RUN_SHIFT | (slot & (Slots.RUN - 1));
+      Memory.put16(body + listBytes(count), bits);
+      Memory.put8(body + listBytes(count) + 2, bits >>> 16);
+      VarHandle.storeStoreFence();
+      Memory.put16(body + 2L * Long.bitCount(runs), count + 1);
+    }
+    VarHandle.storeStoreFence();
+    Memory.put32(entry + Entry.COUNT, count + 1);
+    Memory.put64(entry + Entry.RUNS, runs);
+    Memory.put8(entry + Entry.PEAK, Math.max(peak, Memory.u8(entry + Entry.PEAK)));
+  }
+
+  private static void addToBitmap(long words, int index, int slot, int detail, int peak) {
+    long word = words + 8L * (slot >>> 6);
+    long mark = words + MARKS + 4L * (slot >>> 6);
+    long earlier = Memory.i64(word);
+    int before = index - Long.bitCount(earlier);
+    Memory.put16(words + DETAILS + 2L * index, detail);
+    Memory.put32(mark, before << Byte.SIZE | Math.max(peak, Memory.i32(mark) & 0xFF));
+    Memory.put64(word, earlier | 1L << slot);
+  }
+
+  /** How many of an entry's postings are below a slot. Any thread may ask. */
+  static int countBelow(long entry, int slot) {
+    long body = Entry.body(entry);
+    if (isBitmap(entry)) {
+      long words = Entry.aligned(body);
+      int count = Long.bitCount(Memory.i64(words + 8L * (slot >>> 6)) & ~(-1L << slot));
+      for (int word = 0; word < slot >>> 6; word++) {
+        count += Long.bitCount(Memory.i64(words + 8L * word));
+      }
+      return count;
+    }
+
+    long runs = Memory.i64(entry + Entry.RUNS);
+    VarHandle.loadLoadFence();
+    int run = slot >>> Slots.RUN_SHIFT;
+    int first = Memory.u16(body + 2L * Long.bitCount(runs & ~(-1L << run)));
+    int end = Memory.u16(body + 2L * Long.bitCount(runs & ~(-2L << run)));
+    VarHandle.loadLoadFence();
+    while (end > first && Memory.u16(body + listBytes(end - 1)) % Slots.RUN >= slot % Slots.RUN) {
+      end--;
+    }
+    return end;
+  }
+}

@@ -1,0 +1,130 @@
+package io.evenkeel.index.base;
+
+import java.lang.invoke.VarHandle;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * The cells and places of a delta's field, as in {@link Contents.Terms}. Terms are numbered in
+ * order of arrival. A cell is filled once, and after that only follows its entry to a copy, so
+ * readers need no lock.
+ */
+final class GrowingDictionary {
+  private static final long PLACE = 0xFFFF_FFFFL;
+
+  private final Region region;
+  private final Region.Array places;
+
+  /** For each cell, the half of its term's hash that the cell lacks. */
+  private long lowHashes;
+
+  private long cells;
+  private int cellCount;
+  private int size;
+  private long termBytes;
+
+  GrowingDictionary(Region region) {
+    this.region = region;
+    places = region.new Array();
+  }
+
+  int size() {
+    return size;
+  }
+
+  long termBytes() {
+    return termBytes;
+  }
+
+  long cells() {
+    return cells;
+  }
+
+  int cellCount() {
+    return cellCount;
+  }
+
+  long places() {
+    return places.place();
+  }
+
+  /** Makes room for that many more terms, which may move the others to new cells. */
+  void reserve(int more) {
+    places.reserve(4L * (size + more));
+    if (3L * (size + more) < 2L * cellCount) {
+      return;
+    }
+
+    long oldCells = cells;
+    long oldHashes = lowHashes;
+    int oldCount = cellCount;
+    cellCount = 4 * size + 2 * more + 1;
+    cells = region.take(8L * (cellCount + 1), Long.BYTES);
+    lowHashes = region.take(4L * cellCount, Integer.BYTES);
+    for (int old = 0; old < oldCount; old++) {
+      long cell = Memory.i64(region.start() + oldCells + 8L * old);
+      if (cell != 0) {
+        int lowHash = Memory.i32(region.start() + oldHashes + 4L * old);
+        int at = BaseTerms.firstCell(lowHash, cellCount);
+        while (cell(at) != 0) {
+          at = next(at);
+        }
+        fill(at, cell, lowHash);
+      }
+    }
+  }
+
+  private long cell(int at) {
+    return Memory.i64(region.start() + cells + 8L * at);
+  }
+
+  private int next(int at) {
+    return at + 1 == cellCount ? 0 : at + 1;
+  }
+
+  private void fill(int at, long cell, int lowHash) {
+    Memory.put64(region.start() + cells + 8L * at, cell);
+    Memory.put32(region.start() + lowHashes + 4L * at, lowHash);
+  }
+
+  /** Brings in a hash's first cell. Its result means nothing. */
+  int touchCell(long hash) {
+    return (int) cell(BaseTerms.firstCell(hash, cellCount));
+  }
+
+  /** The same for the entry in that cell. */
+  int touchEntry(long hash) {
+    long entry = region.start() + placeIn(BaseTerms.firstCell(hash, cellCount));
+    return Memory.u8(entry) + Memory.u8(entry + 32);
+  }
+
+  /** The cell of a term, which is added if it is new. There must be room. */
+  int cellOf(BytesRef term, long hash) {
+    int at = BaseTerms.firstCell(hash, cellCount);
+    for (long cell = cell(at); cell != 0; cell = cell(at)) {
+      if ((cell ^ hash) >>> 32 == 0 && Entry.spells(region.start() + (cell & PLACE), term)) {
+        return at;
+      }
+      at = next(at);
+    }
+
+    termBytes += term.length;
+    long place = EntryAppender.create(region, size, term);
+    Memory.put32(places.address() + 4L * size++, (int) place);
+    VarHandle.storeStoreFence();
+    fill(at, (hash & ~PLACE) | place, (int) hash);
+    return at;
+  }
+
+  /** The place of the entry in a cell. */
+  long placeIn(int at) {
+    return cell(at) & PLACE;
+  }
+
+  /** Has a cell follow its entry to a copy. */
+  void follow(int at, long place) {
+    VarHandle.storeStoreFence();
+    Memory.put64(region.start() + cells + 8L * at, (cell(at) & ~PLACE) | place);
+    int number = Memory.i32(region.start() + place + Entry.NUMBER);
+    Memory.put32(places.address() + 4L * number, (int) place);
+  }
+}
