@@ -8,10 +8,12 @@ import org.apache.lucene.util.BytesRef;
  * Adds postings to {@linkplain Entry entries} in a {@link Region}, while other threads read them.
  *
  * <p>A new posting's slot is above all that any reader can see, so a reader may meet it or not. It
- * is written before whatever leads to it. An entry has room for a power of two of postings. A full
- * one is copied, and stays as it was.
+ * is written before whatever leads to it. An entry starts a cache line, after a count of the postings that
+ * it has room for. A full one is copied, and stays as it was.
  */
 final class EntryAppender {
+  private static final int LINE = 64;
+  private static final int ROOM = -Long.BYTES;
   private static final int FIRST_ROOM = 4;
   private static final int STARTS = Slots.runsOf(GrowingTerms.CAPACITY) + 1;
   private static final int WORDS = Entry.words(GrowingTerms.CAPACITY);
@@ -22,7 +24,7 @@ final class EntryAppender {
 
   /** Makes an entry without postings, and returns its place. */
   static long create(Region region, int key, BytesRef term) {
-    long place = region.take(Entry.TERM + term.length + 1L + listBytes(FIRST_ROOM), Long.BYTES);
+    long place = take(region, Entry.TERM + term.length + 1L + listBytes(FIRST_ROOM), FIRST_ROOM);
     long entry = region.start() + place;
     Memory.put32(entry + Entry.NUMBER, key);
     Memory.put16(entry + Entry.TERM_LENGTH, term.length);
@@ -30,6 +32,12 @@ final class EntryAppender {
     for (int i = 0; i < term.length; i++) {
       Memory.put8(entry + Entry.TERM + i, term.bytes[term.offset + i]);
     }
+    return place;
+  }
+
+  private static long take(Region region, long bytes, int room) {
+    long place = region.take(bytes - ROOM, LINE) - ROOM;
+    Memory.put32(region.start() + place + ROOM, room);
     return place;
   }
 
@@ -41,18 +49,21 @@ final class EntryAppender {
     return Memory.u8(entry + Entry.STARTS) == 0;
   }
 
-  /** Brings in where the next posting will go. Its result means nothing. */
-  static int touchEnd(long entry) {
-    long count = Memory.i32(entry + Entry.COUNT);
+  /** Lists the lines that a posting will be written to, besides the header's, and returns the end. */
+  static int listLines(long entry, int slot, long[] lines, int from) {
+    int count = Memory.i32(entry + Entry.COUNT);
     long body = Entry.body(entry);
-    long isBitmap = (Memory.u8(entry + Entry.STARTS) - 1L) >> 63;
-    long inBitmap = Entry.aligned(body) + DETAILS + 2 * count;
-    return Memory.u8((inBitmap & isBitmap) | ((body + listBytes((int) count)) & ~isBitmap));
+    long words = Entry.aligned(body);
+    int isBitmap = (Memory.u8(entry + Entry.STARTS) - 1) >> 31;
+    long inBitmap = words + DETAILS + 2L * count;
+    lines[from] = (inBitmap & isBitmap) | ((body + listBytes(count)) & ~isBitmap);
+    lines[from + 1] = words + 8L * (slot >>> 6);
+    lines[from + 2] = words + MARKS + 4L * (slot >>> 6);
+    return from + 1 + (2 & isBitmap);
   }
 
   static boolean isFull(long entry) {
-    int count = Memory.i32(entry + Entry.COUNT);
-    return ((count & (count - 1)) | (count - FIRST_ROOM) >>> 31) == 0;
+    return Memory.i32(entry + Entry.COUNT) == Memory.i32(entry + ROOM);
   }
 
   /** Copies a full entry of a delta of that many slots, and returns the place of the copy. */
@@ -60,10 +71,13 @@ final class EntryAppender {
     long old = region.start() + place;
     int count = Memory.i32(old + Entry.COUNT);
     long header = Entry.body(old) - old;
-    boolean bitmap = isBitmap(old) || Entry.takesBitmap(count + count / 2, slots);
-    long copy =
-        region.take(
-            header + (bitmap ? 64 + DETAILS + 4L * count : listBytes(2 * count)), Long.BYTES);
+    // The fewer its postings, the less they say of those to come.
+    int room = (int) GrowingTerms.foresee(count, slots, count);
+    boolean bitmap = isBitmap(old) || Entry.takesBitmap(count, slots);
+    if (!bitmap && count <= Slots.WORDS) {
+      room = Math.min(room, Slots.WORDS + 1); // Then it is known whether it takes a bitmap.
+    }
+    long copy = take(region, header + (bitmap ? LINE + DETAILS + 2L * room : listBytes(room)), room);
 
     old = region.start() + place;
     long entry = region.start() + copy;

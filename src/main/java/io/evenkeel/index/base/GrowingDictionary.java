@@ -9,6 +9,7 @@ import org.apache.lucene.util.BytesRef;
  * readers need no lock.
  */
 final class GrowingDictionary {
+  static final int LIKELY_CELLS = 4;
   private static final long PLACE = 0xFFFF_FFFFL;
 
   private final Region region;
@@ -50,7 +51,7 @@ final class GrowingDictionary {
   /** Makes room for that many more terms, which may move the others to new cells. */
   void reserve(int more) {
     places.reserve(4L * (size + more));
-    if (3L * (size + more) < 2L * cellCount) {
+    if (2 * (size + more) < cellCount) {
       return;
     }
 
@@ -58,7 +59,7 @@ final class GrowingDictionary {
     long oldHashes = lowHashes;
     int oldCount = cellCount;
     cellCount = 4 * size + 2 * more + 1;
-    cells = region.take(8L * (cellCount + 1), Long.BYTES);
+    cells = region.take(8L * (cellCount + LIKELY_CELLS), Long.BYTES);
     lowHashes = region.take(4L * cellCount, Integer.BYTES);
     for (int old = 0; old < oldCount; old++) {
       long cell = Memory.i64(region.start() + oldCells + 8L * old);
@@ -86,15 +87,20 @@ final class GrowingDictionary {
     Memory.put32(region.start() + lowHashes + 4L * at, lowHash);
   }
 
-  /** Brings in a hash's first cell. Its result means nothing. */
-  int touchCell(long hash) {
-    return (int) cell(BaseTerms.firstCell(hash, cellCount));
+  /** The address of a hash's first cell. */
+  long firstCell(long hash) {
+    return region.start() + cells + 8L * BaseTerms.firstCell(hash, cellCount);
   }
 
-  /** The same for the entry in that cell. */
-  int touchEntry(long hash) {
-    long entry = region.start() + placeIn(BaseTerms.firstCell(hash, cellCount));
-    return Memory.u8(entry) + Memory.u8(entry + 32);
+  /** The address of a hash's entry if one of its first cells has it, or else the region's start. */
+  long likelyEntry(long hash, long firstCell) {
+    long place = 0;
+    for (int i = 0; i < LIKELY_CELLS; i++) {
+      long cell = Memory.i64(firstCell + 8L * i);
+      long isSame = (((cell ^ hash) >>> 32) - 1) >> 63;
+      place = (place & ~isSame) | (cell & PLACE & isSame);
+    }
+    return region.start() + place;
   }
 
   /** The cell of a term, which is added if it is new. There must be room. */

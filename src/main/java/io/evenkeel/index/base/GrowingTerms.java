@@ -45,6 +45,7 @@ public final class GrowingTerms {
     private int[] tokens = {};
     private char[] units = {};
     private int[] pairs = {};
+    private long[] lines = {};
 
     /** By pair. All are 0 between listings. */
     private int[] pairTallies = {};
@@ -59,12 +60,13 @@ public final class GrowingTerms {
       }
       tokens = ArrayUtil.growNoCopy(tokens, 2 * field.size() + 1);
       pairs = ArrayUtil.growNoCopy(pairs, Math.min(field.size(), paired * paired) + 1);
+      lines = ArrayUtil.growNoCopy(lines, 3 * Math.max(field.terms(), pairs.length));
       pairTallies = ArrayUtil.growNoCopy(pairTallies, paired * paired + 1);
     }
 
     public long heapBytes() {
       return 32L * indexes.length
-          + 2L * units.length
+          + 2L * units.length + 8L * lines.length
           + 4L * (tokens.length + pairs.length + pairTallies.length);
     }
   }
@@ -137,6 +139,15 @@ public final class GrowingTerms {
     }
   }
 
+  /**
+   * The room to make for something that has come to {@code used} in that many slots, but no more
+   * than so many times that. Most deltas are folded when they are about half full.
+   */
+  static long foresee(long used, int slots, int mostTimes) {
+    int horizon = slots < CAPACITY * 3 / 8 ? CAPACITY * 9 / 16 : CAPACITY * 9 / 8;
+    return Math.clamp(used * horizon / slots, used + used / 4 + 1, used * mostTimes + 1);
+  }
+
   /** Takes the terms of a slot that is above all earlier ones. */
   public void add(int slot, FieldTokens field) {
     view = null;
@@ -168,20 +179,22 @@ public final class GrowingTerms {
     }
   }
 
-  /** Finds each term's cell and number. It goes over them thrice, so that misses overlap. */
+  /** Finds each term's cell and number.  */
   private void number(FieldTokens field) {
     DistinctTerms given = buffer.given;
     given.read(field);
     int count = field.terms();
     dictionary.reserve(count);
-    int sum = 0;
+    long[] lines = buffer.lines;
     for (int i = 0; i < count; i++) {
-      sum += dictionary.touchCell(given.hash(i));
+      lines[i] = dictionary.firstCell(given.hash(i));
+      lines[count + i] = lines[i] + 8L * (GrowingDictionary.LIKELY_CELLS - 1);
     }
+    fetch(lines, 2 * count);
     for (int i = 0; i < count; i++) {
-      sum += dictionary.touchEntry(given.hash(i));
+      lines[i] = dictionary.likelyEntry(given.hash(i), lines[i]);
     }
-    Fetch.keep(sum);
+    fetch(lines, count);
 
     BytesRef term = buffer.term;
     term.bytes = field.spellings();
@@ -193,6 +206,15 @@ public final class GrowingTerms {
       buffer.numbers[i] = Memory.i32(region.start() + dictionary.placeIn(cell) + Entry.NUMBER);
     }
     term.bytes = BytesRef.EMPTY_BYTES;
+  }
+
+  /** See {@link Fetch}. */
+  private static void fetch(long[] addresses, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += Memory.u8(addresses[i]);
+    }
+    Fetch.keep(sum);
   }
 
   /** How many tokens share a position with the one before, and so add nothing to the length. */
@@ -253,11 +275,12 @@ public final class GrowingTerms {
 
   private void addTerms(int slot, int count) {
     int[] cells = buffer.cells;
-    int sum = 0;
+    int lines = 0;
     for (int i = 0; i < count; i++) {
-      sum += EntryAppender.touchEnd(region.start() + dictionary.placeIn(cells[i]));
+      long entry = region.start() + dictionary.placeIn(cells[i]);
+      lines = EntryAppender.listLines(entry, slot, buffer.lines, lines);
     }
-    Fetch.keep(sum);
+    fetch(buffer.lines, lines);
 
     for (int i = 0; i < count; i++) {
       long place = dictionary.placeIn(cells[i]);
@@ -271,11 +294,18 @@ public final class GrowingTerms {
 
   private void addPairs(int slot, int count) {
     int[] pairs = buffer.pairs;
-    int sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += Memory.u8(region.start() + Memory.u32(otherPlace(MOST_TERMS + pairs[i] - 1)));
+      buffer.lines[i] = region.start() + Memory.u32(otherPlace(MOST_TERMS + pairs[i] - 1));
     }
-    Fetch.keep(sum);
+    fetch(buffer.lines, count);
+    int lines = 0;
+    for (int i = 0; i < count; i++) {
+      long place = Memory.u32(otherPlace(MOST_TERMS + pairs[i] - 1));
+      if (place != 0) {
+        lines = EntryAppender.listLines(region.start() + place, slot, buffer.lines, lines);
+      }
+    }
+    fetch(buffer.lines, lines);
 
     for (int i = 0; i < count; i++) {
       addOther(MOST_TERMS + pairs[i] - 1, slot, buffer.pairTallies[pairs[i]]);

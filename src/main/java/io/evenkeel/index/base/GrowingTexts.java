@@ -43,7 +43,9 @@ final class GrowingTexts {
   }
 
   private void append(int slot, char[] given, int length) {
-    Region.copy(given, units.reserve(2L * (unitCount + length)) + 2L * unitCount, length);
+    long bytes = 2L * (unitCount + length);
+    long ample = GrowingTerms.foresee(bytes, slot + 1, Math.clamp(slot / 16, 2, 8));
+    Region.copy(given, units.reserve(bytes, ample) + 2L * unitCount, length);
     long ends = starts.reserve(4L * (slot + 2)) + Integer.BYTES;
     while (ended < slot) {
       Memory.put32(ends + 4L * ended++, unitCount);

@@ -114,8 +114,13 @@ public final class Region {
 
     /** Makes it that long at least, and returns its address. */
     long reserve(long needed) {
+      return reserve(needed, 2 * bytes);
+    }
+
+    /** The same, but if it has to grow then to {@code ample} at least. */
+    long reserve(long needed, long ample) {
       if (needed > bytes) {
-        long larger = Math.max(needed, 2 * bytes);
+        long larger = Math.max(needed, ample);
         long to = take(larger, 64);
         copy(start + place, start + to, bytes);
         place = to;
