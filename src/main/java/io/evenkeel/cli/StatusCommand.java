@@ -116,7 +116,9 @@ final class StatusCommand implements Runnable {
             "COVERED",
             "CPU/SEARCH",
             "STALLED",
-            "DISK FREE");
+            "DISK FREE",
+            "VECTORS",
+            "HUGE PAGES");
     for (JsonNode server : shown) {
       table.add(
           server.path("name").asText(),
@@ -130,7 +132,9 @@ final class StatusCommand implements Runnable {
           figure(server, "covered_per_s", "%.1f/s", 1),
           figure(server, "cpu_us_per_search", "%.0f µs", 1),
           figure(server, "stalled_share", "%.0f%%", 100),
-          figure(server, "disk_free_bytes", "%.1f GiB", 1.0 / (1 << 30)));
+          figure(server, "disk_free_bytes", "%.1f GiB", 1.0 / (1 << 30)),
+          figure(server, "vector_bits", "%.0f bits", 1),
+          figure(server, "huge_page_share", "%.0f%%", 100));
     }
     System.out.print("\n" + table);
     if (shown.size() < servers.size()) {

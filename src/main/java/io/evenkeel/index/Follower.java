@@ -3,6 +3,7 @@ package io.evenkeel.index;
 import com.carrotsearch.hppc.IntLongHashMap;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
@@ -108,17 +109,26 @@ final class Follower implements AutoCloseable {
     marks.put(entry.group(), mark.at(entry.point()));
   }
 
-  /** A move is indexed as an edit is, so that a server's own listings always lie together. */
+  /**
+   * A move takes a new slot as an edit does, so that a server's own listings always lie together.
+   */
   private void write(int group, Change change) throws IOException {
     Listing before = change.before();
     Listing after = change.after();
+    AnalysedListing moved = null;
     if (reconciling != null && reconciling.group() == group) {
       reconciling.skip(change.latest());
       index.remove(change.latest());
     } else if (before != null && !before.deleted()) {
-      index.remove(before);
+      if (change.isMove()) {
+        moved = Intake.take(index, before);
+      } else {
+        index.remove(before);
+      }
     }
-    if (after != null && !after.deleted()) {
+    if (moved != null) {
+      index.add(group, change.latest(), moved);
+    } else if (after != null && !after.deleted()) {
       try {
         Intake.add(index, analysis, group, after, change.analysis());
       } catch (Analysis.Unreadable _) {

@@ -5,6 +5,7 @@ import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Analyses listings and adds them to indexes. Each index has its own thread, so listings take turns
@@ -28,6 +29,15 @@ final class Intake {
   private static final Semaphore BYTES = new Semaphore(MOST_BYTES, true);
 
   private Intake() {}
+
+  /** Removes a listing, and returns what was indexed of it, unless that would need a turn. */
+  static @Nullable AnalysedListing take(LocalIndex index, Listing listing) {
+    if (listing.bytes() <= SMALL_BYTES) {
+      return index.take(listing);
+    }
+    index.remove(listing);
+    return null;
+  }
 
   /** Takes {@code shipped} as {@link Analysis#of} does. */
   static void add(LocalIndex index, Analysis analysis, int group, Listing listing, byte[] shipped)

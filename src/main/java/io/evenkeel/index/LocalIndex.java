@@ -1,6 +1,8 @@
 package io.evenkeel.index;
 
 import com.carrotsearch.hppc.LongHashSet;
+import io.evenkeel.index.base.SlotContents;
+import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
@@ -20,12 +22,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This server's copies of one index's listings: a shelf of those that it serves, and a few shelves
@@ -112,9 +116,28 @@ final class LocalIndex implements AutoCloseable {
   }
 
   void remove(String listingId, long hash) {
+    remove(listingId, hash, (_, _) -> {});
+  }
+
+  /** Removes every form of a listing, and returns what was indexed of this one, if it was. */
+  @Nullable AnalysedListing take(Listing listing) {
+    long stamp = Identity.stamp(listing);
+    List<@Nullable AnalysedListing> taken = new ArrayList<>(1);
+    remove(
+        listing.id(),
+        listing.hash(),
+        (segment, slot) -> {
+          if (segment.stamp(slot) == stamp) {
+            taken.add(SlotContents.of(segment, slot));
+          }
+        });
+    return taken.isEmpty() ? null : taken.getFirst();
+  }
+
+  private void remove(String listingId, long hash, ObjIntConsumer<Segment> each) {
     var bytes = new BytesRef(listingId);
-    servedChanges += served.remove(bytes, hash) ? 1 : 0;
-    standby.forEach(shelf -> shelf.remove(bytes, hash));
+    servedChanges += served.remove(bytes, hash, each) ? 1 : 0;
+    standby.forEach(shelf -> shelf.remove(bytes, hash, each));
     changed = true;
   }
 

@@ -1,7 +1,9 @@
 package io.evenkeel.schema;
 
 import io.evenkeel.wire.ByteReader;
+import io.evenkeel.wire.ByteWriter;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRef;
 
 /**
  * The terms that one listing has in one text or keyword field. Its arrays must not be changed.
@@ -30,6 +32,32 @@ public record FieldTokens(
     var tokens = new TokenCollector(field, Kind.OTHER_EXACT, value);
     tokens.add(new BytesRef(value), 1);
     return tokens.finish();
+  }
+
+  /**
+   * A field of some tokens as {@link #writeTokens} gives them, with each term's index for its
+   * number.
+   */
+  public static FieldTokens of(
+      String field, boolean text, int terms, byte[] spellings, IntsRef tokens) {
+    if (!text || terms == 0) {
+      return new FieldTokens(
+          field, text ? Kind.TEXT : Kind.OTHER_EXACT, terms, spellings, terms, new byte[0]);
+    }
+
+    var order = new ByteWriter(2 * tokens.length);
+    int size = 0;
+    for (int at = tokens.offset; at < tokens.offset + tokens.length; at++) {
+      int token = tokens.ints[at];
+      if (token < 0) {
+        order.writeUnsigned(GAP);
+        order.writeUnsigned(-1L - token);
+      } else {
+        order.writeUnsigned(token + 1L);
+        size++;
+      }
+    }
+    return new FieldTokens(field, Kind.TEXT, terms, spellings, size, order.toByteArray());
   }
 
   public boolean isText() {

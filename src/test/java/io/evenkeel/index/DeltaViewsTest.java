@@ -6,7 +6,6 @@ import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.MergedTerms;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.result.Partial;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
@@ -57,13 +56,10 @@ class DeltaViewsTest {
       List<LiveSegment> view, List<LiveSegment> base, RandomPlans plans) {
     for (int search = 0; search < 100; search++) {
       Plan plan = plans.plan();
-      assertThat(answer(view, plan)).as(plan::toString).isEqualTo(answer(base, plan));
+      assertThat(SmallIndex.comparableAnswer(view, plan))
+          .as(plan::toString)
+          .isEqualTo(SmallIndex.comparableAnswer(base, plan));
     }
-  }
-
-  private static List<?> answer(List<LiveSegment> segments, Plan plan) {
-    Partial answer = SmallIndex.search(segments, plan);
-    return List.of(answer.total(), answer.hits(), PlainScan.comparable(answer.aggs()));
   }
 
   private static List<String> counts(List<LiveSegment> segments, String field) {

@@ -79,4 +79,9 @@ public final class SmallIndex {
   public static Partial search(List<LiveSegment> segments, Plan plan) {
     return Kernel.search(ShownSegment.of(segments, ALL), plan);
   }
+
+  static List<?> comparableAnswer(List<LiveSegment> segments, Plan plan) {
+    Partial answer = search(segments, plan);
+    return List.of(answer.total(), answer.hits(), PlainScan.comparable(answer.aggs()));
+  }
 }

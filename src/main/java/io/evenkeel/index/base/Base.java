@@ -36,6 +36,7 @@ public final class Base extends Segment {
   private final Map<String, TermField> terms = new HashMap<>();
   private final Map<String, NumberField> numbers = new HashMap<>();
   private final Map<String, List<Children>> children = new HashMap<>();
+  private final Map<Integer, Long> newestGenerations = new HashMap<>();
   private final Map<Selection, Sight> sights = new ConcurrentHashMap<>();
   private final AtomicInteger holders = new AtomicInteger(1);
 
@@ -44,6 +45,8 @@ public final class Base extends Segment {
     long start = file.address();
     size = contents.size();
     roles = contents.roles();
+    roles.forEach(
+        role -> newestGenerations.merge(role.group(), role.owner().generation(), Math::max));
     idEntries =
         start
             + contents.terms().stream()
@@ -151,6 +154,11 @@ public final class Base extends Segment {
   }
 
   @Override
+  public long digest(int slot) {
+    return stamp(size + slot); // The digests follow the stamps.
+  }
+
+  @Override
   public int role(int slot) {
     return (int) row(slot, 3);
   }
@@ -176,7 +184,7 @@ public final class Base extends Segment {
     if (sights.size() >= SIGHTS_KEPT) {
       sights.clear();
     }
-    return sights.computeIfAbsent(selection, super::sight);
+    return sights.computeIfAbsent(selection.limitedTo(newestGenerations), super::sight);
   }
 
   @Override

@@ -8,8 +8,8 @@ import org.apache.lucene.util.BytesRef;
  * Adds postings to {@linkplain Entry entries} in a {@link Region}, while other threads read them.
  *
  * <p>A new posting's slot is above all that any reader can see, so a reader may meet it or not. It
- * is written before whatever leads to it. An entry starts a cache line, after a count of the postings that
- * it has room for. A full one is copied, and stays as it was.
+ * is written before whatever leads to it. An entry starts a cache line, after a count of the
+ * postings that it has room for. A full one is copied, and stays as it was.
  */
 final class EntryAppender {
   private static final int LINE = 64;
@@ -49,7 +49,9 @@ final class EntryAppender {
     return Memory.u8(entry + Entry.STARTS) == 0;
   }
 
-  /** Lists the lines that a posting will be written to, besides the header's, and returns the end. */
+  /**
+   * Lists the lines that a posting will be written to, besides the header's, and returns the end.
+   */
   static int listLines(long entry, int slot, long[] lines, int from) {
     int count = Memory.i32(entry + Entry.COUNT);
     long body = Entry.body(entry);
@@ -77,7 +79,8 @@ final class EntryAppender {
     if (!bitmap && count <= Slots.WORDS) {
       room = Math.min(room, Slots.WORDS + 1); // Then it is known whether it takes a bitmap.
     }
-    long copy = take(region, header + (bitmap ? LINE + DETAILS + 2L * room : listBytes(room)), room);
+    long copy =
+        take(region, header + (bitmap ? LINE + DETAILS + 2L * room : listBytes(room)), room);
 
     old = region.start() + place;
     long entry = region.start() + copy;

@@ -71,7 +71,7 @@ public record Fold(Base base, Seating seating) {
       idPlaces = name.equals(LuceneLayout.ID) ? writer.placesOfSoleKeywords() : idPlaces;
     }
     Map<Role, Integer> roles = new LinkedHashMap<>();
-    long[] rows = new long[5 * seating.size()];
+    long[] rows = new long[6 * seating.size()];
     for (int slot = 0; slot < seating.size(); slot++) {
       Segment from = seating.segment(slot);
       int at = seating.sourceSlot(slot);
@@ -81,6 +81,7 @@ public record Fold(Base base, Seating seating) {
       rows[4 * slot + 2] = from.primaryTerm(at);
       rows[4 * slot + 3] = (long) idPlaces[slot] << 32 | role;
       rows[4 * seating.size() + slot] = from.stamp(at);
+      rows[5 * seating.size() + slot] = from.digest(at);
       cancellation.check();
     }
     long rowsAt = out.section(MemorySegment.ofArray(rows));

@@ -66,7 +66,8 @@ public final class GrowingTerms {
 
     public long heapBytes() {
       return 32L * indexes.length
-          + 2L * units.length + 8L * lines.length
+          + 2L * units.length
+          + 8L * lines.length
           + 4L * (tokens.length + pairs.length + pairTallies.length);
     }
   }
@@ -179,7 +180,7 @@ public final class GrowingTerms {
     }
   }
 
-  /** Finds each term's cell and number.  */
+  /** Finds each term's cell and number. */
   private void number(FieldTokens field) {
     DistinctTerms given = buffer.given;
     given.read(field);
@@ -209,7 +210,7 @@ public final class GrowingTerms {
   }
 
   /** See {@link Fetch}. */
-  private static void fetch(long[] addresses, int count) {
+  static void fetch(long[] addresses, int count) {
     int sum = 0;
     for (int i = 0; i < count; i++) {
       sum += Memory.u8(addresses[i]);

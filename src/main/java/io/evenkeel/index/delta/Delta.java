@@ -50,7 +50,8 @@ public final class Delta implements AutoCloseable {
   private static final int STAMP = 2;
   private static final int ROLE = 3;
   private static final int PRIMARY_TERM = 4;
-  private static final int ROW = 5;
+  private static final int DIGEST = 5;
+  private static final int ROW = 6;
 
   private final Map<String, GrowingTerms> terms = new HashMap<>();
   private final Map<String, GrowingNumbers> numbers = new HashMap<>();
@@ -88,6 +89,7 @@ public final class Delta implements AutoCloseable {
     rows[ROW * slot + SEQ_NO] = listing.seqNo();
     rows[ROW * slot + PRIMARY_TERM] = listing.term();
     rows[ROW * slot + STAMP] = Identity.stamp(listing);
+    rows[ROW * slot + DIGEST] = Identity.digest(values);
     rows[ROW * slot + ROLE] = placeOf(new Role(group, listing.owner()));
     add(slot, FieldTokens.exact(LuceneLayout.ID, listing.id()));
     for (FieldTokens tokens : values.tokens()) {
@@ -255,6 +257,11 @@ public final class Delta implements AutoCloseable {
     @Override
     public long stamp(int slot) {
       return rows[ROW * slot + STAMP];
+    }
+
+    @Override
+    public long digest(int slot) {
+      return rows[ROW * slot + DIGEST];
     }
 
     @Override

@@ -54,6 +54,9 @@ public abstract class Segment {
   /** See {@link Identity#stamp}. */
   public abstract long stamp(int slot);
 
+  /** See {@link Identity#digest}. */
+  public abstract long digest(int slot);
+
   /** About how much memory it takes. */
   public abstract long bytes();
 

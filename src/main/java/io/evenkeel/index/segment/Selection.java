@@ -1,5 +1,6 @@
 package io.evenkeel.index.segment;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 
@@ -15,5 +16,22 @@ public record Selection(Map<Integer, Owners> groups) {
     Owners wanted = groups.get(role.group());
     int owner = wanted == null ? UNSEEN : role.owner().at(wanted.generation());
     return wanted != null && wanted.servers().contains(owner) ? owner : UNSEEN;
+  }
+
+  /**
+   * A selection that sees the same of some roles, and that stays equal as generations pass.
+   *
+   * @param newest the newest generation among the roles, for each group that has any
+   */
+  public Selection limitedTo(Map<Integer, Long> newest) {
+    Map<Integer, Owners> limited = new HashMap<>();
+    groups.forEach(
+        (group, owners) -> {
+          Long last = newest.get(group);
+          if (last != null) {
+            limited.put(group, new Owners(Math.min(last, owners.generation), owners.servers));
+          }
+        });
+    return new Selection(limited);
   }
 }

@@ -1,6 +1,7 @@
 package io.evenkeel.index.shelf;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntHashSet;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Postings;
@@ -8,17 +9,18 @@ import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.BytesRef;
 
 /**
- * A segment on a shelf. Slots that are killed wait in a list until somebody looks, so that a burst
+ * A segment on a shelf. Slots that are killed wait in a set until somebody looks, so that a burst
  * of deletes copies the set of live slots only once.
  */
 final class Held {
   /** A base has none. */
   final Backups backups = new Backups();
 
-  private final IntArrayList killed = new IntArrayList();
+  private final IntHashSet killed = new IntHashSet();
   private LiveSegment live;
 
   Held(LiveSegment live) {
@@ -30,8 +32,10 @@ final class Held {
   }
 
   LiveSegment live() {
-    live = live.without(killed);
-    killed.clear();
+    if (!killed.isEmpty()) {
+      live = live.without(new IntArrayList(killed));
+      killed.release();
+    }
     return live;
   }
 
@@ -50,8 +54,10 @@ final class Held {
     live = live.grownTo(later);
   }
 
-  /** Kills the slots of an id, whose hash is given, and counts those that were live till lately. */
-  int kill(BytesRef id, long hash, Postings.Buffer buffer) {
+  /**
+   * Kills the slots of an id, whose hash is given, and passes on and counts those that were live.
+   */
+  int kill(BytesRef id, long hash, Postings.Buffer buffer, ObjIntConsumer<Segment> each) {
     int number = segment().ids().find(id, hash);
     if (number == TermField.NO_TERM) {
       return 0;
@@ -64,8 +70,8 @@ final class Held {
         int word = Slots.lowest(words);
         for (long rest = buffer.words[word]; rest != 0; rest &= rest - 1) {
           int slot = (run << Slots.RUN_SHIFT) + (word << 6) + Slots.lowest(rest);
-          if (live.isLive(slot)) {
-            killed.add(slot);
+          if (live.isLive(slot) && killed.add(slot)) {
+            each.accept(segment(), slot);
           }
         }
       }

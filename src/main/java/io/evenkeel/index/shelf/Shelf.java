@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 
@@ -202,11 +203,14 @@ public final class Shelf implements AutoCloseable {
     return sealedDeltas().size() >= MOST_SEALED;
   }
 
-  /** Kills the slots of an id, whose hash is given. Returns whether there were any. */
-  public boolean remove(BytesRef id, long hash) {
-    int killed = delta.hasId(id, hash) ? open().kill(id, hash, buffer) : 0;
+  /**
+   * Kills the slots of an id, whose hash is given, and passes each on. Returns whether there were
+   * any.
+   */
+  public boolean remove(BytesRef id, long hash, ObjIntConsumer<Segment> each) {
+    int killed = delta.hasId(id, hash) ? open().kill(id, hash, buffer, each) : 0;
     for (Held held : sealed) {
-      killed += held.kill(id, hash, buffer);
+      killed += held.kill(id, hash, buffer, each);
     }
     changesSinceRate += killed;
     return killed > 0;

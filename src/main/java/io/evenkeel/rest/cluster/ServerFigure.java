@@ -26,6 +26,14 @@ record ServerFigure(
           own("stalled_share", "The part of the time that it was stopped", Vitals::stalledShare),
           own("heap_used_bytes", "Heap in use", vitals -> vitals.resources().heapUsedBytes()),
           own("heap_max_bytes", "The heap's limit", vitals -> vitals.resources().heapMaxBytes()),
+          own(
+              "vector_bits",
+              "The width of its vector instructions",
+              vitals -> vitals.resources().hardware().vectorBits()),
+          own(
+              "huge_page_share",
+              "The part of its memory in 2 MiB pages",
+              vitals -> vitals.resources().hardware().hugePageShare()),
           disk("disk_free_bytes", "Room on its disk", DiskSpace::freeBytes),
           disk("disk_size_bytes", "Its disk's size", DiskSpace::sizeBytes));
 
