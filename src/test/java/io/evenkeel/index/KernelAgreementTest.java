@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.PhraseIndex;
+import io.evenkeel.index.segment.Segment;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
@@ -12,16 +14,17 @@ import io.evenkeel.query.result.Partial;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
-import io.evenkeel.store.Owner;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.SloppyMath;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -138,15 +141,86 @@ class KernelAgreementTest {
     agree(schema, texts.size(), sources, queries, random);
   }
 
-  /** Most listings end in a base folded from bases, some in a small one, and some in a delta. */
-  private static void agree(
+  /** Each word is in thousands of listings, so the pairs that have no postings have lists. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void agreesOnPhrasesOfCommonWords(long seed) {
+    var random = new Random(seed);
+    Schema schema = Schema.parse(Schema.define(IRREGULAR.getBytes(UTF_8)));
+    // The first fifty words are rare, and among them are a stop word and synonyms.
+    Supplier<String> word =
+        () -> "w" + (random.nextInt(60) == 0 ? random.nextInt(50) : 50 + random.nextInt(120));
+    List<List<String>> texts = Sample.some(7_000, () -> Sample.some(60 + random.nextInt(80), word));
+    Supplier<Node> queries =
+        () -> {
+          int listing = random.nextInt(texts.size());
+          int from = random.nextInt(50);
+          var words =
+              IntStream.range(0, 2 + random.nextInt(3))
+                  .mapToObj(i -> new Node.Phrase.Word(texts.get(listing).get(from + i), i));
+          var phrase = new Node.Phrase("body", words.toList(), 0, 2, 90);
+          List<Node> oneRun = List.of(new Node.TermSet("_id", List.of("id" + listing)));
+          return switch (random.nextInt(6)) {
+            case 0 -> new Node.PhrasePrefix(phrase);
+            case 1 -> new Node.Bool(List.of(phrase), List.of(), oneRun, List.of(), 0);
+            default -> phrase;
+          };
+        };
+    IntFunction<byte[]> sources =
+        i -> ("{\"body\":\"" + String.join(" ", texts.get(i)) + "\"}").getBytes(UTF_8);
+
+    PhraseIndex index =
+        agree(schema, texts.size(), sources, queries, random).terms("body").phrases();
+
+    assertThat(index.isPaired(100)).isFalse();
+    assertThat(index.pairList(100, 119)).isNotNull();
+  }
+
+  /** Each circle's edge passes close to a point, anywhere on Earth and at any radius. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void agreesOnPointsAtTheEdgeOfACircle(long seed) {
+    var random = new Random(seed);
+    Schema schema = Schema.parse(IndexedServer.indexInfo(1, Sample.MAPPINGS).definition());
+    double[][] towns = {
+      {0, 0}, {40.7, -74}, {-40.7, 106}, {-17, 180}, {90, 0}, {-89.99, 5}, {70, 20}
+    };
+    Function<double[], double[]> near =
+        at -> {
+          double spread = 100 * Math.pow(1e-7, random.nextDouble());
+          return new double[] {
+            Math.clamp(at[0] + spread * random.nextGaussian(), -90, 90),
+            Math.IEEEremainder(at[1] + spread * random.nextGaussian(), 360)
+          };
+        };
+    List<double[]> points =
+        Sample.some(7_000, () -> near.apply(towns[random.nextInt(towns.length)]));
+    Supplier<Node> queries =
+        () -> {
+          double[] edge = points.get(random.nextInt(points.size()));
+          double[] at =
+              near.apply(random.nextInt(3) == 0 ? towns[random.nextInt(towns.length)] : edge);
+          double meters = SloppyMath.haversinMeters(at[0], at[1], edge[0], edge[1]);
+          double off = random.nextGaussian() * Math.pow(100, random.nextDouble());
+          return new Node.Distance("place", at[0], at[1], 1 + Math.abs(meters + off));
+        };
+    IntFunction<byte[]> sources =
+        i -> ("{\"place\":[" + points.get(i)[1] + "," + points.get(i)[0] + "]}").getBytes(UTF_8);
+    agree(schema, points.size(), sources, queries, random);
+  }
+
+  /**
+   * Most listings end in a base folded from bases, which it returns, some in a small one, and some
+   * in a delta.
+   */
+  private static Segment agree(
       Schema schema,
       int count,
       IntFunction<byte[]> sources,
       Supplier<Node> queries,
       Random random) {
     List<Listing> all =
-        IntStream.range(0, count).mapToObj(i -> listing(i, sources.apply(i))).toList();
+        IntStream.range(0, count).mapToObj(i -> SmallIndex.listing(i, sources.apply(i))).toList();
     int large = count * 9 / 10;
     List<LiveSegment> first = new ArrayList<>(SmallIndex.deltas(schema, all.subList(0, large / 2)));
     first = new ArrayList<>(SmallIndex.folded(first));
@@ -176,17 +250,13 @@ class KernelAgreementTest {
               lucene);
     }
     assertThat(found).as("searches with a match").isGreaterThan(150);
+    return searched.getFirst().segment();
   }
 
   private static List<LiveSegment> killEvery(int nth, List<LiveSegment> segments) {
     return segments.stream()
         .map(live -> live.without(slot -> live.segment().seqNo(slot) % nth == 0))
         .toList();
-  }
-
-  private static Listing listing(int number, byte[] source) {
-    String id = "id" + number;
-    return new Listing(1, Hashes.of(id), id, source, 1, false, number, 1, 1, Owner.of(0));
   }
 
   private static int compare(

@@ -1,7 +1,7 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.index.segment.Balls;
 import io.evenkeel.index.segment.Bins;
+import io.evenkeel.index.segment.Boxes;
 import io.evenkeel.index.segment.NumberField;
 import org.jspecify.annotations.Nullable;
 
@@ -11,23 +11,23 @@ final class BaseNumbers extends NumberField {
   private final long starts;
   private final long present;
   private final long values;
-  private final long coordinates;
+  private final boolean full;
   private final @Nullable Bins bins;
-  private final @Nullable Balls balls;
+  private final @Nullable Boxes boxes;
 
   BaseNumbers(Contents.Numbers field, long file, int slots) {
     several = field.starts() != 0;
     starts = file + field.starts();
     present = file + field.present();
     values = file + field.values();
-    coordinates = file + field.coordinates();
+    full = field.full();
     bins = field.bins() == null ? null : new BaseBins(field.bins(), file, values, slots);
-    balls = field.balls();
+    boxes = field.boxes();
   }
 
   @Override
   public boolean holdsPoints() {
-    return balls != null;
+    return boxes != null;
   }
 
   @Override
@@ -48,22 +48,11 @@ final class BaseNumbers extends NumberField {
   }
 
   @Override
-  protected float squaredChord(int index, float x, float y, float z) {
-    long at = coordinates + 12L * index;
-    return Balls.squared(Memory.f32(at) - x, Memory.f32(at + 4) - y, Memory.f32(at + 8) - z);
-  }
-
-  /** A slot without a point has coordinates far out in space. */
-  @Override
-  public void squaredChords(int[] slots, int count, float x, float y, float z, float[] out) {
-    if (several) {
-      super.squaredChords(slots, count, x, y, z, out);
-      return;
+  public boolean soleValues(int[] slots, int count, long[] out) {
+    for (int i = 0; full && i < count; i++) {
+      out[i] = value(slots[i]);
     }
-    Fetch.entries(coordinates, 3 * Float.BYTES, slots, 0, count);
-    for (int i = 0; i < count; i++) {
-      out[i] = squaredChord(slots[i], x, y, z);
-    }
+    return full;
   }
 
   @Override
@@ -72,7 +61,7 @@ final class BaseNumbers extends NumberField {
   }
 
   @Override
-  public @Nullable Balls balls() {
-    return balls;
+  public @Nullable Boxes boxes() {
+    return boxes;
   }
 }

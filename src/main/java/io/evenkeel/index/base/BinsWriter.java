@@ -10,14 +10,6 @@ import java.util.function.IntToDoubleFunction;
 
 /** Cuts a field's numbers into bins, and writes them. */
 final class BinsWriter {
-  /**
-   * The bins at each end halve in size this many times, so that the newest or best-paid few are
-   * found without reading many others.
-   */
-  private static final int HALVINGS = 6;
-
-  private static final int EVEN_BINS = Bins.MOST - 2 * HALVINGS;
-
   private BinsWriter() {}
 
   /**
@@ -75,11 +67,11 @@ final class BinsWriter {
     return new Cuts(lows, highs, below);
   }
 
+  /**
+   * Bins narrow towards each end, where most ranges start and where the newest or best-paid few are
+   * found without reading many others.
+   */
   private static double partBelow(int bin) {
-    if (bin > Bins.MOST / 2) {
-      return 1 - partBelow(Bins.MOST - bin);
-    }
-    double bins = bin > HALVINGS ? bin - HALVINGS : Math.scalb(1.0, bin - HALVINGS - 1);
-    return bin == 0 ? 0 : bins / EVEN_BINS;
+    return (1 - Math.cos(Math.PI * bin / Bins.MOST)) / 2;
   }
 }

@@ -1,6 +1,6 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.index.segment.Balls;
+import io.evenkeel.index.segment.Boxes;
 import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.TermField;
@@ -64,23 +64,27 @@ record Contents(
    * @param width if there are no starts, every slot has one keyword at most, and {@code units} has
    *     its number plus one in this many bytes
    */
-  record Texts(long starts, long units, int width) {}
+  record Texts(long starts, long units, int width, PairLists.Sections pairLists) {
+    Texts(long starts, long units, int width) {
+      this(starts, units, width, PairLists.Sections.NONE);
+    }
+  }
 
   /**
    * A number or place field.
    *
    * @param starts an int for each slot and one more: the index of its first value. Without them, a
    *     slot has one value at most, its index is the slot, and {@code present} is a bitmap
-   * @param coordinates three floats for each value
+   * @param full whether every slot has exactly one value
    */
   record Numbers(
       String name,
       long starts,
       long present,
       long values,
-      long coordinates,
+      boolean full,
       @Nullable Binning bins,
-      @Nullable Balls balls) {}
+      @Nullable Boxes boxes) {}
 
   /**
    * A field's bins, and its finer ones.

@@ -1,17 +1,13 @@
 package io.evenkeel.index.base;
 
 import com.carrotsearch.hppc.LongArrayList;
-import io.evenkeel.index.segment.Balls;
 import io.evenkeel.index.segment.NumberField;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.Optional;
 
 /** Writes one number or place field of a base. */
 final class NumbersWriter {
-  private static final float FAR_OUT = 9;
-
   private final String name;
   private final Cancellation cancellation;
   private final int slots;
@@ -49,17 +45,14 @@ final class NumbersWriter {
     }
     long[] present = new long[Entry.words(slots)];
     long[] indexed = several ? values.toArray() : new long[slots];
-    float[] coordinates = new float[points ? 3 * indexed.length : 0];
-    Arrays.fill(coordinates, FAR_OUT);
-    var balls = new BallMaker(slots);
+    var boxes = new BoxMaker(slots);
     for (int slot = 0; slot < slots; slot++) {
       for (int value = starts[slot]; value < starts[slot + 1]; value++) {
         int index = several ? value : slot;
         present[slot >>> 6] |= 1L << slot;
         indexed[index] = values.get(value);
         if (points) {
-          Balls.locate(indexed[index], coordinates, 3 * index);
-          balls.add(slot, coordinates, 3 * index);
+          boxes.add(slot, indexed[index]);
         }
       }
       cancellation.check();
@@ -70,10 +63,10 @@ final class NumbersWriter {
             several ? out.section(MemorySegment.ofArray(starts)) : 0,
             several ? 0 : out.section(MemorySegment.ofArray(present)),
             out.section(MemorySegment.ofArray(indexed)),
-            points ? out.section(MemorySegment.ofArray(coordinates)) : 0,
+            !several && values.size() == slots,
             points || several
                 ? null
                 : BinsWriter.write(values.toArray(), indexed, present, out, cancellation),
-            points ? balls.finish(present) : null));
+            points ? boxes.finish(present) : null));
   }
 }

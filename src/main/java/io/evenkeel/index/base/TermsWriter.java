@@ -42,9 +42,10 @@ final class TermsWriter {
     Contents.Texts texts;
     long entries;
     // A token is one sighting, and may also end a pair or be stacked.
-    try (var sightings = new Sightings(keys.size(), 2 * sums.tokens() + slots, out.spillPath())) {
+    try (var sightings = new Sightings(keys.size(), 2 * sums.tokens() + slots, out.spillPath());
+        var lists = new PairListsWriter(vocabulary, out, cancellation)) {
       boolean single = !text && sums.tokens() == sums.listings();
-      texts = single ? writeColumn(out, sightings) : writeUnits(out, sightings);
+      texts = single ? writeColumn(out, sightings) : writeUnits(out, sightings, lists);
       entries = writeEntries(out, sightings);
     }
     if (places[keys.present()] == 0) {
@@ -94,7 +95,8 @@ final class TermsWriter {
     return new Contents.Texts(0, out.section(MemorySegment.ofArray(column.array())), width);
   }
 
-  private Contents.Texts writeUnits(FileWriter out, Sightings sightings) throws IOException {
+  private Contents.Texts writeUnits(FileWriter out, Sightings sightings, PairListsWriter lists)
+      throws IOException {
     long section = out.section();
     int[] starts = new int[slots + 1];
     Trunk trunk = vocabulary.trunk();
@@ -116,6 +118,7 @@ final class TermsWriter {
           sightings.spillIfFull(cancellation);
         }
       }
+      lists.add(slot, units, start, end);
       starts[slot + 1] = starts[slot] + end - start;
       if (end >= UNITS_AT_ONCE || slot == slots - 1) {
         out.append(MemorySegment.ofArray(units).asSlice(0, 2L * end));
@@ -123,7 +126,8 @@ final class TermsWriter {
       }
       cancellation.check();
     }
-    return new Contents.Texts(out.section(MemorySegment.ofArray(starts)), section, 0);
+    return new Contents.Texts(
+        out.section(MemorySegment.ofArray(starts)), section, 0, lists.write(out));
   }
 
   private void sight(int slot, int[] tokens, int length, int units, Sightings sightings) {

@@ -161,13 +161,18 @@ final class Vocabulary {
     return listingsByRank.size();
   }
 
+  /** How many of the new base's listings have a term. */
+  int listings(int number) {
+    return listingsByRank.get(rankOfNumber[number]);
+  }
+
   MergedTerms.Sums sums() {
     return sums;
   }
 
   Contents.Dictionary write(FileWriter out) throws IOException {
     int[] listings = new int[size()];
-    Arrays.setAll(listings, number -> listingsByRank.get(rankOfNumber[number]));
+    Arrays.setAll(listings, this::listings);
     return new Contents.Dictionary(
         out.section(MemorySegment.ofArray(bytes.bytes()).asSlice(0, bytes.length())),
         out.section(MemorySegment.ofArray(starts.buffer).asSlice(0, 4L * starts.size())),

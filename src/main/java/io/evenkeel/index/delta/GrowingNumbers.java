@@ -1,6 +1,5 @@
 package io.evenkeel.index.delta;
 
-import io.evenkeel.index.segment.Balls;
 import io.evenkeel.index.segment.NumberField;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
@@ -17,7 +16,6 @@ final class GrowingNumbers {
   private int[] starts = {0};
 
   private long[] values = {};
-  private float[] coordinates = {};
   private long weighedBytes;
 
   GrowingNumbers(boolean points) {
@@ -34,22 +32,12 @@ final class GrowingNumbers {
     values = ArrayUtil.grow(values, end);
     System.arraycopy(given, 0, values, start, given.length);
     Arrays.sort(values, start, end);
-    if (points) {
-      coordinates = ArrayUtil.grow(coordinates, 3 * end);
-      for (int index = start; index < end; index++) {
-        Balls.locate(values[index], coordinates, 3 * index);
-      }
-    }
     commons.takeHeap(heapBytes() - weighedBytes);
     weighedBytes = heapBytes();
   }
 
   private long heapBytes() {
-    return BYTES_PER_FIELD
-        + holders.heapBytes()
-        + 4L * starts.length
-        + 8L * values.length
-        + 4L * coordinates.length;
+    return BYTES_PER_FIELD + holders.heapBytes() + 4L * starts.length + 8L * values.length;
   }
 
   NumberField view() {
@@ -60,14 +48,12 @@ final class GrowingNumbers {
     private final boolean points;
     private final int[] starts;
     private final long[] values;
-    private final float[] coordinates;
     private final Holders holders;
 
     View(GrowingNumbers field) {
       points = field.points;
       starts = field.starts;
       values = field.values;
-      coordinates = field.coordinates;
       holders = field.holders.copy();
     }
 
@@ -89,12 +75,6 @@ final class GrowingNumbers {
     @Override
     public long value(int index) {
       return values[index];
-    }
-
-    @Override
-    protected float squaredChord(int index, float x, float y, float z) {
-      int at = 3 * index;
-      return Balls.squared(coordinates[at] - x, coordinates[at + 1] - y, coordinates[at + 2] - z);
     }
   }
 }

@@ -1,63 +1,107 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.segment.Balls;
-import io.evenkeel.index.segment.Vectors;
+import static org.apache.lucene.geo.GeoEncodingUtils.encodeLatitude;
+import static org.apache.lucene.geo.GeoEncodingUtils.encodeLongitude;
+
+import io.evenkeel.index.segment.Boxes;
+import io.evenkeel.index.segment.ColumnVectors;
+import io.evenkeel.index.segment.NumberField;
+import io.evenkeel.index.segment.Slots;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.geo.GeoUtils;
 import org.apache.lucene.util.SloppyMath;
 
-/** A radius, in the space of {@link Balls}. Points too close to call go to Lucene's formula. */
+/**
+ * A radius. Boxes and points are measured 64 at a time in floats, by the haversine of their angle
+ * from its centre. Points too close to call go to Lucene's formula.
+ */
 public final class Circle {
-  /** About 13 metres, which is several times the error of the floats. */
-  private static final float DOUBT = 2e-6f;
+  // Doubt about the root of a haversine: 4 metres, and several times the error of the floats.
+  private static final double DOUBT = 3e-7;
+  private static final double RELATIVE_DOUBT = 4e-6;
 
-  final float x;
-  final float y;
-  final float z;
+  private final int north;
+  private final int east;
+  private final float cosine;
 
-  /** A point whose straight distance is below this is within. */
-  final float inner;
+  /** A point whose haversine is below this is within. */
+  private final float inner;
 
-  /** A point whose straight distance is above this is outside. */
-  final float outer;
+  /** A point whose haversine is not below this is outside. */
+  private final float outer;
 
   private final double latitude;
   private final double longitude;
   private final double meters;
+  private final long[] surely = new long[1];
   private double sortKey = Double.NaN;
 
   public Circle(double latitude, double longitude, double meters) {
     this.latitude = latitude;
     this.longitude = longitude;
     this.meters = meters;
-    float[] centre = new float[3];
-    Balls.locate(latitude, longitude, centre, 0);
-    x = centre[0];
-    y = centre[1];
-    z = centre[2];
-    double angle = Math.min(Math.PI, meters / GeoUtils.EARTH_MEAN_RADIUS_METERS);
-    float chord = (float) (2 * Math.sin(angle / 2));
-    inner = Math.max(0, chord - DOUBT);
-    outer = chord + DOUBT;
+    north = encodeLatitude(latitude) >> 1;
+    east = encodeLongitude(longitude);
+    cosine = (float) Math.cos(Math.toRadians(latitude));
+    double root = Math.sin(Math.min(Math.PI, meters / GeoUtils.EARTH_MEAN_RADIUS_METERS) / 2);
+    double doubt = DOUBT + RELATIVE_DOUBT * root;
+    inner = (float) (Math.max(0, root - doubt) * (root - doubt));
+    outer = (float) ((root + doubt) * (root + doubt));
   }
 
-  /** A bit for each of the 64 balls from {@code at} that may have a point within. */
-  long touched(float[] balls, int at) {
-    return Vectors.nearer(balls, at, x, y, z, outer, 1);
+  /** A bit for each of the 64 boxes from {@code at} that may have a point within. */
+  long touched(int[] boxes, int at) {
+    return ColumnVectors.nearer(boxes, at, north, east, cosine, -1, outer, outer, surely);
   }
 
   /** A bit for each of them that is wholly within. */
-  long surrounded(float[] balls, int at) {
-    return Vectors.nearer(balls, at, x, y, z, inner, -1);
+  long surrounded(int[] boxes, int at) {
+    return ColumnVectors.nearer(boxes, at, north, east, cosine, 1, inner, inner, surely);
+  }
+
+  /**
+   * A bit for each of up to 64 encoded points that is within.
+   *
+   * @param angles room for a block of boxes
+   */
+  long within(long[] points, int from, int count, int[] angles) {
+    for (int i = 0; i < count; i++) {
+      angles[i] = Boxes.north(points[from + i]);
+      angles[i + Slots.WORDS] = Boxes.east(points[from + i]);
+    }
+    long within =
+        ColumnVectors.nearer(angles, 0, north, east, cosine, 0, outer, inner, surely)
+            & (-1L >>> -count);
+    for (long doubtful = within & ~surely[0]; doubtful != 0; doubtful &= doubtful - 1) {
+      within ^= contains(points[from + Slots.lowest(doubtful)]) ? 0 : Long.lowestOneBit(doubtful);
+    }
+    return within;
+  }
+
+  /** Lets a field that has no boxes rule out what it can by the circle's own box. */
+  void near(NumberField field, Slots in, Slots out) {
+    double angle = meters / GeoUtils.EARTH_MEAN_RADIUS_METERS + 4 * DOUBT;
+    double up = Math.toDegrees(angle);
+    // It reaches asin(sin(angle) / cosine) each way, and below a half an arcsine adds under 5%.
+    double across = 2 * angle < cosine ? 1.05 * up / cosine : Double.NaN;
+    boolean round = Double.isNaN(across);
+    field.near(
+        encodeLatitude(Math.max(-90, latitude - up)),
+        encodeLatitude(Math.min(90, latitude + up)),
+        round ? Integer.MIN_VALUE : east - encodeLongitude(across),
+        round ? Integer.MAX_VALUE : east + encodeLongitude(across),
+        in,
+        out);
   }
 
   /** Lucene's own test. */
-  boolean contains(long point) {
+  private boolean contains(long point) {
     if (Double.isNaN(sortKey)) {
       sortKey = GeoUtils.distanceQuerySortKey(meters);
     }
-    double north = GeoEncodingUtils.decodeLatitude((int) (point >> 32));
-    double east = GeoEncodingUtils.decodeLongitude((int) point);
-    return SloppyMath.haversinSortKey(north, east, latitude, longitude) <= sortKey;
+    double pointLatitude = GeoEncodingUtils.decodeLatitude((int) (point >> 32));
+    double pointLongitude = GeoEncodingUtils.decodeLongitude((int) point);
+    return SloppyMath.haversinSortKey(pointLatitude, pointLongitude, latitude, longitude)
+        <= sortKey;
   }
 }

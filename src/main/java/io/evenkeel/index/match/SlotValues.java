@@ -5,8 +5,8 @@ import java.util.Arrays;
 
 /** An int for each of some slots, which a clause notes as it matches and reads when it scores. */
 final class SlotValues {
-  private final IntArrayList slots = new IntArrayList(0);
-  private final IntArrayList values = new IntArrayList(0);
+  final IntArrayList slots = new IntArrayList(0);
+  final IntArrayList values = new IntArrayList(0);
 
   /** The slots must come in order. */
   void add(int[] moreSlots, int[] theirValues, int count) {

@@ -5,7 +5,7 @@ package io.evenkeel.index.segment;
  * filter and sort by. The fine ones are a byte for each slot, to count by.
  */
 public abstract class Bins {
-  public static final int MOST = 64;
+  public static final int MOST = 128;
 
   /** This is also the fine bin of a slot that has no value. */
   public static final int MOST_FINE = 255;

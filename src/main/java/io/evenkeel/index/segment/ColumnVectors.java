@@ -3,10 +3,12 @@ package io.evenkeel.index.segment;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
+import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -22,7 +24,82 @@ public final class ColumnVectors {
   /** Lengths of arrays of counts are multiples of this. */
   public static final int COUNTS_AT_ONCE = INTS.length();
 
+  private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
+  private static final int QUARTER_TURN = 1 << 30;
+  private static final float RADIANS = (float) (Math.PI / 2 / QUARTER_TURN);
+  private static final int RIGHT_ANGLE = Float.floatToRawIntBits((float) (Math.PI / 2));
+
+  /**
+   * The series of sin(x) / x in x squared, from its far end. It is a float's worth to 90 degrees.
+   */
+  private static final float[] SINE = {
+    -1f / 39_916_800, 1f / 362_880, -1f / 5_040, 1f / 120, -1f / 6, 1
+  };
+
   private ColumnVectors() {}
+
+  /**
+   * A bit for each of a block of {@link Boxes} whose angle from a place has a haversine below a
+   * limit. The bits for a second limit go in {@code second[0]}.
+   *
+   * @param cosine of the place's latitude
+   * @param side -1 for no more than any of a box's points has, 1 for no less, and 0 for its middle
+   */
+  public static long nearer(
+      int[] boxes,
+      int at,
+      int north,
+      int east,
+      float cosine,
+      int side,
+      float limit,
+      float secondLimit,
+      long[] second) {
+    long found = 0;
+    long secondFound = 0;
+    for (int i = 0; i < Slots.WORDS; i += FLOATS.length()) {
+      var norths = IntVector.fromArray(INTS, boxes, at + i);
+      var easts = IntVector.fromArray(INTS, boxes, at + Slots.WORDS + i);
+      var height =
+          norths
+              .and(Boxes.REACH_MASK)
+              .lanewise(LSHL, Boxes.REACH_SHIFT)
+              .add(Boxes.LEAST_REACH)
+              .reinterpretAsFloats()
+              .mul((float) side);
+      var width =
+          easts
+              .and(Boxes.REACH_MASK)
+              .lanewise(LSHL, Boxes.REACH_SHIFT)
+              .add(Boxes.LEAST_REACH)
+              .reinterpretAsFloats()
+              .mul((float) side);
+      // Half of each difference, and the angle from the pole. Their bits are quicker to clamp.
+      var up = ((FloatVector) norths.sub(north).convert(I2F, 0)).abs().add(height).mul(RADIANS / 2);
+      var across =
+          ((FloatVector) easts.sub(east).convert(I2F, 0)).abs().add(width).mul(RADIANS / 2);
+      var down = height.sub(norths.abs().sub(QUARTER_TURN).convert(I2F, 0)).mul(RADIANS);
+      up = up.reinterpretAsInts().max(0).min(RIGHT_ANGLE).reinterpretAsFloats();
+      across = across.reinterpretAsInts().max(0).min(RIGHT_ANGLE).reinterpretAsFloats();
+      down = down.reinterpretAsInts().max(0).min(RIGHT_ANGLE).reinterpretAsFloats();
+      var upSine = FloatVector.broadcast(FLOATS, SINE[0]);
+      var acrossSine = upSine;
+      var downSine = upSine;
+      for (int term = 1; term < 6; term++) {
+        upSine = upSine.mul(up.mul(up)).add(SINE[term]);
+        acrossSine = acrossSine.mul(across.mul(across)).add(SINE[term]);
+        downSine = downSine.mul(down.mul(down)).add(SINE[term]);
+      }
+      upSine = upSine.mul(up);
+      acrossSine = acrossSine.mul(across);
+      var haversine =
+          downSine.mul(down).mul(cosine).mul(acrossSine.mul(acrossSine)).add(upSine.mul(upSine));
+      found |= haversine.lt(limit).toLong() << i;
+      secondFound |= haversine.lt(secondLimit).toLong() << i;
+    }
+    second[0] = secondFound;
+    return found;
+  }
 
   /**
    * Counts the slots of a set that have each of the eight values from {@code first}.

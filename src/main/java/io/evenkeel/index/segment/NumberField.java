@@ -15,18 +15,17 @@ public abstract class NumberField {
 
   public abstract long value(int index);
 
-  /** The square of the straight distance from a point to a place, on a sphere of radius 1. */
-  protected abstract float squaredChord(int index, float x, float y, float z);
+  /** If it knows that every slot has exactly one value, it writes those of some, and says so. */
+  public boolean soleValues(int[] slots, int count, long[] out) {
+    return false;
+  }
 
-  /** Writes that for each slot's nearest point. A slot without one is farther than any. */
-  public void squaredChords(int[] slots, int count, float x, float y, float z, float[] out) {
-    for (int i = 0; i < count; i++) {
-      float nearest = Float.MAX_VALUE;
-      for (int index = start(slots[i]), end = end(slots[i]); index < end; index++) {
-        nearest = Math.min(nearest, squaredChord(index, x, y, z));
-      }
-      out[i] = nearest;
-    }
+  /**
+   * Sets {@code out} to the slots of {@code in} that have a point in a box, and perhaps others. The
+   * sides are encoded as points are. If west is above east, the box crosses the date line.
+   */
+  public void near(int south, int north, int west, int east, Slots in, Slots out) {
+    out.set(in);
   }
 
   /** Only a base has bins, and only where no listing has several numbers. */
@@ -34,8 +33,8 @@ public abstract class NumberField {
     return null;
   }
 
-  /** Only a base has balls, and only for points. */
-  public @Nullable Balls balls() {
+  /** Only a base has boxes, and only for points. */
+  public @Nullable Boxes boxes() {
     return null;
   }
 }

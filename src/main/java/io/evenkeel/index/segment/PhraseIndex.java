@@ -1,5 +1,6 @@
 package io.evenkeel.index.segment;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,15 @@ public interface PhraseIndex {
     void count(int[] slots, int count, float[] frequencies, int[] norms);
   }
 
+  /** Every place where one term follows another. */
+  interface PairList {
+    /** It has no more places than this, and takes time in proportion. */
+    int size();
+
+    /** Adds those of some slots that have the pair, in order, and how often each has it. */
+    void find(Slots among, IntArrayList slots, IntArrayList frequencies);
+  }
+
   /** The slots with stacked terms, or null if there are none. */
   @Nullable Postings stacked(Postings.Buffer buffer);
 
@@ -31,6 +41,11 @@ public interface PhraseIndex {
 
   /** The slots in which one paired term follows another, or null if there are none. */
   @Nullable Postings pair(int first, int second, Postings.Buffer buffer);
+
+  /** For terms that are not both paired. It is null unless both are in thousands of listings. */
+  default @Nullable PairList pairList(int first, int second) {
+    return null;
+  }
 
   /**
    * Prepares to count a phrase.
