@@ -175,4 +175,12 @@ Three batches of 70, 150 and 40 seeds broke no promise. We also broke the produc
 | A move changes the owner for every generation at once | No |
 
 So these runs have been seen to fail for promises 2, 4 and 5, and not yet for 1 and 3. Servers seldom differ for long enough for a search to meet it.
-b9ac831c gave a third of them a slow index, but then a seed no longer replayed, in six tries of six, so it was taken back. Something on the path of a lagging index is not seeded, and has yet to be found.
+So a third of them now have a slow index, and searches of everything are more frequent. The four misses have not been shown to be caught since.
+
+With slow indexes a seed at first no longer replayed. We suspected the waking of threads, wrongly. Comparing traces found three orders that no seed had chosen:
+
+| Order | Came from | Now |
+|---|---|---|
+| The words that an edit loses, and so the one that it waits for | A counter in HPPC, which the whole process shares | The simulator sets it after each event |
+| The indexes that a server wakes | `Map.copyOf`, which differs between processes | A plain hash map |
+| The ids that a bulk's updates settle | Identity hashes | Their order in the bulk |

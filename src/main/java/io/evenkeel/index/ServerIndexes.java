@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -352,13 +353,13 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     Map<Edition, Feed> all = new HashMap<>(before);
     wanted.forEach(edition -> all.computeIfAbsent(edition, this::begin));
     Map<Long, Feed> wasSearched = searched;
-    feeds = Map.copyOf(all);
+    // The JDK's immutable maps have another order in each process, so no seed would replay.
+    feeds = Collections.unmodifiableMap(all);
     searched =
         wanted.stream()
             .filter(edition -> edition.equals(NO_INDEX) || edition.isSearched(map))
             .collect(
-                Collectors.toUnmodifiableMap(
-                    Edition::indexId, edition -> requireNonNull(all.get(edition))));
+                Collectors.toMap(Edition::indexId, edition -> requireNonNull(all.get(edition))));
     searched.values().forEach(feed -> feed.everSearched = true);
     before.forEach(
         (edition, feed) -> {
@@ -401,7 +402,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     if (!closed) {
       Map<Edition, Feed> rest = new HashMap<>(feeds);
       Feed feed = requireNonNull(rest.remove(edition));
-      feeds = Map.copyOf(rest);
+      feeds = Collections.unmodifiableMap(rest);
       retiring.remove(edition);
       discards.values().removeIf(CompletableFuture::isDone);
       discards.put(edition, after(feed.started, () -> discard(edition, feed)));

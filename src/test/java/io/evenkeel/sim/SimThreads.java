@@ -26,6 +26,7 @@ public final class SimThreads implements Threads, Platform.Simulated {
   private final SimNode node;
   private final SequencedSet<SimThread> woken = new LinkedHashSet<>();
   private boolean stalled;
+  private long lagNanos;
 
   SimThreads(SimNode node) {
     this.node = node;
@@ -39,6 +40,11 @@ public final class SimThreads implements Threads, Platform.Simulated {
   /** Holds up the threads that belong to no pool, which on a server are the search index's. */
   public void stall(boolean stall) {
     stalled = stall;
+  }
+
+  /** Makes those threads wake up to that much later each time. */
+  public void lag(Duration longest) {
+    lagNanos = longest.toNanos();
   }
 
   /** Lets a dead node's threads run once more, to free its files and memory after the run. */
@@ -61,7 +67,8 @@ public final class SimThreads implements Threads, Platform.Simulated {
   private void wake(SimThread thread, boolean mayStall) {
     woken.add(thread);
     long most = random().nextInt(WAKES_PER_SLOW_ONE) == 0 ? SLOW_WAKE_NANOS : USUAL_WAKE_NANOS;
-    schedule(Duration.ofNanos(random().nextLong(most)), () -> proceed(thread, mayStall));
+    long nanos = random().nextLong(most + (mayStall ? lagNanos : 0));
+    schedule(Duration.ofNanos(nanos), () -> proceed(thread, mayStall));
   }
 
   private void proceed(SimThread thread, boolean mayStall) {

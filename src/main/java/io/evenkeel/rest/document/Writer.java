@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -281,7 +282,9 @@ final class Writer {
     boolean grows = first.stream().anyMatch(job -> job.newFields() != null);
     boolean meant = first.stream().allMatch(this::mapNewFields);
     Set<Job> unsure =
-        updates.stream().filter(Job::restsOnUnsettledRead).collect(Collectors.toSet());
+        updates.stream()
+            .filter(Job::restsOnUnsettledRead)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     Map<Boolean, List<Job>> byNoop =
         unsure.stream().collect(Collectors.partitioningBy(Job::isNoop));
     unsure.forEach(Job::reopen);

@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.http.SimHttp.Call;
 import io.evenkeel.map.Command;
+import io.evenkeel.sim.HashOrder;
 import io.evenkeel.sim.cluster.Attempt.Kind;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,7 @@ final class ApiRun extends SeededRun {
 
   ApiRun(long seed, Consumer<String> trace) {
     super(seed, trace, WholeNodes::new);
+    HashOrder.follow(world);
   }
 
   @Override
@@ -116,7 +118,7 @@ final class ApiRun extends SeededRun {
     repeat(pick(60, 150, 500), this::race);
     repeat(pick(50, 200), () -> readers.get(index, cluster.any(index.contested)));
     repeat(pick(50, 200), () -> readers.searchContested(index));
-    repeat(1_000, () -> readers.searchAll(index));
+    repeat(pick(200, 600), () -> readers.searchAll(index));
     repeat(pick(400, 1_500), this::skew);
     repeat(
         100,

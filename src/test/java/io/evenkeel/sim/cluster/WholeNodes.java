@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
@@ -30,6 +31,9 @@ import org.apache.lucene.util.IOUtils;
 final class WholeNodes implements AutoCloseable {
   private static final Instant START = Instant.parse("2026-01-01T00:00:00Z");
   private static final Path MEMORY = Path.of("/dev/shm");
+
+  /** Otherwise servers would differ on a write or a move too briefly for a search to meet it. */
+  private static final Duration SLOW_INDEX = Duration.ofMillis(300);
 
   private final InstantSource time;
   private final Path root;
@@ -58,6 +62,9 @@ final class WholeNodes implements AutoCloseable {
     SimNode node = process.node;
     if (node.random().nextInt(5) == 0) {
       folders.remove(process);
+    }
+    if (node.random().nextInt(3) == 0) {
+      node.threads().lag(SLOW_INDEX);
     }
     var store = new RecordStore(process.disk.mount(node), "simulated");
     var host =
