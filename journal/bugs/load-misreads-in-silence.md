@@ -13,6 +13,7 @@ Found by trying ed300521 on files of the kinds that job feeds have. The tests ar
 | A guessed type refused rows | Places were judged by shape, and objects by majority | Coordinates are checked, and a mixed field is left unindexed |
 | One id matched its neighbours | `payload` began like `pay`, so it was a `double` | No `double` for an id, or past 2^53 |
 | `08:00-16:00` became a zone | Any `-HH:MM` was an offset | After a space and a time without seconds, or west of every inhabited zone, it is text |
+| `06:00:00-11:00` and `T08:00-12:00` still became zones | Each is a valid time with an offset, so no one value can tell | The field is text, with a note, unless another of its values can only have a zone. RFC 3339, midnight and what would be a shift of over 16 hours raise no doubt |
 | `search` missed listings | It read the first index's plain fields | It reads all indexes, sub-fields and nested objects |
 
 Turning quoting off for tabs was rejected, since spreadsheets and pandas quote their TSV. So was loading every list of a reply, which would make

@@ -243,6 +243,13 @@ final class FieldPlan {
           .notNumber()
           .ifPresent(value -> notes.add(" is not a number, because of " + value + "."));
       field.notDate().ifPresent(value -> notes.add(" is not a date, because of " + value + "."));
+      field
+          .shiftHours()
+          .ifPresent(
+              value ->
+                  notes.add(
+                      " is text, because %s may end in a shift's hours. If that is a time zone, pass --type %s=date."
+                          .formatted(value, path)));
     }
     return notes;
   }

@@ -68,6 +68,7 @@ final class FieldSurvey {
   private final Fit pointNumbers = new Fit();
   private final Fit commaNumbers = new Fit();
   private final Set<DateOrder> onlyInOrder = EnumSet.noneOf(DateOrder.class);
+  private final ShiftHours shiftHours = new ShiftHours();
   private @Nullable Example ambiguousDate;
   private @Nullable Example ambiguousNumber;
   private @Nullable Example commaNumber;
@@ -141,7 +142,7 @@ final class FieldSurvey {
     dates.add(
         isShort
             && (stillLikely(dates) || IN_EITHER_ORDER.matcher(text).lookingAt())
-            && (respelled ? addDate(example) || isSerial(example) : isIsoDate(value)),
+            && (respelled ? addDate(example) || isSerial(example) : addIsoDate(value, example)),
         example);
     if (value.isNumber()) {
       addNumber(value.decimalValue(), value.decimalValue(), example);
@@ -164,7 +165,8 @@ final class FieldSurvey {
     if (values == 0) {
       return placeholder == null ? null : SHORT_TEXT;
     }
-    if (serials && dates.all()) {
+    boolean dated = dates.all() && shiftHours().isEmpty();
+    if (serials && dated) {
       return "date";
     }
     boolean point = mark(given) == DecimalMark.POINT;
@@ -176,8 +178,8 @@ final class FieldSurvey {
       return namedLikeMoney || hasFractions(given) ? "double" : "long";
     }
     boolean truths = booleans.all() && booleanSpelled;
-    if (truths || dates.all() || points.all()) {
-      return truths ? "boolean" : dates.all() ? "date" : "geo_point";
+    if (truths || dated || points.all()) {
+      return truths ? "boolean" : dated ? "date" : "geo_point";
     }
     if (digitsAreCodes && (!spaces || namedLikeCode) && longValues == 0) {
       return "keyword";
@@ -272,6 +274,11 @@ final class FieldSurvey {
     return Optional.ofNullable(2 * dates.count > values ? dates.misfit : null);
   }
 
+  /** The value that kept a field of dates from being typed so, since its zone may be an hour. */
+  Optional<Example> shiftHours() {
+    return shiftHours.ambiguous().filter(_ -> dates.all());
+  }
+
   /** The first number that could be a date, if the field's name suggests one. */
   Optional<Example> numericDate() {
     return Optional.ofNullable(numericDate);
@@ -296,17 +303,19 @@ final class FieldSurvey {
     return values < 100 || 2 * fit.count > values;
   }
 
-  private static boolean isIsoDate(JsonNode value) {
-    return value.asText().equals(DateOrder.DMY.toIso(value.asText()));
+  private boolean addIsoDate(JsonNode value, Example example) {
+    return value.asText().equals(DateOrder.DMY.toIso(value.asText())) && addDate(example);
   }
 
   private boolean addDate(Example value) {
     String dayFirst = DateOrder.DMY.toIso(value.text());
     String monthFirst =
         value.text().equals(dayFirst) ? dayFirst : DateOrder.MDY.toIso(value.text());
-    if (dayFirst == null && monthFirst == null) {
+    String either = dayFirst == null ? monthFirst : dayFirst;
+    if (either == null) {
       return false;
     }
+    shiftHours.add(value, either);
     if (dayFirst == null || monthFirst == null) {
       onlyInOrder.add(dayFirst == null ? DateOrder.MDY : DateOrder.DMY);
       decidingDates++;

@@ -88,6 +88,10 @@ class InferenceTest {
         "2026-03-15 22:00-06:00",
         "March 15, 2026 08:00 -11:30",
         "2026-03-15T08:00-16:00",
+        "2026-03-15T08:00-12:00",
+        "2026-03-15T22:00-06:00",
+        "2026-03-15 06:00:00-11:00",
+        "15.03.2026 22:00:00-06:00",
         "2026-03-15 08:00:00-12:00",
         "2026-03-15 08:00:00-16:00"
       })
@@ -96,6 +100,20 @@ class InferenceTest {
 
     assertThat(sample.types()).containsExactly(entry("shift", "text+keyword"));
     assertThat(sample.rows()).containsExactly("1: {'shift':'" + shift + "'}");
+  }
+
+  @Test
+  void whatMayBeHoursHasAZoneOnlyIfAnotherValueOrTheUserSaysSo() throws IOException {
+    String shift = "a,2026-03-15 06:00:00-11:00\n";
+    String file = "title,closes\n" + shift + "b,2026-03-16\nc,2026-03-17 07:00:00-05:00\n";
+
+    var unsettled = Sample.read(folder, file);
+    assertThat(unsettled.types()).containsEntry("closes", "text+keyword");
+    assertThat(unsettled.shown())
+        .contains("'2026-03-15 06:00:00-11:00' on line 2", "--type closes=date");
+    assertThat(Sample.read(folder, file + "d,2026-03-18 09:12:47-11:00\n").types())
+        .containsEntry("closes", "date");
+    assertThat(asDates(shift).getFirst()).contains("2026-03-15T06:00:00-11:00");
   }
 
   @Test
