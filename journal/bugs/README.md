@@ -220,7 +220,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Health is green with a word above 1.3x after a lost server is replaced](green-after-loss-above-limit.md) | Fixed |
 | [A recount left out the words of nested fields](nested-words-uncounted.md) | Fixed |
 | [A listing whose id was once deleted skipped the two-choice rule](relisted-ids-skip-placement.md) | Fixed |
-| [Deleting many near-copies can stall on small servers](near-copy-deletes-stall.md) | Open |
+| [Deleting many near-copies could stall on small servers](near-copy-deletes-stall.md) | Fixed |
 
 ## Tests
 

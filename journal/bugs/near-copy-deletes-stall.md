@@ -1,18 +1,26 @@
-# Deleting many near-copies can stall on small servers
+# Deleting many near-copies could stall on small servers
 
-Status: open
+Status: fixed
 Kind: balance
 
-**Found by** `simulate employer --servers 6 --listings 6000`, once it [ran the real census](../scale-simulator.md#simulate-takes-the-real-census).
+**Found by** deleting 1,500 near-copies group by group, on four real servers with 3,500 listings.
 
-**How it shows.** The deletes usually take 4 s. With seed 1, at some commits, they have not finished after 60 s. In one such run the servers had 81, 82, 59, 19, 60 and 82 of a word whose cap was 82, and none had credit.
+**How it showed.** 221 deletes got a 429 three times running, on green, with a word at 9, 56, 57 and 58. In other runs the deletes took 85 s, or a request timed out.
 
-On four real servers with 3,500 listings, deleting 1,500 near-copies group by group left 221 with a 429 three times running, on green, with a word at 9, 56, 57 and 58.
-In another run a request timed out. That is [an earlier bug](stuck-words.md), which `ed300521` had fixed, so it probably returned with [the new gate](../ending-the-collapse-of-writes.md).
+**Cause.** The copies share twelve paragraphs, whose words all reach their limits together. A delete needs credit for all of them at once, but `StuckWords` judged each alone.
 
-**Cause.** Not proved. Credit goes to whoever asks, so the emptiest server can finish first. The copies that are left may then all be in groups of full servers, where no move helps.
-A real root should excuse such a word, and name it in health. The root in `simulate` cannot.
+- An excused word held up no write, so its excuse ended 2 s later, while the delete still waited for another word.
+- The moves for one word shifted the others by a listing either way. One under its limit, a word lost its excuse, or began its 8 s again.
+- Each word that reached its limit later had 8 s of its own, and a write has 10 s.
 
-**A fix to try.** Give scarce credit to the fullest owner first. Also check that a word whose deletes are parked still reaches `StuckWords`, now that they no longer ask again.
+We first guessed that parked deletes complained too seldom. The logs showed otherwise: the same words were excused again and again.
 
-**Test.** `SimulationTest.nearCopiesAreAddedAndDeletedWithinHalfAMinute`.
+**Fix.** An excuse lasts while any write of that index is stuck, or until the word is two under its limit. One under it, a word's 8 s run on. While one word is excused so, the others of its index get 1 s.
+With the first two alone, rounds took 45 to 60 s and stood still for 8 s at a time. With all three they took 19 to 40 s, on three cores of a busy machine.
+
+**Cost.** In such a jam, health may name a word that 7 s more of moves would have levelled.
+
+**Not explained.** `simulate employer --servers 6 --listings 6000` had also stalled with seed 1, at some commits. Its root can excuse no word, so this fix does not bear on it.
+Seeds 1 to 24 now take 3 to 14 s. Giving scarce credit to the fullest owner first was not tried.
+
+**Test.** `StuckWordTest`, and `SimulationTest.bulksEndWithinHalfAMinute`.

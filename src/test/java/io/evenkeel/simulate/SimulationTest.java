@@ -2,7 +2,6 @@ package io.evenkeel.simulate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import java.io.StringReader;
 import java.util.EnumMap;
 import java.util.List;
@@ -87,17 +86,11 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"FIRST_LOAD", "PURGE"})
+  @EnumSource(names = {"FIRST_LOAD", "EMPLOYER", "PURGE"})
   void bulksEndWithinHalfAMinute(Scenario scenario) {
     Bulk bulk = BULKS.computeIfAbsent(scenario, Bulk::play);
 
     assertThat(bulk.withWaits.ratios().size()).as("seconds taken").isLessThan(30);
-  }
-
-  @Test
-  @KnownBug(value = "near-copy-deletes-stall", sometimes = true)
-  void nearCopiesAreAddedAndDeletedWithinHalfAMinute() {
-    bulksEndWithinHalfAMinute(Scenario.EMPLOYER);
   }
 
   private record Bulk(Outcome withWaits, Outcome without) {

@@ -11,6 +11,11 @@ import java.util.List;
  * it has room. It is <b>excused</b> if no spread of its listings has any, or if forced moves get
  * nowhere, as when all its listings have other words that are at their caps. Its cap is then just
  * above the best that can be reached, and health names it until it is level.
+ *
+ * <p>A write needs room in all of its words at once, and the moves for one word shift the others by
+ * a listing either way. So while writes wait, a word that is one under its limit neither loses its
+ * excuse nor starts its wait for one again. And once one word is excused, the others of its index
+ * wait only briefly: their turns of patience would add up to more than a write has.
  */
 final class StuckWord {
   /** Leaders repeat their complaint well within this time, for as long as a write waits. */
@@ -18,6 +23,9 @@ final class StuckWord {
 
   /** A listing that has moved may move again after 6 s, and a write is refused after 10 s. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
+
+  /** The same while another word of its index is excused, and holds up writes. */
+  private static final long SHORT_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Moves that got nowhere are forced again this often, since other words change. */
   private static final long RETRY_NANOS = Duration.ofMinutes(1).toNanos();
@@ -54,27 +62,32 @@ final class StuckWord {
    *
    * @param newLimit the highest cap that keeps the promise
    * @param movingNanos for how much of the time since the last one listings were free to move
+   * @param jammed whether some word of its index {@linkplain #jams jams}
    */
-  void see(int newMost, long newSum, int newLimit, long movingNanos, long nowNanos) {
+  void see(
+      int newMost, long newSum, int newLimit, long movingNanos, boolean jammed, long nowNanos) {
     boolean written = newSum != sum;
     held = heldUntilNanos - nowNanos > 0;
     most = newMost;
     sum = newSum;
     limit = newLimit;
-    if (most < limit || (most == limit && !held)) {
+    boolean tight = held ? most >= limit - 1 : most > limit;
+    if (!tight) {
       named = false;
       best = 0;
       reached = 0;
     }
     reached = Math.min(reached, most);
-    int excess = most - limit;
-    if (!needsMoves() || excess < leastExcess || (held && written && most <= cap())) {
-      leastExcess = needsMoves() ? excess : Integer.MAX_VALUE;
+    int excess = Math.max(0, most - limit);
+    boolean stuck = needsMoves() || (tight && bound() == 0);
+    if (!stuck || excess < leastExcess || (held && written && most <= cap())) {
+      leastExcess = stuck ? excess : Integer.MAX_VALUE;
       stalledNanos = 0;
     } else {
       stalledNanos += movingNanos;
     }
-    if (stalledNanos >= PATIENCE_NANOS && (reached == 0 || (held && most >= cap()))) {
+    long patience = jammed && held && bound() == 0 ? SHORT_PATIENCE_NANOS : PATIENCE_NANOS;
+    if (stalledNanos >= patience && (reached == 0 || (held && most >= cap()))) {
       named = true;
       reached = most;
     }
@@ -87,7 +100,8 @@ final class StuckWord {
   void judge(List<Spread.Holding> holdings, int servers) {
     double mean = holdings.stream().mapToDouble(Spread.Holding::listings).sum() / servers;
     int allowed = Math.max(limit, Deal.capAt(mean));
-    best = Spread.fits(holdings, held ? allowed - 1 : allowed) ? 0 : Spread.best(holdings);
+    int room = !held ? 0 : best > 0 ? 2 : 1;
+    best = Spread.fits(holdings, allowed - room) ? 0 : Spread.best(holdings);
     named |= best > 0;
   }
 
@@ -98,6 +112,11 @@ final class StuckWord {
   /** Whether it neither holds up a write nor is over its limit, and can be forgotten. */
   boolean isOver() {
     return !held && most <= limit;
+  }
+
+  /** Whether it has held up writes until it was excused, and writes still wait. */
+  boolean jams() {
+    return named && held;
   }
 
   boolean isNamed() {

@@ -17,6 +17,7 @@ import io.evenkeel.placement.steering.Spread;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.schema.WordKeys;
 import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
@@ -30,6 +31,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,9 +124,15 @@ final class StuckWords {
     return Map.copyOf(names);
   }
 
-  /** Notes that writes have been waiting long for these words. */
+  /**
+   * Notes that writes have been waiting long for these words. They no longer complain of the words
+   * that are excused, but may need those to stay so.
+   */
   void hold(Collection<Long> holders) {
-    holders.forEach(word -> listed(word).holds(loop.nowNanos()));
+    Set<Integer> spaces = spacesOf(holders.stream());
+    List<Long> excused = jamming().filter(word -> spaces.contains(WordKeys.spaceOf(word))).toList();
+    Stream.concat(holders.stream(), excused.stream())
+        .forEach(word -> listed(word).holds(loop.nowNanos()));
   }
 
   /** The same, but for those that a load is making room for: it has just raised their sums. */
@@ -136,6 +145,14 @@ final class StuckWords {
         holders.stream()
             .filter(word -> !loading || before == null || census.sum(word) <= before.sum(word))
             .toList());
+  }
+
+  private Stream<Long> jamming() {
+    return words.keySet().stream().filter(word -> listed(word).jams());
+  }
+
+  private static Set<Integer> spacesOf(Stream<Long> some) {
+    return some.map(WordKeys::spaceOf).collect(Collectors.toSet());
   }
 
   private StuckWord listed(long word) {
@@ -194,11 +211,18 @@ final class StuckWords {
     boolean moving = census.isWhole() && coordinated.getAsBoolean();
     boolean due = settled && census.map().servers().stream().noneMatch(ServerInfo::fillsNow);
     Tally tally = census.tally();
+    Set<Integer> jammed = spacesOf(jamming());
     words.forEach(
         (word, stuck) -> {
           int slot = census.counted().slotOf(word);
           long movingNanos = moving && (due || stuck.isHeld()) ? step : 0;
-          stuck.see(tally.max()[slot], tally.sums()[slot], census.limit(slot), movingNanos, now);
+          stuck.see(
+              tally.max()[slot],
+              tally.sums()[slot],
+              census.limit(slot),
+              movingNanos,
+              jammed.contains(WordKeys.spaceOf(word)),
+              now);
         });
   }
 

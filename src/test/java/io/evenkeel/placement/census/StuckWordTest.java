@@ -14,6 +14,7 @@ class StuckWordTest {
 
   private final StuckWord word = new StuckWord(0);
   private long now;
+  private boolean jammed;
 
   @Test
   void aWordThatMovesCouldLevelIsForcedAndNotExcused() {
@@ -58,6 +59,44 @@ class StuckWordTest {
   }
 
   @Test
+  void movesThatShiftItByOneEitherWayDoNotPutOffItsExcuse() {
+    for (int second = 0; second < 9; second++) {
+      word.holds(now += SECOND);
+      word.see(LIMIT - second % 2, 128, LIMIT, SECOND, false, now);
+    }
+
+    assertThat(word.aim().excused()).isTrue();
+  }
+
+  @Test
+  void whileWritesWaitItsExcuseLastsUntilItHasRoomForMoreThanOne() {
+    see(LIMIT, true, 1);
+    word.judge(onThreeServers(3 * LIMIT), 4);
+    see(LIMIT - 1, true, 1);
+    word.judge(onThreeServers(3 * (LIMIT - 1)), 4);
+    assertThat(word.aim().excused()).isTrue();
+
+    see(LIMIT - 2, true, 1);
+    assertThat(word.aim().excused()).isFalse();
+  }
+
+  @Test
+  void aWriteThatHasOutwaitedOneWordDoesNotWaitAsLongForTheNext() {
+    jammed = true;
+    see(LIMIT, true, 2);
+
+    assertThat(word.aim().excused()).isTrue();
+  }
+
+  @Test
+  void aWordThatHoldsNoWriteKeepsItsWholeTimeInAJam() {
+    jammed = true;
+    see(50, false, 8);
+
+    assertThat(word.isNamed()).isFalse();
+  }
+
+  @Test
   void aWordThatKeepsImprovingIsNeverExcused() {
     for (int most = 60; most > LIMIT; most--) {
       see(most, false, 7);
@@ -69,7 +108,7 @@ class StuckWordTest {
   @Test
   void timeInWhichNothingCouldMoveIsNotHeldAgainstIt() {
     for (int i = 0; i < 60; i++) {
-      word.see(50, 200, LIMIT, 0, now += SECOND);
+      word.see(50, 200, LIMIT, 0, false, now += SECOND);
     }
 
     assertThat(word.isNamed()).isFalse();
@@ -95,7 +134,7 @@ class StuckWordTest {
       if (holdsWrites) {
         word.holds(now);
       }
-      word.see(most, 4L * most, LIMIT, SECOND, now);
+      word.see(most, 4L * most, LIMIT, SECOND, jammed, now);
     }
   }
 
