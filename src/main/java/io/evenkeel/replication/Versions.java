@@ -51,12 +51,16 @@ public final class Versions {
         || listing.stamps().nanosAskedAfter(start) > Timing.SIMULTANEOUS;
   }
 
+  /** Whether its last write or noop may have been acknowledged before that request came. */
+  public static boolean mayPrecede(Stamps start, Listing listing) {
+    return !listing.stamps().loggedAfter(start) && listing.stamps().loggedAt() <= start.writtenAt();
+  }
+
   /** Whether the listing's id was surely new after that request came. */
   public static boolean isAddedSince(Stamps start, Listing listing) {
-    long writtenAt = listing.stamps().loggedAt() - listing.stamps().versionAge();
     return listing.version() == 1
         && !listing.external()
-        && (listing.term() > start.epoch() || writtenAt > start.loggedAt());
+        && (listing.term() > start.epoch() || listing.stamps().writtenAt() > start.loggedAt());
   }
 
   public static long next(WriteOp op, @Nullable Listing stored) {

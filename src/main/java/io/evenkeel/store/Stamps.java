@@ -19,6 +19,11 @@ public record Stamps(
   /** Those of a listing from before its group had a clock. */
   public static final Stamps NONE = new Stamps(0, 0, 0, 0, 0, 0);
 
+  /** When the version was logged. */
+  public long writtenAt() {
+    return loggedAt - versionAge;
+  }
+
   /** The epoch comes first, because a group that goes on from an old copy has its old clock. */
   public boolean loggedAfter(Stamps other) {
     return epoch != other.epoch ? epoch > other.epoch : loggedAt > other.loggedAt;

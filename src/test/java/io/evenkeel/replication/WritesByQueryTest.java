@@ -131,6 +131,38 @@ class WritesByQueryTest {
     assertThat(touchedSince(start(request(rig)), "a", "b")).isEmpty();
   }
 
+  /** Both the router's reading of the clock and the request's age add to the doubt. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 6, 9})
+  void norWhenItsRouterThenStalledForSomeSeconds(int idleSeconds) {
+    put(rig.router, "b", "for a reading of the leader's clock");
+    rig.run(idleSeconds);
+    put(rig.otherRouter, "a", "earlier");
+    var request = request(rig);
+    rig.run(5);
+
+    assertThat(touchedSince(start(request), "a", "b")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterALongStallOrALossOfTimeItKnowsWhichWritesItCannotPlace(boolean restart) {
+    put(rig.otherRouter, "a", "earlier");
+    var request = request(rig);
+    rig.run(restart ? 2 : 30);
+    if (restart) {
+      rig.restartAll(1);
+    }
+    put(rig.otherRouter, "b", "meanwhile");
+    Stamps start = start(request);
+
+    assertThat(touchedSince(start, "a", "b")).containsExactly("a", "b");
+    assertThat(stored(rig, "a", "b"))
+        .filteredOn(listing -> Versions.mayPrecede(start, listing))
+        .extracting(Listing::id)
+        .containsExactly("a");
+  }
+
   @Test
   void aSlowLinkDelaysItsStartAndDoesNotRefuseIt() {
     var request = request(rig);

@@ -245,14 +245,13 @@ public final class Admissions {
       Leader leader, Part part, Dates dates, Consumer<Verdict> router) {
     long lastLoggedAt = leader.member.log().lastMarks().clockNanos();
     Stamps start =
-        part.settler() == null
+        part.settler() == null || !part.settlesAll()
             ? null
-            : dates.earliest(part.settler().earliestNanos(), lastLoggedAt);
+            : dates.start(part.settler(), leader.barriers.leadsSince, lastLoggedAt);
     // A vague date would make earlier writes look like later ones.
     if (start != null
         && part.stage() == Stage.FRESH
-        && dates.now() - dates.sentAt() > Timing.SIMULTANEOUS
-        && lastLoggedAt - start.askedAt() > Timing.SIMULTANEOUS) {
+        && start.writtenAt() - start.askedAt() > Timing.SIMULTANEOUS) {
       return Obstacle.VAGUE;
     }
     if (part.settlesAll()) {

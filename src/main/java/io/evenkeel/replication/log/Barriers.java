@@ -13,10 +13,14 @@ final class Barriers {
   /** Oldest first, on the group's clock. */
   private final LinkedHashMap<ListingId, Long> raisedAt = new LinkedHashMap<>();
 
+  /** When this leader took over. */
+  final long leadsSince;
+
   private long allRaisedAt;
 
   /** An earlier leader may have raised any barrier up to that time. */
   Barriers(long leadsSince) {
+    this.leadsSince = leadsSince;
     allRaisedAt = leadsSince;
   }
 

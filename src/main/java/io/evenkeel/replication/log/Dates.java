@@ -29,8 +29,7 @@ record Dates(WriteAttempt attempt, long epoch, long sentAt, long now) {
    */
   boolean isLate(Arrival request, Stamps stored) {
     boolean own = stored.router() == router() && stored.routerNanos() == request.nanos();
-    return !own
-        && stored.nanosAskedAfter(earliest(request.earliestNanos(), now)) > Timing.SIMULTANEOUS;
+    return !own && stored.nanosAskedAfter(earliest(request.earliestNanos())) > Timing.SIMULTANEOUS;
   }
 
   /** The best that a new reading of the clock could make of these dates. */
@@ -41,11 +40,10 @@ record Dates(WriteAttempt attempt, long epoch, long sentAt, long now) {
   /** An id's stamps once it is written for the request. Its {@code askedAt} never goes back. */
   Stamps written(@Nullable Arrival request, @Nullable Stamps stored) {
     long routerNanos = request == null ? attempt.sentNanos() : request.nanos();
-    long age = attempt.sentNanos() - routerNanos;
-    long askedAt = now - age + Timing.drift(age);
+    long askedAt = latest(routerNanos);
     if (stored != null) {
       askedAt = Math.max(askedAt, stored.askedAt());
-      routerNanos += Math.max(0, stored.nanosAskedAfter(earliest(routerNanos, now)));
+      routerNanos += Math.max(0, stored.nanosAskedAfter(earliest(routerNanos)));
     }
     return new Stamps(epoch, now, askedAt, router(), routerNanos, 0);
   }
@@ -57,10 +55,29 @@ record Dates(WriteAttempt attempt, long epoch, long sentAt, long now) {
     return new Stamps(epoch, now, next.askedAt(), next.router(), next.routerNanos(), versionAge);
   }
 
-  /** The stamps of a request that came at that time on its router's clock, at the earliest. */
-  Stamps earliest(long routerNanos, long loggedAt) {
+  /**
+   * The start of a write by query, as the stamps of a version that was asked for when its request
+   * came at the earliest, written when it came at the latest, and touched by the log's last entry.
+   *
+   * @param ledFrom when this leader took over. The clock may have lost time until then
+   */
+  Stamps start(Arrival request, long ledFrom, long lastLoggedAt) {
+    Stamps first = earliest(request.earliestNanos());
+    long versionAge = Math.max(0, lastLoggedAt - Math.max(latest(request.nanos()), ledFrom));
+    return new Stamps(
+        epoch, lastLoggedAt, first.askedAt(), router(), first.routerNanos(), versionAge);
+  }
+
+  /** The latest that the group's clock can have read at that time on the router's. */
+  private long latest(long routerNanos) {
     long age = attempt.sentNanos() - routerNanos;
-    return new Stamps(epoch, loggedAt, sentAt - age - Timing.drift(age), router(), routerNanos, 0);
+    return now - age + Timing.drift(age);
+  }
+
+  /** The stamps of a request that came at that time on its router's clock, at the earliest. */
+  private Stamps earliest(long routerNanos) {
+    long age = attempt.sentNanos() - routerNanos;
+    return new Stamps(epoch, now, sentAt - age - Timing.drift(age), router(), routerNanos, 0);
   }
 
   private long router() {

@@ -57,7 +57,7 @@ public record Rewrites(
    * too. A hit is one server's word, whose search index may be damaged. One that does not match has
    * no result, and nor has one that was added since the request came. Any other that may have been
    * written or found unchanged since is a conflict: the client may have given up on the request,
-   * and gone on.
+   * and gone on. If that write may as well have been acknowledged first, it is a 503.
    *
    * @param starts the request's, by group: see {@link DocumentClient#settleAll}
    */
@@ -74,7 +74,13 @@ public record Rewrites(
           if (Versions.isAddedSince(start, stored)) {
             return null;
           }
-          if (stored.seqNo() != hit.seqNo() || Versions.isTouchedSince(start, stored)) {
+          boolean touched = Versions.isTouchedSince(start, stored);
+          if (touched && Versions.mayPrecede(start, stored)) {
+            throw ApiException.unanswered(
+                "[%s] was kept: the request was held up for too long to tell whether it came before the last write. Send it again"
+                    .formatted(hit.id()));
+          }
+          if (touched || stored.seqNo() != hit.seqNo()) {
             throw conflict(hit, Versions.WRITTEN_LATER);
           }
           if (!matches.test(stored)) {

@@ -42,9 +42,12 @@ import java.util.function.Supplier;
 final class PlayedCluster {
   static final WriteOp.Arrival TASK = new WriteOp.Arrival(7, false);
 
-  /** The task's request came at 20 s on the group's clock, and the last entry was logged at 30. */
+  /**
+   * The task's request came at 20 to 22 s on the group's clock, and the last entry was logged at
+   * 30.
+   */
   private static final Stamps START =
-      new Stamps(1, 30 * Timing.SECOND, 20 * Timing.SECOND, 0, 0, 0);
+      new Stamps(1, 30 * Timing.SECOND, 20 * Timing.SECOND, 0, 0, 8 * Timing.SECOND);
 
   private final LocalCoordinator coordinator =
       new LocalCoordinator(Layout.example(3, 1, 3, 1), () -> 0);

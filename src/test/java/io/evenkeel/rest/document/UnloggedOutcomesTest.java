@@ -130,14 +130,16 @@ class UnloggedOutcomesTest {
         .containsOnlyKeys("a");
   }
 
-  /** The times are seconds. The request came at 20, and its start saw the log up to 30. */
+  /** The times are seconds. The request came at 20 to 22, and its start saw the log up to 30. */
   @ParameterizedTest
   @CsvSource({
     "10, 10, 10, deleted",
     "25, 25, 19, deleted",
-    "25, 25, 25, conflict",
-    "10, 25, 25, conflict",
-    "10, 35, 35, conflict",
+    "21, 21, 21, 503",
+    "10, 21, 21, 503",
+    "25, 25, 25, 409",
+    "10, 25, 25, 409",
+    "10, 35, 35, 409",
     "35, 35, 35, passed over",
     "35, 40, 40, passed over"
   })
@@ -149,7 +151,10 @@ class UnloggedOutcomesTest {
     Rewrites.Result result =
         cluster.rewrites("jobs").delete(List.of(hit), _ -> true, cluster.starts()).get("a");
 
-    assertThat(result == null ? "passed over" : result.error() == null ? "deleted" : "conflict")
+    assertThat(
+            result == null
+                ? "passed over"
+                : result.error() == null ? "deleted" : "" + result.error().status())
         .isEqualTo(fate);
     assertThat(sent.stream().map(WriteOp::condition))
         .hasSize(fate.equals("deleted") ? 1 : 0)
