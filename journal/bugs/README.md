@@ -273,5 +273,5 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [An update that was refused stopped a delete by query](refused-update-stops-delete-by-query.md) | Fixed |
 | [A server's overhead still grows with routers, servers and waiting writes](overhead-grows.md) | Open |
 | [Groups were given to full servers, and a full server never got its room back](plan-ignores-disks.md) | Fixed |
-| [Once the reserve was spent, servers' own writes failed their stores](spent-reserve-ends-searches.md) | Partly fixed |
+| [Once the reserve was spent, servers' own writes failed their stores](spent-reserve-ends-searches.md) | Fixed |
 | [A load just after an index's deletion gave one server too few listings](deleted-index-skews-the-next-load.md) | Fixed |

@@ -1,6 +1,6 @@
 # Once the reserve was spent, servers' own writes failed their stores
 
-Status: partly fixed
+Status: fixed
 Kind: crash or hang
 
 **Found by** an independent check of the handling of full disks.
@@ -11,7 +11,11 @@ Kind: crash or hang
 
 **Fix.** An exhausted server trims no log or receipts, and its groups log no moves of any kind. An eighth of the reserve is kept for writes that cannot be refused. A full disk's level is read again after each write.
 
-**What remains.** Each new epoch and each change of an index is still a write. About 60 of them, on a disk that another program keeps full, fail the store. Avoiding that takes a store that can be opened for reading alone.
-Each write gives away 128 KiB whatever its size: a reserve of 12.5 MiB lasted for 97 writes of 5 kB. Allocating the write-ahead log from the reserve should put the failure off, and has not been tried.
+That left each new epoch and each change of an index, which gave away 128 KiB whatever its size: a reserve of 12.5 MiB lasted for 97 writes of 5 kB. Two more changes followed.
 
-**Test.** `FullDisksTest.serversDoNoHousekeepingOnExhaustedDisks` and `FullStoreTest`, whose `aMegabyteOfSmallWritesFitsInAReserveOfTwelve` shows what remains.
+- Most of what is drawn is at once allocated to the write-ahead log, where no other program can take it. A coordinator does the same for `map.log`.
+- A store whose write finds no room stays open, and is read as one on a hanging disk is. It is opened again only once there is room for that. Before, it was closed at once, and could not be opened.
+
+**Limits.** A server that is restarted with no room and no reserve cannot open its store, and one that only reads cannot start a new epoch.
+
+**Test.** `FullDisksTest.serversDoNoHousekeepingOnExhaustedDisks`, `FullStoreTest` and `FullDiskIT`.

@@ -43,7 +43,7 @@ final class FileDisk implements Disk {
   @Override
   public void append(byte[] bytes) {
     try {
-      reserve.draw(bytes.length);
+      reserve.drawToAppend(file, bytes.length);
       Files.write(file, bytes, APPEND);
     } catch (IOException e) {
       throw failed(e);

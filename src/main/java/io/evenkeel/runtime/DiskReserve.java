@@ -29,6 +29,7 @@ public final class DiskReserve {
 
   private static final int MOST_OF_DISK_ONE_IN = 32;
   private static final int O_WRONLY = 1;
+  private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final Logger LOG = LoggerFactory.getLogger(DiskReserve.class);
 
   private final Path folder;
@@ -68,6 +69,18 @@ public final class DiskReserve {
     }
   }
 
+  /**
+   * The same for an append to that file. Most of the margin is then allocated to the file, where
+   * nothing else can take it, so the next appends cost the reserve only their own size.
+   */
+  public synchronized void drawToAppend(Path log, long bytes) {
+    long end = log.toFile().length();
+    if (!DiskSpace.of(folder).has(bytes + MARGIN_BYTES) && !allocate(log, end, bytes, true)) {
+      draw(bytes);
+      var _ = allocate(log, end, bytes + MARGIN_BYTES * 3 / 4, true);
+    }
+  }
+
   /** Gives back up to that much whatever is free, and returns what takes it again. */
   public Runnable lend(long bytes) {
     long before = heldBytes();
@@ -79,7 +92,7 @@ public final class DiskReserve {
   }
 
   private synchronized void growTo(long bytes) {
-    if (heldBytes() < bytes && !allocate(bytes)) {
+    if (heldBytes() < bytes && !allocate(file, 0, bytes, false)) {
       LOG.debug("{} could not be filled", file);
     }
   }
@@ -97,10 +110,14 @@ public final class DiskReserve {
     return file.toFile().length();
   }
 
-  /** Java can take blocks only by writing to them all. */
-  private boolean allocate(long bytes) {
+  /**
+   * Java can take blocks only by writing to them all.
+   *
+   * @param keepSize whether to leave the file as it looks, or to create and lengthen it
+   */
+  private static boolean allocate(Path file, long from, long bytes, boolean keepSize) {
     try (Arena arena = Arena.ofConfined()) {
-      var _ = file.toFile().createNewFile();
+      var _ = keepSize || file.toFile().createNewFile();
       int fd =
           (int)
               libc("open", ADDRESS, JAVA_INT)
@@ -109,7 +126,13 @@ public final class DiskReserve {
         return false;
       }
       int error =
-          (int) libc("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG).invokeExact(fd, 0L, bytes);
+          keepSize
+              ? (int)
+                  libc("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG)
+                      .invokeExact(fd, FALLOC_FL_KEEP_SIZE, from, bytes)
+              : (int)
+                  libc("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG)
+                      .invokeExact(fd, from, bytes);
       return (int) libc("close", JAVA_INT).invokeExact(fd) == 0 && error == 0;
     } catch (IOException _) {
       return false;

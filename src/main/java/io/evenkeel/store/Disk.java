@@ -79,6 +79,14 @@ public interface Disk extends AutoCloseable {
   CompletableFuture<StoreException> failure();
 
   /**
+   * Completes when a disk that has failed should be closed, and opened again. One that only lacks
+   * room is of more use open until there is some, since it can still be read.
+   */
+  default CompletableFuture<StoreException> needsReopening() {
+    return failure();
+  }
+
+  /**
    * Notes that large batches were written which have each listing only once. A disk on which one
    * bad byte can cost a whole batch should soon store them otherwise.
    */

@@ -255,9 +255,9 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return disk.takesCopies();
   }
 
-  /** Completes when the disk fails. */
+  /** Completes when the disk has failed, and {@linkplain Disk#needsReopening is of no more use}. */
   public CompletableFuture<StoreException> failure() {
-    return disk.failure();
+    return disk.needsReopening();
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +45,7 @@ public final class RocksDisk implements Disk {
   private final RocksJanitor janitor;
   private final RocksRoom room;
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
+  private final CompletableFuture<StoreException> reopening = new CompletableFuture<>();
   private final Set<RocksCursor> cursors = ConcurrentHashMap.newKeySet();
 
   // Using the database after it is closed crashes the process, so reads hold this shared.
@@ -123,6 +126,11 @@ public final class RocksDisk implements Disk {
   @Override
   public CompletableFuture<StoreException> failure() {
     return failure;
+  }
+
+  @Override
+  public CompletableFuture<StoreException> needsReopening() {
+    return reopening;
   }
 
   @Override
@@ -261,8 +269,34 @@ public final class RocksDisk implements Disk {
         problem.addSuppressed(e);
       }
     }
-    failure.complete(problem);
+    boolean first = failure.complete(problem);
+    if (!lacksRoom(problem.getCause())) {
+      reopening.complete(problem);
+    } else if (first) {
+      LOG.warn("Until there is room, the server only reads: {}", problem.getMessage());
+      reopenOnceThereIsRoom(problem);
+    }
     return problem;
+  }
+
+  private static boolean lacksRoom(@Nullable Throwable cause) {
+    Status status = cause instanceof RocksDBException rocks ? rocks.getStatus() : null;
+    return status != null && status.getSubCode() == Status.SubCode.NoSpace;
+  }
+
+  /** The reserve does not count: whatever took the last write's room would take that too. */
+  private void reopenOnceThereIsRoom(StoreException problem) {
+    try {
+      // Opening makes room by deleting a store that was set aside.
+      if (folder.asides().isEmpty() && !DiskSpace.of(folder.path()).has(folder.bytesToOpen())) {
+        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
+            .execute(() -> reopenOnceThereIsRoom(problem));
+        return;
+      }
+    } catch (IOException e) {
+      problem.addSuppressed(e);
+    }
+    reopening.complete(problem);
   }
 
   private final class RocksCursor implements Cursor {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
 
 /** Tells whether the store in a folder is damaged, and moves one that is out of the way. */
 record RocksFolder(Path path) {
+  private static final Comparator<Path> BY_NUMBER =
+      Comparator.comparingInt((Path each) -> each.toString().length())
+          .thenComparing(Comparator.naturalOrder());
   private static final Logger LOG = LoggerFactory.getLogger(RocksFolder.class);
   private static final int PAGE_BYTES = 4 << 10;
   private static final String DAMAGE_MARK = "DAMAGED";
@@ -276,11 +280,20 @@ record RocksFolder(Path path) {
 
   /** Opening writes what the logs hold to tables, and makes a few small files anew. */
   long bytesToOpen() throws IOException {
-    return (1 << 20)
-        + files().stream()
-            .filter(file -> file.toString().endsWith(".log"))
-            .mapToLong(file -> file.toFile().length())
-            .sum();
+    return (1 << 20) + logs().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  /** The write-ahead log that is being written, unless the folder cannot be read. */
+  Optional<Path> newestLog() {
+    try {
+      return logs().max(BY_NUMBER);
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Stream<Path> logs() throws IOException {
+    return files().stream().filter(file -> file.toString().endsWith(".log"));
   }
 
   /** The stores that were set aside, oldest first. */
@@ -289,9 +302,7 @@ record RocksFolder(Path path) {
       return beside
           .filter(each -> each.getFileName().toString().startsWith(asidePrefix()))
           .filter(Files::isDirectory)
-          .sorted(
-              Comparator.comparingInt((Path each) -> each.toString().length())
-                  .thenComparing(Comparator.naturalOrder()))
+          .sorted(BY_NUMBER)
           .map(RocksFolder::new)
           .toList();
     }

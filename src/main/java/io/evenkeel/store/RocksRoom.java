@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import io.evenkeel.runtime.DiskReserve;
 import io.evenkeel.runtime.DiskSpace;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -62,11 +63,21 @@ final class RocksRoom {
       return;
     }
     boolean full = level().isFull();
-    reserve.draw(bytes + (full ? flushBytes() : 0));
+    long flushBytes = full ? flushBytes() : 0;
+    Optional<Path> log =
+        full && flushBytes == 0 ? new RocksFolder(folder).newestLog() : Optional.empty();
+    log.ifPresentOrElse(
+        file -> reserve.drawToAppend(file, withHeaders(bytes)),
+        () -> reserve.draw(bytes + flushBytes));
     if (full) {
       // A few quick draws can spend what is kept back, so the next reading must be a new one.
       last = new Reading(last.level, System.nanoTime() - FRESH_NANOS);
     }
+  }
+
+  /** The write-ahead log has a header of 7 bytes for each 32 KiB of a write, and for its ends. */
+  private static long withHeaders(long bytes) {
+    return bytes + bytes / 1024 + 256;
   }
 
   private long flushBytes() throws RocksDBException {

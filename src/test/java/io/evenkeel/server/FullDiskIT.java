@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.local.NodeFolder;
 import io.evenkeel.local.Wait;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.runtime.DiskReserve;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.store.Tmpfs;
 import io.evenkeel.testing.TestCluster;
@@ -42,6 +44,7 @@ class FullDiskIT {
       cluster.send("PUT", "/spare", "").orThrow();
       warnsAndThenRefuses(cluster);
       goesOnWithNoRoomAtAll(cluster);
+      readsWithNoReserveEither(cluster);
       explainsStoresThatCannotOpen(cluster);
 
       Files.delete(FILLER);
@@ -78,6 +81,30 @@ class FullDiskIT {
     assertThat(put(cluster, 0)).isEqualTo(429);
     fillTo(100);
     cluster.send("DELETE", "/spare", "").orThrow();
+  }
+
+  /** Every server must store each new map, until one such write finds no room. */
+  private static void readsWithNoReserveEither(TestCluster cluster) throws IOException {
+    for (NodeFolder server : servers(cluster)) {
+      Files.delete(server.data().resolve("records").resolve(DiskReserve.NAME));
+    }
+    String large = "{\"mappings\": {\"_meta\": {\"note\": \"%s\"}}}".formatted("x".repeat(50_000));
+    for (int index = 0; index < 4; index++) {
+      fillTo(100);
+      cluster.send("PUT", "/large-" + index, large).orThrow();
+    }
+
+    // Long enough for the servers to find that their disks are stuck.
+    assertThat(
+            Wait.until(
+                Duration.ofNanos(Timing.STALL).plusSeconds(2),
+                () -> {
+                  fillTo(100);
+                  return count(cluster) != 10
+                      || cluster.send("GET", "/jobs/_doc/15", "").status() != 200;
+                }))
+        .as("a search or a get failed")
+        .isFalse();
   }
 
   private static void explainsStoresThatCannotOpen(TestCluster cluster) throws IOException {

@@ -1,14 +1,15 @@
 package io.evenkeel.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.runtime.DiskSpace;
-import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,7 +23,6 @@ class FullStoreTest {
   }
 
   @Test
-  @KnownBug("spent-reserve-ends-searches")
   void aMegabyteOfSmallWritesFitsInAReserveOfTwelve(@TempDir Path dir) throws Exception {
     passesOnASmallDisk(SmallWrites.class, dir);
   }
@@ -37,6 +37,42 @@ class FullStoreTest {
         for (int i = 0; i < 200; i++) {
           writeWithNoRoom(disk, dir);
         }
+      }
+    }
+  }
+
+  @Test
+  void withTheReserveSpentItIsReadUntilThereIsRoomToOpenItAgain(@TempDir Path dir)
+      throws Exception {
+    passesOnASmallDisk(SpentReserve.class, dir);
+  }
+
+  static final class SpentReserve {
+    private SpentReserve() {}
+
+    public static void main(String[] args) throws Exception {
+      Path dir = Path.of(args[0]);
+      Path records = dir.resolve("records");
+      Path spare = Files.write(dir.resolve("spare"), new byte[50 << 20]);
+      try (RecordStore store = RecordStore.open(records, "cluster")) {
+        var disk = (RocksDisk) store.disk();
+        assertThatThrownBy(
+                () -> {
+                  for (int i = 0; i < 5_000; i++) {
+                    writeWithNoRoom(disk, dir);
+                  }
+                })
+            .hasMessageContaining("No space left");
+
+        assertThat(store.failure()).isNotDone();
+        assertThat(disk.get(Disk.Table.RECORDS, Keys.slot(0))).hasSize(5_000);
+        assertThat(disk.space()).isEqualTo(DiskSpace.Level.EXHAUSTED);
+
+        Files.delete(spare);
+        store.failure().get(1, TimeUnit.MINUTES);
+      }
+      try (RocksDisk disk = RocksDisk.open(records)) {
+        assertThat(disk.get(Disk.Table.RECORDS, Keys.slot(0))).hasSize(5_000);
       }
     }
   }
