@@ -93,6 +93,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Fixed |
 | [Under an expiry feed, a search came back short and named healthy servers](expiry-empties-a-page.md) | Fixed |
 | [A delete by query that was held up counted earlier writes as conflicts](held-by-query-reports-false-conflicts.md) | Fixed |
+| [Health advised `declare-lost` for a server that was running](declare-lost-advised-for-a-running-server.md) | Fixed |
 | [A search that no server answered was a 200 with no hits](unanswered-search-is-a-200.md) | Fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |

@@ -37,6 +37,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The router's map, and changes to it that this router has seen by the time they return. */
@@ -139,8 +140,16 @@ public final class Coordination {
     var disks =
         new DiskProblems(
             Stream.concat(waiting.join().stream(), troubles.disks().stream()).toList());
-    Health health = health(map, silent, disks.waiting()).withPartialIndexes(partial);
+    Health health = health(map, silent, mayBeRunning(waiting.join())).withPartialIndexes(partial);
     return new Checkup(map, withUnlevelWords(health, map), disks);
+  }
+
+  /** The servers that are marked down, and that nobody should be advised to declare lost. */
+  private Set<String> mayBeRunning(List<DiskReport> answers) {
+    return Stream.concat(
+            answers.stream().map(DiskReport::server),
+            DiskReport.unasked(maps.current(), each -> !each.live()))
+        .collect(Collectors.toSet());
   }
 
   /** Only a green cluster is asked, since a count would wait for a server that does not answer. */
@@ -348,7 +357,7 @@ public final class Coordination {
       }
       case Outcome.Unknown _ ->
           throw unknown(
-              heldChanges(new DiskProblems(waitingServers.get().join()).waiting())
+              heldChanges(mayBeRunning(waitingServers.get().join()))
                   .map(why -> "the change may yet be applied. " + why)
                   .orElse(
                       "no majority of the coordinators answered; the change may yet be applied"));

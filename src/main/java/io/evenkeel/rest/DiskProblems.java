@@ -7,10 +7,10 @@ import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.vitals.DiskReport;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -19,12 +19,10 @@ import java.util.stream.Collectors;
 record DiskProblems(List<DiskReport> reports) {
   static final DiskProblems NONE = new DiskProblems(List.of());
 
-  /** The servers that are running, but have no record store open. */
-  Set<String> waiting() {
-    return reports.stream()
-        .filter(each -> each.failure() != null)
-        .map(DiskReport::server)
-        .collect(Collectors.toSet());
+  /** A server may have answered both the roll call and a question of its own. */
+  DiskProblems {
+    var servers = new HashSet<String>();
+    reports = reports.stream().filter(each -> servers.add(each.server())).toList();
   }
 
   Health addTo(Health health, ClusterMap map) {

@@ -75,6 +75,10 @@ public final class ServerNode implements AutoCloseable {
     }
     loop = loop("replication");
     calls = new Calls(network, loop);
+    calls.serve(
+        DiskReport.AskWaiting.class,
+        Thread::startVirtualThread, // The disk may hang.
+        _ -> CompletableFuture.completedFuture(DiskReport.of(node.name(), records(node), null)));
     maps = MapFollower.forServer(cluster, kept, loop, network);
     coordinators = new RemoteCoordinators(cluster, maps, loop, calls);
   }

@@ -30,7 +30,7 @@ public record DiskReport(
 
   private static final int MOST_ASKED_DIRECTLY = 64;
 
-  /** Only a server that is running, and waits for its record store, answers this. */
+  /** Any running server answers this, though it may wait for its record store or to register. */
   public record AskWaiting() implements Request<DiskReport> {}
 
   public static DiskReport of(String server, Path records, @Nullable String failure) {
@@ -45,12 +45,21 @@ public record DiskReport(
     return own.hasSetAside || own.space.level() != DiskSpace.Level.AMPLE ? List.of(own) : List.of();
   }
 
-  /** Asks the first few of the chosen servers whether they wait for their record stores. */
+  /** The names of the chosen servers that {@link #ofWaiting} leaves out. */
+  public static Stream<String> unasked(ClusterMap map, Predicate<ServerInfo> chosen) {
+    return servers(map, chosen).skip(MOST_ASKED_DIRECTLY).map(ServerInfo::name);
+  }
+
+  private static Stream<ServerInfo> servers(ClusterMap map, Predicate<ServerInfo> chosen) {
+    return map.servers().stream()
+        .filter(server -> server.state() != ServerInfo.State.GONE && chosen.test(server));
+  }
+
+  /** Asks the first few of the chosen servers whether they are running, and how their disks are. */
   public static CompletableFuture<List<DiskReport>> ofWaiting(
       Calls calls, ClusterMap map, Predicate<ServerInfo> chosen) {
     return Futures.all(
-            map.servers().stream()
-                .filter(server -> server.state() != ServerInfo.State.GONE && chosen.test(server))
+            servers(map, chosen)
                 .limit(MOST_ASKED_DIRECTLY)
                 .map(server -> calls.call(server.address(), new AskWaiting(), WAITING_TIMEOUT))
                 .map(reply -> reply.handle((report, _) -> Stream.ofNullable(report).toList()))
