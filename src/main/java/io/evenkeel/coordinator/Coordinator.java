@@ -12,6 +12,7 @@ import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapFeed;
 import io.evenkeel.map.MapState;
 import io.evenkeel.map.Probe;
+import io.evenkeel.map.RouterRoster;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
@@ -94,6 +95,7 @@ public final class Coordinator {
     calls.serve(CoordinatorCalls.Excuse.class, loop, coordinator::excuse);
     calls.serve(CoordinatorCalls.Inquire.class, loop, _ -> completedFuture(coordinator.standing()));
     coordinator.bypass.runErrands();
+    RouterRoster.keep(loop, calls);
     calls.serve(Assurance.Confer.class, loop, ask -> completedFuture(coordinator.conferred(ask)));
     loop.every(TICK, coordinator::tick);
     coordinator.membership.start();

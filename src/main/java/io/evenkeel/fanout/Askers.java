@@ -6,10 +6,12 @@ import io.evenkeel.runtime.Clock;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Sums the {@link Demand} of those who send frames to a server or relay. Thread-safe.
+ * Sums the {@link Demand} of those who send frames to a server or relay, and lets them cancel.
+ * Thread-safe.
  *
  * <p>An asker's figure stands for as long as it has a frame here, and a moment more. So the sum
  * stays right in an overload, when frames are few and far apart.
@@ -24,6 +26,7 @@ final class Askers {
   private final Clock clock;
   private final long heldNanos;
   private final Map<Address, Asker> askers = new HashMap<>();
+  private final Map<Long, Deadline> deadlines = new HashMap<>();
   private Demand total = Demand.NONE;
   private long sweptAtNanos;
 
@@ -35,25 +38,36 @@ final class Askers {
 
   /** Counts the frame's sender until its reply, which gets the load with the others' demand. */
   CompletableFuture<Reply> serve(
-      Frame frame, Supplier<CompletableFuture<Reply>> answer, Supplier<Load> load) {
-    arrived(frame);
+      Frame frame, Function<Deadline, CompletableFuture<Reply>> answer, Supplier<Load> load) {
     return answer
-        .get()
+        .apply(arrived(frame))
         .whenComplete((_, _) -> ended(frame))
         .thenApply(reply -> reply.with(load.get().plus(besides(frame))));
   }
 
-  private synchronized void arrived(Frame frame) {
+  /** Tells whether the request was still here. */
+  synchronized boolean cancel(long request) {
+    Deadline deadline = deadlines.get(request);
+    if (deadline != null) {
+      deadline.cancel();
+    }
+    return deadline != null;
+  }
+
+  private synchronized Deadline arrived(Frame frame) {
     Asker asker = askerOf(frame);
     if (!frame.demand().equals(Demand.NONE)) {
       total = total.plus(frame.demand()).minus(asker.demand);
       asker.demand = frame.demand();
     }
     asker.frames++;
+    return deadlines.computeIfAbsent(
+        frame.request(), _ -> new Deadline(clock.nowNanos() + frame.waitNanos()));
   }
 
   private synchronized void ended(Frame frame) {
     Asker asker = askerOf(frame);
+    deadlines.remove(frame.request());
     asker.frames--;
     asker.endedAtNanos = clock.nowNanos();
   }

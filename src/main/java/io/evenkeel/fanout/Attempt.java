@@ -2,25 +2,28 @@ package io.evenkeel.fanout;
 
 import static java.util.Comparator.comparing;
 
+import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Lateness;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One try at getting some units answered: all of a frame's, or again those of an {@link Ask} that
+ * One try at getting some shares answered: all of a frame's, or again those of an {@link Ask} that
  * is in doubt. So attempts and asks make a tree. An attempt needs all its asks, and an ask needs
  * either its own reply or its second attempt.
  *
- * <p>Invariant: each unit is in exactly one ask, or postponed, or given up. That is why no share is
- * ever counted twice.
+ * <p>Invariant: each share is in exactly one ask, or postponed, or given up. That is why no share
+ * is ever counted twice.
  */
 final class Attempt {
   private static final int NOBODY = -1;
@@ -29,8 +32,8 @@ final class Attempt {
   private final Peers peers;
   private final @Nullable Ask parent;
   private final List<Ask> asks = new ArrayList<>();
-  private final List<Unit> postponed = new ArrayList<>();
-  private final List<Unit> givenUp = new ArrayList<>();
+  private final List<Share> postponed = new ArrayList<>();
+  private final List<Share> givenUp = new ArrayList<>();
   private long postponedAtNanos;
   private int unsettledAsks;
 
@@ -41,10 +44,17 @@ final class Attempt {
   }
 
   /** Returns how many requests it sent. */
-  int start(List<Unit> units) {
-    assign(units);
+  int start(List<Share> shares) {
+    assign(shares);
     reportIfSettled();
     return asks.size();
+  }
+
+  /**
+   * Waits for that many ranges too, each of which is {@linkplain #settled settled} as an ask is.
+   */
+  void await(int ranges) {
+    unsettledAsks += ranges;
   }
 
   /** The ask that this is a second attempt at, if any. */
@@ -61,8 +71,8 @@ final class Attempt {
     return parent == null ? !gather.done : parent.matters();
   }
 
-  /** Notes that an ask has its outcome, and takes back the units that this leaves to others. */
-  void settled(List<Unit> returned) {
+  /** Notes that an ask has its outcome, and takes back the shares that this leaves to others. */
+  void settled(List<Share> returned) {
     unsettledAsks--;
     assign(returned);
     reportIfSettled();
@@ -74,22 +84,22 @@ final class Attempt {
     }
     long waitedNanos = gather.ageNanos() - postponedAtNanos;
     if (!postponed.isEmpty() && waitedNanos >= 5 * Lateness.GRACE_NANOS && matters()) {
-      List<Unit> units = List.copyOf(postponed);
+      List<Share> shares = List.copyOf(postponed);
       postponed.clear();
-      units.forEach(gather::forgiveFailures);
-      var _ = start(units);
+      shares.forEach(gather::forgiveFailures);
+      var _ = start(shares);
     }
   }
 
-  /** Adds the asks whose replies count, and the units that those leave out. */
-  void collect(List<Ask> counted, List<Unit> leftOut) {
+  /** Adds the requests whose replies count, and the shares that those leave out. */
+  void collect(List<Exchange> counted, List<Share> leftOut) {
     asks.forEach(ask -> ask.collect(counted, leftOut));
     leftOut.addAll(postponed);
     leftOut.addAll(givenUp);
   }
 
   boolean isComplete() {
-    List<Unit> leftOut = new ArrayList<>();
+    List<Share> leftOut = new ArrayList<>();
     collect(new ArrayList<>(), leftOut);
     return leftOut.isEmpty();
   }
@@ -102,73 +112,61 @@ final class Attempt {
     }
   }
 
-  /** First choices go first, so that covers can join their requests and cost no second pass. */
-  private void assign(List<Unit> units) {
+  /** Owners go first, so that covers can join their requests and cost no second pass. */
+  private void assign(List<Share> shares) {
     ClusterMap map = peers.map();
-    Map<Integer, List<Unit>> byServer = new LinkedHashMap<>();
-    List<Unit> displaced = new ArrayList<>();
-    for (Unit unit : units) {
-      int first = unit.firstChoice();
-      if (mayAsk(first, unit) && unit.expects(first, map) && !isRelieved(first)) {
-        byServer.computeIfAbsent(first, _ -> new ArrayList<>()).add(unit);
+    Map<Integer, List<Share>> byServer = new LinkedHashMap<>();
+    List<Share> displaced = new ArrayList<>();
+    for (Share share : shares) {
+      int first = share.owner();
+      if (mayAsk(first, share)
+          && map.serves(first, map.group(share.group()))
+          && !isRelieved(first)) {
+        byServer.computeIfAbsent(first, _ -> new ArrayList<>()).add(share);
       } else {
-        displaced.add(unit);
+        displaced.add(share);
       }
     }
     Set<Integer> covered = new HashSet<>();
     Set<Integer> covering = new HashSet<>();
-    for (Unit unit : displaced) {
-      int server = choose(unit, map, covering);
+    for (Share share : displaced) {
+      int server = choose(share, map, covering);
       if (server == NOBODY) {
-        postponeOrGiveUp(unit);
+        postponeOrGiveUp(share);
         continue;
       }
-      byServer.computeIfAbsent(server, _ -> new ArrayList<>()).add(unit);
+      byServer.computeIfAbsent(server, _ -> new ArrayList<>()).add(share);
       covering.add(server);
-      if (server != unit.firstChoice() && covered.add(unit.firstChoice())) {
-        peers.get(unit.firstChoice()).covered++;
+      if (server != share.owner() && covered.add(share.owner())) {
+        peers.get(share.owner()).covered++;
       }
     }
-    byServer.forEach(this::send);
+    byServer.forEach(this::ask);
   }
 
-  /** Each range is a request of its own, and all the shares are one. */
-  private void send(int server, List<Unit> units) {
-    units.stream().filter(Unit.Range.class::isInstance).forEach(each -> ask(server, List.of(each)));
-    units.removeIf(Unit.Range.class::isInstance);
-    if (!units.isEmpty()) {
-      ask(server, units);
-    }
-  }
-
-  private void ask(int server, List<Unit> units) {
+  private void ask(int server, List<Share> shares) {
     unsettledAsks++;
-    asks.add(new Ask(gather, this, server, units));
+    asks.add(new Ask(gather, this, server, shares));
     asks.getLast().send();
   }
 
   /**
-   * Prefers a server that is not late, then one that should be able to answer, and then for a share
-   * the quickest. So a slow machine's work goes to those with time to spare.
+   * Prefers a server that is not late, then one that should be able to answer, and then the
+   * quickest. So a slow machine's work goes to those with time to spare.
    */
-  private int choose(Unit unit, ClusterMap map, Set<Integer> covering) {
+  private int choose(Share share, ClusterMap map, Set<Integer> covering) {
     int best = NOBODY;
     int bestRank = Integer.MAX_VALUE;
-    List<Integer> candidates = unit.candidates(map);
-    int most = gather.outdated ? unit.regulars() : candidates.size();
-    for (int place = 0; place < Math.min(most, candidates.size()); place++) {
-      int server = candidates.get(place);
+    Group group = map.group(share.group());
+    for (int server : candidates(group)) {
       Address address = peers.address(server);
       int rank =
-          (place < unit.regulars() ? 0 : 4)
-              + (isRelieved(server) || peers.lateness.isLate(address) ? 2 : 0)
-              + (unit.expects(server, map) ? 0 : 1);
+          (peers.lateness.isLate(address) || isRelieved(server) ? 2 : 0)
+              + (map.serves(server, group) ? 0 : 1);
       boolean better =
           rank < bestRank
-              || (rank == bestRank
-                  && unit instanceof Unit.Single
-                  && quickest(unit, covering).compare(server, best) < 0);
-      if (better && mayAsk(server, unit) && !peers.lateness.isLost(address)) {
+              || (rank == bestRank && quickest(share, covering).compare(server, best) < 0);
+      if (better && mayAsk(server, share) && !peers.lateness.isLost(address)) {
         best = server;
         bestRank = rank;
       }
@@ -176,9 +174,16 @@ final class Attempt {
     return best;
   }
 
+  /** Those out of sync come last, and are there because this node's map may be behind a rejoin. */
+  private static Set<Integer> candidates(Group group) {
+    var servers = new LinkedHashSet<>(group.inSyncServers());
+    servers.addAll(group.members());
+    return servers;
+  }
+
   /** The owner first. Among equals, neighbours in one zone need the fewest covers between them. */
-  private Comparator<Integer> quickest(Unit unit, Set<Integer> covering) {
-    return comparing((Integer server) -> server != unit.firstChoice())
+  private Comparator<Integer> quickest(Share share, Set<Integer> covering) {
+    return comparing((Integer server) -> server != share.owner())
         .thenComparingInt(server -> peers.get(server).usualMillis(covering.contains(server)))
         .thenComparing(server -> peers.map().server(server).zone());
   }
@@ -187,22 +192,23 @@ final class Attempt {
     return !gather.relieved.isEmpty() && gather.relieved.contains(peers.address(server));
   }
 
-  private boolean mayAsk(int server, Unit unit) {
-    return !gather.hasFailed(server, unit) && (parent == null || !parent.isAwaiting(server, unit));
+  private boolean mayAsk(int server, Share share) {
+    return !gather.hasFailed(server, share)
+        && (parent == null || !parent.isAwaiting(server, share));
   }
 
   /**
    * An outdated frame, or one of a deleted index, waits only for this node to get a newer map, with
    * which to search again. A share that a relay left out has been waited for already.
    */
-  private void postponeOrGiveUp(Unit unit) {
+  private void postponeOrGiveUp(Share share) {
     boolean hopeless =
         ((gather.outdated || peers.map().hasDeleted(gather.frame.indexId()))
                 && peers.map().version() > gather.frame.mapVersion())
-            || (unit instanceof Unit.Single && gather.cut.relayed())
-            || peers.outages.meet(gather.frame.indexId(), unit)
+            || gather.cut.tiers() > 0
+            || peers.outages.meet(gather.frame.indexId(), share)
             || gather.ageNanos() >= peers.lateness.patienceNanos();
-    (hopeless ? givenUp : postponed).add(unit);
+    (hopeless ? givenUp : postponed).add(share);
     postponedAtNanos = gather.ageNanos();
   }
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.wire.ByteWriter;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The jobs that wait for a frame. Equal jobs that wait together are sent once; a job never joins a
@@ -21,16 +24,16 @@ final class Backlog {
   /**
    * Jobs that stay together: one search, or at a relay one router's frame.
    *
-   * @param searches as {@link Frame#searches}
+   * @param relayed the frame that they came in, or null for a search of this router's
    * @param asOf the oldest version of the map that will do
    * @param answered gets the merged frame, and the place in it of each of the jobs
    * @param expired runs instead, if the deadline passes before they are sent
    */
   record Ticket(
       List<PackedJob> jobs,
-      int searches,
+      @Nullable Frame relayed,
       ClusterMap asOf,
-      long deadlineNanos,
+      Deadline deadline,
       BiConsumer<Merged, int[]> answered,
       Runnable expired) {
     private long bytes() {
@@ -52,7 +55,7 @@ final class Backlog {
 
   /** A frame's answers for so many owners, with where each begins and then where the last ends. */
   record Merged(
-      PackedAnswers answers, int[] offsets, int owners, List<Unit> leftOut, Coverage coverage) {}
+      PackedAnswers answers, int[] offsets, int owners, List<Share> leftOut, Coverage coverage) {}
 
   /** The tickets of one frame. */
   static final class Batch {
@@ -65,13 +68,19 @@ final class Backlog {
     private final Map<PackedJob, Integer> placeOf = new HashMap<>();
     private long waitNanos;
     int searches;
+    boolean repeat;
+
+    /** By place, the id that a job came with. One that stands for several needs a new id. */
+    private final List<@Nullable Long> ids = new ArrayList<>();
 
     private Batch(Kind kind) {
       this.kind = kind;
     }
 
     private void add(Ticket ticket, long nowNanos) {
-      if (ticket.deadlineNanos - nowNanos <= 0) {
+      long leftNanos = ticket.deadline.leftNanos(nowNanos);
+      Frame relayed = ticket.relayed;
+      if (leftNanos <= 0) {
         expired.add(ticket);
         return;
       }
@@ -81,13 +90,17 @@ final class Backlog {
         own[i] = placeOf.computeIfAbsent(job, _ -> distinct.size());
         if (own[i] == distinct.size()) {
           distinct.add(job);
+          ids.add(relayed == null ? null : relayed.jobIds()[i]);
+        } else {
+          ids.set(own[i], null);
         }
       }
       tickets.add(ticket);
-      searches += ticket.searches;
+      searches += relayed == null ? 1 : relayed.searches();
+      repeat |= relayed != null && relayed.repeat();
       asOf = ticket.asOf.version() >= asOf.version() ? ticket.asOf : asOf;
       places.add(own);
-      waitNanos = Math.max(waitNanos, ticket.deadlineNanos - nowNanos);
+      waitNanos = Math.max(waitNanos, leftNanos);
     }
 
     int size() {
@@ -103,6 +116,13 @@ final class Backlog {
       var out = new ByteWriter(256 * size());
       distinct.forEach(job -> job.writeTo(out));
       return out.toByteArray();
+    }
+
+    /** As {@link Frame#jobIds}. */
+    long[] jobIds(boolean toRelays, LongSupplier fresh) {
+      return toRelays || tickets.getFirst().relayed != null
+          ? ids.stream().mapToLong(id -> id == null ? fresh.getAsLong() : id).toArray()
+          : new long[0];
     }
 
     int[] mostHits() {

@@ -3,6 +3,7 @@ package io.evenkeel.fanout;
 import io.evenkeel.fanout.Backlog.Merged;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.ApiException;
@@ -20,36 +21,49 @@ import java.util.function.LongConsumer;
  * few, large frames. Any thread may search, and answers come on the loop.
  */
 public final class FanOut {
-  /** Up to this many owners are asked directly, and more through relays. */
-  public static final int DIRECT_OWNERS = Integer.getInteger("evenkeel.directOwners", 256);
 
   /** The longest that a search waits for servers that are alive. */
   public static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
   private static final int LARGE_ANSWER_BYTES = 64 << 10;
-  private static final Duration TICK = Duration.ofMillis(5);
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(5);
 
   private final Loop loop;
   private final Lane lane;
   private final Peers peers;
-  private final Units units;
+  private final Cuts cuts;
+  private final Topology topology;
+  private final boolean isRelay;
   private final Pace pace;
   private final Backlog backlog = new Backlog();
   private final List<Gather> out = new ArrayList<>();
   private volatile int lastOwners = 1;
+  private int lastTiers;
   private boolean sendIsDue;
 
-  public FanOut(Loop loop, Calls calls, MapSource maps, Lane lane, int directOwners) {
-    this.loop = loop;
+  /** That of a router's own searches. */
+  public FanOut(Loop loop, Calls calls, MapSource maps, Lane lane, Topology topology) {
+    this(
+        new Peers(loop, calls, maps, lane, AnswerRoom.ofHeap()),
+        lane,
+        topology,
+        new Cuts(new Ownership(), owners -> topology.belowRouter(calls.self(), owners)),
+        false);
+  }
+
+  FanOut(Peers peers, Lane lane, Topology topology, Cuts cuts, boolean isRelay) {
+    this.peers = peers;
     this.lane = lane;
-    peers = new Peers(loop, calls, maps, lane);
-    units = new Units(calls.self(), directOwners);
+    this.topology = topology;
+    this.cuts = cuts;
+    this.isRelay = isRelay;
+    loop = peers.loop;
     pace = new Pace(lane, loop.nowNanos());
   }
 
   /** The servers in the scope that own a share. Call it on the loop. */
   public List<Integer> owners(ClusterMap asOf, Scope scope) {
-    return units.of(asOf, scope).owners();
+    return cuts.of(asOf, scope).owners();
   }
 
   /** How many owners the last search of the whole cluster was for. */
@@ -84,9 +98,9 @@ public final class FanOut {
         new Backlog.Kind(scope, indexId, 0),
         new Backlog.Ticket(
             List.of(PackedJob.of(job)),
-            1,
+            null,
             asOf,
-            deadlineNanos,
+            new Deadline(deadlineNanos),
             (merged, places) -> unpack(job, merged, places[0], pay, answer),
             () -> answer.complete(unanswered(owners(asOf, scope)))));
     return answer;
@@ -132,8 +146,17 @@ public final class FanOut {
     }
     if (!sendIsDue && backlog.size() > 0 && pace.hasRoom(loop.nowNanos())) {
       sendIsDue = true;
-      loop.schedule(Duration.ofNanos(pace.waitNanos(loop.nowNanos())), this::sendWhatWaits);
+      loop.schedule(Duration.ofNanos(waitNanos()), this::sendWhatWaits);
     }
+  }
+
+  private long waitNanos() {
+    if (!pace.isBusy(loop.nowNanos())) {
+      return 0;
+    }
+    return isRelay || lastTiers > 0
+        ? pace.untilTick(topology.sharedNanos(), lastTiers)
+        : pace.untilGapEnds(loop.nowNanos(), peers.credit.load(), lastOwners);
   }
 
   /** Jobs that arrive meanwhile wait for the next frame, or a scrap would follow each one. */
@@ -151,29 +174,27 @@ public final class FanOut {
     if (batch.size() == 0) {
       return;
     }
-    Units.Cut cut = units.of(batch.asOf, batch.kind.scope());
-    if (batch.kind.scope().equals(Scope.ALL)) {
+    Cuts.Cut cut = cuts.of(batch.asOf, batch.kind.scope());
+    if (batch.kind.scope().isRange()) {
+      lastTiers = cut.tiers();
       lastOwners = Math.max(1, cut.owners().size());
     }
-    long gapNanos =
-        Pace.directGapNanos(
-            peers.credit.load(), cut.relayed() ? cut.units().size() : cut.owners().size());
-    Pace.Flight flight = pace.sent(loop.nowNanos(), batch.size(), batch.waitNanos(), gapNanos);
+    Pace.Flight flight = pace.sent(loop.nowNanos(), batch.size(), batch.waitNanos());
     var gather = new Gather(peers, lane, batch, cut, flight, this::sendSoon);
     if (out.isEmpty()) {
-      loop.schedule(TICK, this::tick);
+      loop.schedule(CHECK_PERIOD, this::check);
     }
     out.add(gather);
     gather.start();
   }
 
-  private void tick() {
+  private void check() {
     List.copyOf(out).forEach(Gather::check);
     peers.updateCredit();
     sendSoon();
     out.removeIf(gather -> gather.done);
     if (!out.isEmpty()) {
-      loop.schedule(TICK, this::tick);
+      loop.schedule(CHECK_PERIOD, this::check);
     }
   }
 }

@@ -9,25 +9,56 @@ import java.util.List;
  * Jobs that travel together.
  *
  * @param sender who has that version, for a server that lacks it
+ * @param request names this sending of it, for {@link Protocol.Cancel}
  * @param costly whether they run apart from the cheap ones, see {@link Lane}
  * @param waitNanos for how long after its arrival somebody may still be waiting for the answers
  * @param searches how many searches the jobs stand for, since equal ones travel once
  * @param demand the sender's, or that of the routers that it relays for
  * @param packedJobs one {@link PackedJob} after another
+ * @param jobIds one for each job if the frame passes a relay, and otherwise none. Every search that
+ *     an id stands for began before the id was made, so any answer to it is new enough
+ * @param repeat whether some of its jobs have also been sent by way of another relay
  */
 record Frame(
     Address sender,
+    long request,
     long mapVersion,
     long indexId,
     boolean costly,
     long waitNanos,
     int searches,
     Demand demand,
-    byte[] packedJobs) {
-  /** The same frame for a cover or a later request, which states no demand. */
-  Frame askedAgain(long leftNanos) {
+    byte[] packedJobs,
+    long[] jobIds,
+    boolean repeat) {
+  Frame asRequest(long number, long leftNanos, Demand stated) {
     return new Frame(
-        sender, mapVersion, indexId, costly, leftNanos, searches, Demand.NONE, packedJobs);
+        sender,
+        number,
+        mapVersion,
+        indexId,
+        costly,
+        leftNanos,
+        searches,
+        stated,
+        packedJobs,
+        jobIds,
+        repeat);
+  }
+
+  Frame asRepeat() {
+    return new Frame(
+        sender,
+        request,
+        mapVersion,
+        indexId,
+        costly,
+        waitNanos,
+        searches,
+        demand,
+        packedJobs,
+        jobIds,
+        true);
   }
 
   List<PackedJob> jobs() {

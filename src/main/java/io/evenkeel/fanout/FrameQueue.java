@@ -1,10 +1,11 @@
 package io.evenkeel.fanout;
 
-import io.evenkeel.fanout.Protocol.Reply;
+import io.evenkeel.fanout.RecentAnswers.Answered;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The frames that wait for a server's threads in one lane. Thread-safe. */
 final class FrameQueue {
@@ -27,7 +28,8 @@ final class FrameQueue {
     return bytes.get() >= MOST_BYTES;
   }
 
-  CompletableFuture<Reply> add(Frame frame, Supplier<Reply> answer) {
+  /** A null answer is a refusal. */
+  CompletableFuture<@Nullable Answered> add(Frame frame, Supplier<@Nullable Answered> answer) {
     long size = FRAME_BYTES + (long) frame.packedJobs().length;
     bytes.addAndGet(size);
     meter.queued();
@@ -36,9 +38,9 @@ final class FrameQueue {
           bytes.addAndGet(-size);
           int answered = 0;
           try {
-            Reply reply = answer.get();
-            answered = reply.isRefusal() ? 0 : frame.searches();
-            return reply;
+            Answered result = answer.get();
+            answered = result == null ? 0 : frame.searches();
+            return result;
           } finally {
             meter.ended(answered);
           }

@@ -1,6 +1,7 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.fanout.Backlog.Merged;
+import io.evenkeel.index.Share;
 import io.evenkeel.query.result.AnswerMerger;
 import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.query.result.AnswerWriter;
@@ -34,8 +35,9 @@ final class Gather {
 
   final Peers peers;
   final Frame frame;
-  final Units.Cut cut;
+  final Cuts.Cut cut;
   final Set<Address> relieved;
+  final List<Exchange> sent = new ArrayList<>();
 
   /** What one server's work on this frame counts for in the budget for asking twice. */
   final double weight;
@@ -44,11 +46,12 @@ final class Gather {
   private final Pace.Flight flight;
   private final Runnable whenRoom;
   private final Attempt root;
+  private final List<RangeAsk> ranges;
   private final long startNanos;
   private final long deadlineNanos;
 
-  /** Who has refused or failed each unit, since it last had no candidate left. */
-  private final Map<Unit, Set<Integer>> failures = new HashMap<>();
+  /** Who has refused or failed each share, since it last had no candidate left. */
+  private final Map<Share, Set<Integer>> failures = new HashMap<>();
 
   int slowest = -1;
   boolean outdated;
@@ -63,7 +66,7 @@ final class Gather {
       Peers peers,
       Lane lane,
       Backlog.Batch batch,
-      Units.Cut cut,
+      Cuts.Cut cut,
       Pace.Flight flight,
       Runnable whenRoom) {
     this.peers = peers;
@@ -74,18 +77,22 @@ final class Gather {
     frame =
         new Frame(
             peers.calls.self(),
+            0,
             batch.asOf.version(),
             batch.kind.indexId(),
             lane == Lane.COSTLY,
             batch.waitNanos(),
             batch.searches,
             peers.credit.demand(peers.loop.nowNanos()),
-            batch.packedJobs());
+            batch.packedJobs(),
+            batch.jobIds(cut.tiers() > 0, peers::newNumber),
+            batch.repeat);
     startNanos = peers.watched.nowNanos();
     deadlineNanos = peers.loop.nowNanos() + batch.waitNanos();
     weight = weightOf(batch.searches / peers.credit.load().capacity(), lane);
     relieved = peers.toRelieve(cut);
     root = new Attempt(this, null);
+    ranges = cut.ranges().stream().map(range -> new RangeAsk(this, range)).toList();
   }
 
   /**
@@ -98,26 +105,32 @@ final class Gather {
   }
 
   void start() {
-    firstRequests = root.start(cut.units());
-    peers.budget.earn(weight * cut.owners().size());
+    root.await(ranges.size());
+    ranges.forEach(RangeAsk::askNext);
+    firstRequests = ranges.size() + root.start(cut.shares());
+    peers.budget.earn(ranges.isEmpty() ? weight * cut.owners().size() : ranges.size());
   }
 
-  /**
-   * The frame for a request that leaves now, with the time that is left. Only the first request to
-   * a relay or an owner states the demand. Any other server hears that another way, and would count
-   * it twice.
-   */
-  Frame frameToSend(boolean toRelayOrOwner) {
-    return toRelayOrOwner && firstRequests == 0
-        ? frame
-        : frame.askedAgain(deadlineNanos - peers.loop.nowNanos());
+  /** Whether the frame's first requests are being sent. */
+  boolean isStarting() {
+    return firstRequests == 0;
+  }
+
+  /** What a relay leaves out is asked for directly, since the fault may be in the relay's links. */
+  void rangeSettled(List<Share> leftOut) {
+    root.settled(leftOut);
+  }
+
+  long leftNanos() {
+    return deadlineNanos - peers.loop.nowNanos();
   }
 
   /** Call it every few milliseconds. */
   void check() {
-    if (!done && peers.loop.nowNanos() - deadlineNanos >= 0) {
+    if (!done && leftNanos() <= 0) {
       finish();
     } else if (!done && ageNanos() >= Lateness.GRACE_NANOS) {
+      ranges.forEach(RangeAsk::check);
       root.check();
     }
   }
@@ -142,9 +155,13 @@ final class Gather {
     return !frame.costly() && ageNanos >= STUCK_NANOS;
   }
 
+  /** How long its median request took, or -1 if most are unanswered. */
+  long medianNanos() {
+    return medianNanos;
+  }
+
   /** Notes an answer, whether or not it will count. */
-  void answered(int server, long tookNanos, boolean wasOverdue) {
-    peers.get(server).answered(tookNanos, medianNanos, wasOverdue);
+  void answered(long tookNanos) {
     if (++firstAnswers == Math.ceilDiv(firstRequests, 2)) {
       reachMedian(tookNanos);
     }
@@ -158,17 +175,17 @@ final class Gather {
     }
   }
 
-  void failed(int server, List<Unit> units, boolean forOutdatedMap) {
+  void failed(int server, List<Share> shares, boolean forOutdatedMap) {
     outdated |= forOutdatedMap;
-    units.forEach(unit -> failures.computeIfAbsent(unit, _ -> new HashSet<>()).add(server));
+    shares.forEach(share -> failures.computeIfAbsent(share, _ -> new HashSet<>()).add(server));
   }
 
-  boolean hasFailed(int server, Unit unit) {
-    return !failures.isEmpty() && failures.getOrDefault(unit, Set.of()).contains(server);
+  boolean hasFailed(int server, Share share) {
+    return !failures.isEmpty() && failures.getOrDefault(share, Set.of()).contains(server);
   }
 
-  void forgiveFailures(Unit unit) {
-    failures.remove(unit);
+  void forgiveFailures(Share share) {
+    failures.remove(share);
   }
 
   /** Makes room for a reply until the merge. If there is none, every job of the frame fails. */
@@ -195,6 +212,9 @@ final class Gather {
 
   private void end() {
     done = true;
+    if (leftNanos() > 0) {
+      sent.forEach(Exchange::cancel);
+    }
     peers.room.giveBack(heldBytes);
     heldBytes = 0;
     reachMedian(ageNanos());
@@ -203,25 +223,26 @@ final class Gather {
   /** Merges what counts so far, and names the owners of the rest. */
   void finish() {
     end();
-    List<Ask> counted = new ArrayList<>();
-    List<Unit> leftOut = new ArrayList<>();
+    List<Exchange> counted = new ArrayList<>();
+    List<Share> leftOut = new ArrayList<>();
+    ranges.forEach(range -> range.collect(counted, leftOut));
     root.collect(counted, leftOut);
     var missing = new TreeSet<Integer>();
-    leftOut.forEach(unit -> missing.addAll(unit.owners()));
+    leftOut.forEach(share -> missing.add(share.owner()));
     List<AnswerMerger.Input> inputs = new ArrayList<>(counted.size());
     long redefinedBy = 0;
-    for (Ask ask : counted) {
-      inputs.add(ask.answers());
-      redefinedBy = Math.max(redefinedBy, ask.coverage().redefinedBy());
-      if (missing.isEmpty()) {
-        ask.blameIfItLeftOwnersOut();
+    for (Exchange each : counted) {
+      inputs.add(each.answers());
+      redefinedBy = Math.max(redefinedBy, each.coverage().redefinedBy());
+      if (missing.isEmpty() && !each.coverage().missing().isEmpty()) {
+        peers.lateness.blame(each.to);
       }
     }
     PackedAnswers merged = peers.merger.merge(inputs, batch.mostHits());
     answer(merged, leftOut, new Coverage(List.copyOf(missing), outdated, redefinedBy, slowest));
   }
 
-  private void answer(PackedAnswers merged, List<Unit> leftOut, Coverage coverage) {
+  private void answer(PackedAnswers merged, List<Share> leftOut, Coverage coverage) {
     batch.answer(
         new Merged(merged, merged.offsets(batch.size()), cut.owners().size(), leftOut, coverage));
   }

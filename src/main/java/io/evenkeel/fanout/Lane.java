@@ -7,7 +7,7 @@ import java.time.Duration;
  * as all its plans together. The router chooses.
  */
 public enum Lane {
-  CHEAP(256, 8, Duration.ofMillis(100)),
+  CHEAP(512, 8, Duration.ofMillis(100)),
   COSTLY(16, 2, Duration.ofSeconds(1));
 
   /** A frame with this many jobs is full. */

@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.index.Share;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Lateness;
 import java.time.Duration;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.SequencedMap;
 
 /**
- * The units that nobody has been able to answer of late. A lease or an index that lapses on a
+ * The shares that nobody has been able to answer of late. A lease or an index that lapses on a
  * starved machine is usually back in a moment, so a new outage is waited for. A lasting one is not,
  * or it would slow every search.
  */
@@ -16,8 +17,8 @@ final class Outages {
   /** An outage that nobody has met for this long is over. */
   private static final long FORGOTTEN_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** One index's unit can be out while another's is well. */
-  private record Key(long indexId, Unit unit) {}
+  /** One index's share can be out while another's is well. */
+  private record Key(long indexId, Share share) {}
 
   private record Outage(long firstMetNanos, long lastMetNanos) {}
 
@@ -30,9 +31,9 @@ final class Outages {
     this.lateness = lateness;
   }
 
-  /** Notes that the unit has no candidate left, and tells whether that has lasted. */
-  boolean meet(long indexId, Unit unit) {
-    var key = new Key(indexId, unit);
+  /** Notes that the share has no candidate left, and tells whether that has lasted. */
+  boolean meet(long indexId, Share share) {
+    var key = new Key(indexId, share);
     long now = clock.nowNanos();
     while (!outages.isEmpty()
         && now - outages.firstEntry().getValue().lastMetNanos >= FORGOTTEN_NANOS) {
@@ -43,12 +44,12 @@ final class Outages {
     return now - known.firstMetNanos >= lateness.patienceNanos();
   }
 
-  /** Ends any outage of those units, so that the next is waited for afresh. */
-  void answered(long indexId, List<Unit> units, List<Unit> except) {
+  /** Ends any outage of those shares, so that the next is waited for afresh. */
+  void answered(long indexId, List<Share> shares, List<Share> except) {
     if (!outages.isEmpty()) {
-      units.stream()
-          .filter(unit -> !except.contains(unit))
-          .forEach(unit -> outages.remove(new Key(indexId, unit)));
+      shares.stream()
+          .filter(share -> !except.contains(share))
+          .forEach(share -> outages.remove(new Key(indexId, share)));
     }
   }
 }

@@ -10,4 +10,18 @@ package io.evenkeel.fanout;
  * @param covered the frames in which some of its work went to another server
  */
 public record PeerFigures(
-    int server, double latenessMillis, boolean late, long asked, long overdue, long covered) {}
+    int server, double latenessMillis, boolean late, long asked, long overdue, long covered) {
+  /**
+   * What two fan-outs have seen of the same server. Its lateness is that of the one that asks more.
+   */
+  public PeerFigures plus(PeerFigures other) {
+    double millis = asked >= other.asked ? latenessMillis : other.latenessMillis;
+    return new PeerFigures(
+        server,
+        millis,
+        late || other.late,
+        asked + other.asked,
+        overdue + other.overdue,
+        covered + other.covered);
+  }
+}

@@ -13,7 +13,9 @@ import io.evenkeel.runtime.Lateness;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.RetryBudget;
 import io.evenkeel.runtime.WatchedClock;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +24,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** What all the frames of a fan-out share. Only {@link #figures} may be called off the loop. */
 final class Peers {
+  /** A link that brings no reply for this long is forgotten, with its glossary. */
+  private static final long FORGOTTEN_NANOS = Duration.ofMinutes(10).toNanos();
+
   /** A server's usual time is a moving average over about this many frames. */
   private static final int FRAMES_AVERAGED = 16;
 
@@ -35,16 +40,26 @@ final class Peers {
    */
   private static final double REST_STEP = 0.1;
 
-  /** What is kept about one server. Other threads may read stale figures. */
-  static final class Peer {
+  /** What is kept about a server or a relay. */
+  static final class Link {
     PeerGlossary glossary = new PeerGlossary();
+    long heardAtNanos;
+    private Load load = Load.UNKNOWN;
+    private long loadAtNanos;
+
+    private Link(long nowNanos) {
+      heardAtNanos = nowNanos;
+    }
+  }
+
+  /** How one server has done. Other threads may read stale figures. */
+  static final class Peer {
+
     long asked;
     long overdue;
     long overdueAtNanos;
     long covered;
     double usualNanos;
-    private Load load = Load.UNKNOWN;
-    private long loadAtNanos;
 
     /** The part of all frames that it should sit out. It settles where the server keeps up. */
     private double rest;
@@ -81,12 +96,16 @@ final class Peers {
   final Credit credit;
   final RetryBudget budget;
   final AnswerMerger merger = new AnswerMerger();
-  final AnswerRoom room = AnswerRoom.ofHeap();
+  final AnswerRoom room;
+
+  private final Map<Address, Link> links = new LinkedHashMap<>();
   private final Map<Integer, Peer> byServer = new ConcurrentHashMap<>();
   private final long loadLastsNanos;
   private boolean hasNewLoads;
+  private long nextNumber;
 
-  Peers(Loop loop, Calls calls, MapSource maps, Lane lane) {
+  Peers(Loop loop, Calls calls, MapSource maps, Lane lane, AnswerRoom room) {
+    this.room = room;
     this.loop = loop;
     this.calls = calls;
     this.maps = maps;
@@ -103,11 +122,21 @@ final class Peers {
     return Math.ceilDiv(owners, OWNERS_PER_RELIEVED);
   }
 
-  void heard(int server, Load load) {
+  /** Names a job or a request. Counting from a random start, no two fan-outs' numbers meet. */
+  long newNumber() {
+    nextNumber = nextNumber == 0 ? loop.random().nextLong() : nextNumber + 1;
+    return nextNumber;
+  }
+
+  Link link(Address address) {
+    return links.computeIfAbsent(address, _ -> new Link(loop.nowNanos()));
+  }
+
+  void heard(Link link, Load load) {
+    link.heardAtNanos = loop.nowNanos();
     if (load.isKnown()) {
-      Peer peer = get(server);
-      peer.load = load;
-      peer.loadAtNanos = loop.nowNanos();
+      link.load = load;
+      link.loadAtNanos = link.heardAtNanos;
       hasNewLoads = true;
     }
   }
@@ -117,11 +146,12 @@ final class Peers {
     long now = loop.nowNanos();
     if (hasNewLoads) {
       hasNewLoads = false;
+      links.values().removeIf(link -> now - link.heardAtNanos > FORGOTTEN_NANOS);
       credit.heard(
           Load.ofBottleneck(
-              byServer.values().stream()
-                  .filter(peer -> peer.load.isKnown() && now - peer.loadAtNanos < loadLastsNanos)
-                  .map(peer -> peer.load)
+              links.values().stream()
+                  .filter(link -> link.load.isKnown() && now - link.loadAtNanos < loadLastsNanos)
+                  .map(link -> link.load)
                   .toList()));
     }
   }
@@ -140,13 +170,17 @@ final class Peers {
 
   /**
    * Whose work goes to others in the next frame: the late, and then in turn the lastingly slow that
-   * were overdue in the last second. To replace a relay costs nothing, so every late one is.
+   * were overdue in the last second.
    */
-  Set<Address> toRelieve(Units.Cut cut) {
+  Set<Address> toRelieve(Cuts.Cut cut) {
+    if (cut.tiers() > 0) {
+      return Set.of();
+    }
     int most = mostRelieved(cut.owners().size());
-    Set<Address> relieved = lateness.toRelieve(cut.relayed() ? Integer.MAX_VALUE : most);
+    Set<Address> relieved = lateness.toRelieve(cut.owners().stream().map(this::address), most);
     byServer.entrySet().stream()
-        .filter(each -> each.getValue().rest > 2 * REST_STEP && !cut.relayed())
+        .filter(
+            each -> each.getValue().rest > 2 * REST_STEP && cut.owners().contains(each.getKey()))
         .filter(each -> loop.nowNanos() - each.getValue().overdueAtNanos < 1e9)
         .sorted(comparingDouble(each -> -each.getValue().rest))
         .limit(Math.max(0, most - relieved.size()))

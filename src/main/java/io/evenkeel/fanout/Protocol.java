@@ -21,8 +21,17 @@ final class Protocol {
   /** Asks a server for one answer over all the shares, whether it owns them or covers them. */
   record AskShares(Frame frame, Glossary.Known known, List<Share> shares) implements AskFrame {}
 
-  /** Asks a relay for every share of the owners from {@code first} to {@code last}. */
-  record AskRange(Frame frame, Glossary.Known known, int first, int last) implements AskFrame {}
+  /** Asks a router, under that {@link Duty}, for the owners from {@code first} to {@code last}. */
+  record AskRange(Frame frame, Glossary.Known known, int duty, int first, int last)
+      implements AskFrame {}
+
+  /** Says that nobody waits for a request any longer. It follows that on the same connection. */
+  record Cancel(long request, boolean costly) implements Request<Boolean> {
+    @Override
+    public boolean bulky() {
+      return costly;
+    }
+  }
 
   /**
    * The packed answer to each job, or no bytes if everything was refused.

@@ -5,54 +5,86 @@ import io.evenkeel.fanout.Protocol.AskRange;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.wire.ByteWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * A server's duty to answer for a range of owners. It batches again, across routers, and reads
- * neither the plans nor the answers. It asks its whole range directly, so there is never a second
- * level.
+ * A router's work for other routers, as a root or as the relay of a range. It joins their frames,
+ * and reads neither the plans nor the answers. Each duty that it is asked to do has a fan-out of
+ * its own.
  */
 public final class Relay {
-  private final FanOut cheap;
-  private final FanOut costly;
-  private final MapWait mapWait;
-
-  private Relay(Loop loop, Calls calls, MapSource maps) {
-    cheap = new FanOut(loop, calls, maps, Lane.CHEAP, Integer.MAX_VALUE);
-    costly = new FanOut(loop, calls, maps, Lane.COSTLY, Integer.MAX_VALUE);
-    mapWait = new MapWait(loop, maps);
+  /** What the duties of one lane share. */
+  private record Desk(
+      Lane lane, Loop loop, Ownership ownership, AnswerRoom room, Map<Integer, FanOut> byDuty) {
+    Desk(Lane lane, Loop loop) {
+      this(lane, loop, new Ownership(), AnswerRoom.ofHeap(), new ConcurrentHashMap<>());
+    }
   }
 
-  public static Relay serve(Loop loop, Calls calls, MapSource maps) {
-    var relay = new Relay(loop, calls, maps);
+  private final Calls calls;
+  private final Topology topology;
+  private final MapWait mapWait;
+  private final Desk cheap;
+  private final Desk costly;
+
+  private Relay(Loop loop, Loop costlyLoop, Calls calls, MapSource maps, Topology topology) {
+    this.calls = calls;
+    this.topology = topology;
+    mapWait = new MapWait(loop, maps);
+    cheap = new Desk(Lane.CHEAP, loop);
+    costly = new Desk(Lane.COSTLY, costlyLoop);
+  }
+
+  public static Relay serve(
+      Loop loop, Loop costlyLoop, Calls calls, MapSource maps, Topology topology) {
+    var relay = new Relay(loop, costlyLoop, calls, maps, topology);
     calls.serve(AskRange.class, Runnable::run, relay::answer);
+    calls.serve(Protocol.Cancel.class, Runnable::run, relay::cancel);
     return relay;
   }
 
-  /** How each server has done for this relay. */
+  /**
+   * How each server has done for this relay. A server is there once for each duty that asked it.
+   */
   public List<PeerFigures> figures() {
-    return cheap.figures();
+    return cheap.byDuty.values().stream().flatMap(each -> each.figures().stream()).toList();
   }
 
   private CompletableFuture<Reply> answer(AskRange ask) {
     Frame frame = ask.frame();
-    FanOut fanOut = frame.costly() ? costly : cheap;
-    long deadlineNanos = mapWait.loop().nowNanos() + frame.waitNanos();
+    Desk desk = frame.costly() ? costly : cheap;
+    FanOut fanOut = desk.byDuty.computeIfAbsent(ask.duty(), duty -> fanOutFor(desk, duty));
     Credit credit = fanOut.credit();
     return credit.relayed.serve(
         frame,
-        () -> mapWait.asOf(frame, map -> submit(ask, fanOut, map, deadlineNanos)),
+        deadline -> mapWait.asOf(frame, map -> submit(ask, fanOut, map, deadline)),
         credit::load);
   }
 
-  /** If too much is waiting it refuses, and the router asks another relay. */
+  private FanOut fanOutFor(Desk desk, int duty) {
+    var peers = new Peers(desk.loop, calls, mapWait.maps(), desk.lane, desk.room);
+    var cuts = new Cuts(desk.ownership, duty == Duty.ROOT ? topology::belowRoot : _ -> List.of());
+    return new FanOut(peers, desk.lane, topology, cuts, true);
+  }
+
+  private CompletableFuture<Boolean> cancel(Protocol.Cancel cancel) {
+    return CompletableFuture.completedFuture(
+        (cancel.costly() ? costly : cheap)
+            .byDuty.values().stream()
+                .anyMatch(each -> each.credit().relayed.cancel(cancel.request())));
+  }
+
+  /** If too much is waiting it refuses, and the router asks a spare. */
   private CompletableFuture<Reply> submit(
-      AskRange ask, FanOut fanOut, ClusterMap asOf, long deadlineNanos) {
+      AskRange ask, FanOut fanOut, ClusterMap asOf, Deadline deadline) {
     if (fanOut.waitingBytes() >= FrameQueue.MOST_BYTES) {
       return CompletableFuture.completedFuture(mapWait.refusal());
     }
@@ -64,9 +96,9 @@ public final class Relay {
             asOf.version()),
         new Backlog.Ticket(
             ask.frame().jobs(),
-            ask.frame().searches(),
+            ask.frame(),
             asOf,
-            deadlineNanos,
+            deadline,
             (merged, places) -> reply.complete(reply(ask, merged, places)),
             () -> reply.complete(mapWait.refusal())));
     return reply;
@@ -82,7 +114,7 @@ public final class Relay {
     return new Reply(
         own.toByteArray(),
         merged.answers().glossary().beyond(ask.known()),
-        merged.leftOut().stream().map(unit -> ((Unit.Single) unit).share()).toList(),
+        merged.leftOut(),
         merged.coverage(),
         mapWait.maps().current().version(),
         Load.UNKNOWN);

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.fanout.FrameTimes.Cause;
 import io.evenkeel.fanout.Protocol.AskShares;
 import io.evenkeel.fanout.Protocol.Reply;
+import io.evenkeel.fanout.RecentAnswers.Answered;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
@@ -64,12 +65,14 @@ public final class ShareServer {
   private record Desk(
       FrameQueue queue,
       Askers askers,
+      RecentAnswers recent,
       AtomicReference<Glossary> glossary,
       AtomicReference<SearchWork> work) {
     Desk(Loop loop, Lane lane, Executor threads, int count) {
       this(
           new FrameQueue(threads, new CapacityMeter(loop, lane, count)),
           new Askers(loop, lane),
+          new RecentAnswers(loop),
           new AtomicReference<>(new Glossary()),
           new AtomicReference<>(SearchWork.NONE));
     }
@@ -80,7 +83,13 @@ public final class ShareServer {
   }
 
   /** One request's stay on this server. */
-  private record Visit(AskShares ask, Desk desk, long deadlineNanos, FrameTimes times) {}
+  private record Visit(
+      AskShares ask,
+      ClusterMap asOf,
+      Desk desk,
+      Deadline deadline,
+      RecentAnswers.Known known,
+      FrameTimes times) {}
 
   private final int self;
   private final ShareIndex index;
@@ -120,6 +129,7 @@ public final class ShareServer {
       Threads threads) {
     var server = new ShareServer(self, index, guard, new MapWait(loop, maps), threads);
     calls.serve(AskShares.class, Runnable::run, server::receive);
+    calls.serve(Protocol.Cancel.class, Runnable::run, server::cancel);
     return server;
   }
 
@@ -130,73 +140,87 @@ public final class ShareServer {
   private CompletableFuture<Reply> receive(AskShares ask) {
     Frame frame = ask.frame();
     Desk desk = frame.costly() ? costly : cheap;
-    var visit =
-        new Visit(ask, desk, nowNanos() + frame.waitNanos(), new FrameTimes(mapWait.loop()));
+    var times = new FrameTimes(mapWait.loop());
     return desk.askers.serve(
-        frame, () -> mapWait.asOf(frame, map -> confirmAndQueue(visit, map)), desk.queue::load);
+        frame,
+        deadline -> mapWait.asOf(frame, map -> reply(ask, map, desk, deadline, times)),
+        desk.queue::load);
   }
 
-  private CompletableFuture<Reply> confirmAndQueue(Visit visit, ClusterMap asOf) {
-    visit.times.waitedFor(Cause.MAP);
+  private CompletableFuture<Boolean> cancel(Protocol.Cancel cancel) {
+    return completedFuture((cancel.costly() ? costly : cheap).askers.cancel(cancel.request()));
+  }
+
+  private CompletableFuture<Reply> reply(
+      AskShares ask, ClusterMap asOf, Desk desk, Deadline deadline, FrameTimes times) {
+    times.waitedFor(Cause.MAP);
+    RecentAnswers.Entry entry = desk.recent.entryFor(ask);
+    return entry
+        .begin()
+        .thenCompose(known -> confirmAndQueue(new Visit(ask, asOf, desk, deadline, known, times)))
+        .whenComplete((answered, _) -> entry.end(answered))
+        .thenApply(
+            answered -> answered == null ? mapWait.refusal() : replyWith(answered, ask, asOf));
+  }
+
+  /** Gives null for a refusal, as the next steps do. */
+  private CompletableFuture<@Nullable Answered> confirmAndQueue(Visit visit) {
+    visit.times.waitedFor(Cause.QUEUE);
     long indexId = visit.ask.frame().indexId();
     return Verdicts.passing(
-            visit.ask.shares(), it -> guard.confirm(it.group(), it.owner(), indexId, asOf))
-        .thenCompose(confirmed -> queue(visit, asOf, confirmed));
+            visit.ask.shares(), it -> guard.confirm(it.group(), it.owner(), indexId, visit.asOf))
+        .thenCompose(confirmed -> queue(visit, confirmed));
   }
 
   /** The reply is held until its shares are cleared. If one is not, it starts over without. */
-  private CompletableFuture<Reply> queue(Visit visit, ClusterMap asOf, List<Share> confirmed) {
+  private CompletableFuture<@Nullable Answered> queue(Visit visit, List<Share> confirmed) {
+    Desk desk = visit.desk;
     visit.times.waitedFor(Cause.EDITS);
-    if (visit.desk.queue.isFull()) {
-      visit.desk.count(SearchWork.DROPPED_FRAME);
-      return completedFuture(mapWait.refusal());
+    if (desk.queue.isFull()) {
+      desk.count(SearchWork.DROPPED_FRAME);
+      return completedFuture(null);
     }
     Map<Share, CompletableFuture<Boolean>> holds = new LinkedHashMap<>();
-    Supplier<Reply> answering =
+    Supplier<@Nullable Answered> answering =
         () -> {
           visit.times.searchBegan();
-          Reply reply = answer(visit, asOf, confirmed, holds);
+          Answered answered = answer(visit, confirmed, holds);
           visit.times.searchEnded();
-          return reply;
+          return answered;
         };
-    return visit
-        .desk
-        .queue
+    return desk.queue
         .add(visit.ask.frame(), answering)
         .thenCompose(
-            reply ->
+            answered ->
                 Verdicts.remaining(confirmed, holds)
                     .thenCompose(
                         cleared ->
                             cleared.size() == confirmed.size()
-                                ? release(visit, reply)
-                                : queue(visit, asOf, cleared)));
+                                ? release(visit, answered)
+                                : queue(visit, cleared)));
   }
 
-  private CompletableFuture<Reply> release(Visit visit, Reply reply) {
+  private CompletableFuture<@Nullable Answered> release(Visit visit, @Nullable Answered answered) {
     if (!visit.ask.frame().costly()) {
       visit.times.waitedFor(Cause.EDITS);
       slowFrames.ended(visit.times);
     }
-    return completedFuture(reply);
+    return completedFuture(answered);
   }
 
   /**
    * If a lease ends during the search, the answers cannot be unmixed, so it starts over without.
    */
-  private Reply answer(
-      Visit visit,
-      ClusterMap asOf,
-      List<Share> confirmed,
-      Map<Share, CompletableFuture<Boolean>> holds) {
-    AskShares ask = visit.ask;
-    Desk desk = visit.desk;
-    long indexId = ask.frame().indexId();
+  private @Nullable Answered answer(
+      Visit visit, List<Share> confirmed, Map<Share, CompletableFuture<Boolean>> holds) {
+    ClusterMap asOf = visit.asOf;
+    long indexId = visit.ask.frame().indexId();
     index.awaitNew(indexId);
     List<Share> shares = allowed(confirmed, indexId, asOf);
     while (!shares.isEmpty()) {
+      Glossary glossary = visit.desk.glossary.updateAndGet(Glossary::orFresh);
       try (ShareIndex.Snapshot snapshot = index.open(indexId, asOf, shares);
-          var writer = new AnswerWriter(desk.glossary.updateAndGet(Glossary::orFresh), room)) {
+          var writer = new AnswerWriter(glossary, room)) {
         List<Integer> refused = snapshot.refused();
         List<Share> searched =
             shares.stream().filter(share -> !refused.contains(share.group())).toList();
@@ -205,33 +229,37 @@ public final class ShareServer {
         PackedAnswers answers =
             searched.isEmpty()
                 ? null
-                : run(ask.frame(), snapshot, searched, desk, writer, visit.deadlineNanos);
+                : visit.known.complete(
+                    visit.ask.frame(),
+                    searched,
+                    glossary,
+                    jobs -> run(visit, jobs, snapshot, searched, writer));
         if (answers == null) {
           break;
         }
         shares = allowed(searched, indexId, asOf);
         if (shares.size() == searched.size()) {
           holds.putAll(uncleared);
-          return reply(ask, asOf, answers, searched);
+          return new Answered(searched, answers);
         }
       }
     }
-    return mapWait.refusal();
+    return null;
   }
 
   /** Returns null as soon as nobody waits for the answers. */
   private @Nullable PackedAnswers run(
-      Frame frame,
+      Visit visit,
+      byte[] packedJobs,
       ShareIndex.Snapshot snapshot,
       List<Share> shares,
-      Desk desk,
-      AnswerWriter writer,
-      long deadlineNanos) {
+      AnswerWriter writer) {
+    Desk desk = visit.desk;
     long startCpuNanos = Platform.threadCpuNanos();
     int owners = owners(shares);
     int searches = 0;
-    for (var plans = new PlanReader(frame.packedJobs()); plans.hasNext(); searches++) {
-      if (nowNanos() - deadlineNanos > 0) {
+    for (var plans = new PlanReader(packedJobs); plans.hasNext(); searches++) {
+      if (visit.deadline.leftNanos(nowNanos()) <= 0) {
         desk.count(SearchWork.DROPPED_FRAME);
         return null;
       }
@@ -271,7 +299,9 @@ public final class ShareServer {
     }
   }
 
-  private Reply reply(AskShares ask, ClusterMap asOf, PackedAnswers answers, List<Share> searched) {
+  private Reply replyWith(Answered answered, AskShares ask, ClusterMap asOf) {
+    PackedAnswers answers = answered.answers();
+    List<Share> searched = answered.shares();
     List<Share> refused = ask.shares().stream().filter(each -> !searched.contains(each)).toList();
     return new Reply(
         answers.bytes(),

@@ -155,7 +155,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
 
   /**
    * While listings move, every server publishes every second. So in a large cluster the first
-   * server of each range gathers the publications of the others.
+   * server of each run of ids gathers the publications of the others.
    */
   private @Nullable Address relayFor(Command command) {
     ClusterMap map = maps.current();
@@ -164,7 +164,8 @@ public final class RemoteCoordinators implements CoordinatorClient {
       return null;
     }
     int publisher = map.group(publication.group()).leader();
-    ServerInfo relay = map.server(publisher - publisher % Ranges.of(map).width());
+    int run = 4 * (int) Math.ceil(Math.sqrt(map.servers().size()) / 4);
+    ServerInfo relay = map.server(publisher - publisher % run);
     return publisher > DIRECT_PUBLISHERS && relay.id() != publisher && relay.live()
         ? relay.address()
         : null;

@@ -110,7 +110,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
         network,
         maps,
         new Reporter.Sources(
-            name, searches::closeWindow, writes::closeWindow, searchService::peers, slowLog));
+            name, searches::closeWindow, writes::closeWindow, wiring::peers, slowLog));
     var contact =
         new Contact(
             loop, coordinators::answers, () -> someGroupsAnswers(rollCalls, maps.current(), loop));

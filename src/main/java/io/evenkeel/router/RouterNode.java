@@ -2,6 +2,7 @@ package io.evenkeel.router;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
+import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.http.Departure;
 import io.evenkeel.http.HttpServer;
 import io.evenkeel.http.HttpSettings;
@@ -57,6 +58,7 @@ public final class RouterNode implements AutoCloseable {
       throws IOException {
     Files.createDirectories(node.data());
     Monitoring.watchProcess(node.data());
+    ShareServer.refuseFramesForNow();
     NettyNetwork network = NettyNetwork.open(cluster.clusterId(), node);
     var threads = new SystemThreads();
     Executor workers = Thread::startVirtualThread;

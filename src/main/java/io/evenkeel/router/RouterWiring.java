@@ -1,8 +1,12 @@
 package io.evenkeel.router;
 
 import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.fanout.PeerFigures;
+import io.evenkeel.fanout.Relay;
+import io.evenkeel.fanout.Topology;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.RouterRoster;
 import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
@@ -11,15 +15,25 @@ import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Threads;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.tree.Tree;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The parts of a router that talk to other nodes. Its threads and network are handed in, so a real
  * router and a simulated one are wired by the same code.
  */
 public record RouterWiring(
-    RemoteCoordinators coordinators, Tree tree, RemoteDocuments documents, SearchService searches) {
+    RemoteCoordinators coordinators,
+    Tree tree,
+    RemoteDocuments documents,
+    SearchService searches,
+    Relay relay) {
+  /** If false, this router asks every server itself, and no other asks it. */
+  private static final boolean RELAYS =
+      Boolean.parseBoolean(System.getProperty("evenkeel.relays", "true"));
+
   /**
-   * Cheap searches, costly searches and reads by id each get a thread.
+   * Cheap searches, costly searches, relayed frames and reads by id each get a thread.
    *
    * @param loop that of the map and of writes
    */
@@ -36,14 +50,28 @@ public record RouterWiring(
     var tree = new Tree(network.self(), maps, calls);
     var loops = new RemoteDocuments.Loops(loop, threads.loop("reads"), search);
     var documents = new RemoteDocuments(loops, network, calls, maps, memory);
+    Loop costly = threads.loop("costly-search");
+    Topology topology = RELAYS ? joinOtherRouters(cluster, loop, calls) : Topology.DIRECT;
+    var relay = Relay.serve(threads.loop("relay"), costly, calls, maps, topology);
     var searches =
         new SearchService(
             search,
-            threads.loop("costly-search"),
+            costly,
             calls,
             maps,
+            topology,
             documents,
             threads.pool("statistics", threads.cores()));
-    return new RouterWiring(coordinators, tree, documents, searches);
+    return new RouterWiring(coordinators, tree, documents, searches, relay);
+  }
+
+  private static Topology joinOtherRouters(ClusterConfig cluster, Loop loop, Calls calls) {
+    RouterRoster roster = RouterRoster.join(cluster.coordinators(), loop, calls);
+    return new Topology(roster::routers, roster::sharedNanos, Topology.DIRECT_OWNERS);
+  }
+
+  /** How the servers have done that this router asks, for itself or as a relay. */
+  List<PeerFigures> peers() {
+    return Stream.concat(searches.peers().stream(), relay.figures().stream()).toList();
   }
 }

@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A node's one judgement of its peers, shared by searches and reads. Thread-safe.
@@ -78,6 +80,10 @@ public final class Lateness {
     final List<Debt> debts = new ArrayList<>();
     boolean owesPong = true;
     long pingedAtNanos;
+
+    /** Whether the ping that it owes was sent since this period began. */
+    boolean pingedMidway;
+
     int silentPeriods;
     int unwantedPeriods;
 
@@ -121,14 +127,14 @@ public final class Lateness {
   }
 
   /**
-   * The late peers whose work should go to others, though that costs more: all that have stopped,
-   * and that many of those that are only slow, the longest late first. Without the limit, the extra
-   * work would make more peers late, until all were.
+   * Those of these peers that are late and whose work should go to others, though that costs more:
+   * all that have stopped, and that many of those that are only slow, the longest late first.
+   * Without the limit, the extra work would make more peers late, until all were.
    */
-  public synchronized Set<Address> toRelieve(int mostSlow) {
+  public synchronized Set<Address> toRelieve(Stream<Address> peers, int mostSlow) {
     Set<Address> relieved = new HashSet<>();
     List<Debt> slow = new ArrayList<>();
-    for (Doubt doubt : doubts.values()) {
+    for (Doubt doubt : peers.map(doubts::get).filter(Objects::nonNull).toList()) {
       if (doubt.silentPeriods > 0 || (isStalled(doubt) && !doubt.debts.isEmpty())) {
         doubt.unwantedPeriods = 0;
         relieved.add(doubt.ping.peer);
@@ -180,6 +186,22 @@ public final class Lateness {
     }
   }
 
+  /**
+   * As {@link #doubt}, and pings again at once if the last ping is answered and not very recent.
+   */
+  public void pingNow(Address peer) {
+    Doubt doubt = doubtOf(peer);
+    synchronized (this) {
+      if (doubt.owesPong || loop.nowNanos() - doubt.pingedAtNanos < 2 * GRACE_NANOS) {
+        return;
+      }
+      doubt.owesPong = true;
+      doubt.pingedMidway = true;
+      doubt.pingedAtNanos = loop.nowNanos();
+    }
+    network.send(peer, doubt.ping);
+  }
+
   /** Notes an overdue request. */
   public Debt overdue(Address peer) {
     return owe(doubtOf(peer), FORGIVEN_PERIODS);
@@ -227,7 +249,8 @@ public final class Lateness {
   }
 
   private synchronized boolean outlastsPeriod(Doubt doubt) {
-    doubt.silentPeriods += doubt.owesPong ? 1 : 0;
+    doubt.silentPeriods += doubt.owesPong && !doubt.pingedMidway ? 1 : 0;
+    doubt.pingedMidway = false;
     doubt.debts.removeIf(debt -> --debt.periodsLeft == 0);
     boolean cleared = !doubt.owesPong && doubt.debts.isEmpty();
     if (cleared || ++doubt.unwantedPeriods > FORGOTTEN_PERIODS) {

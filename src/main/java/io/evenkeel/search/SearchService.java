@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.PeerFigures;
+import io.evenkeel.fanout.Topology;
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
@@ -72,12 +73,13 @@ public final class SearchService {
       Loop costlyLoop,
       Calls calls,
       MapSource maps,
+      Topology topology,
       DocumentClient documents,
       Executor unpacking) {
     var settled = new SettledMap(loop, maps);
     BiFunction<Loop, Lane, Track> track =
         (own, lane) -> {
-          var fanOut = new FanOut(own, calls, maps, lane, FanOut.DIRECT_OWNERS);
+          var fanOut = new FanOut(own, calls, maps, lane, topology);
           return new Track(
               new Parts(own, maps, settled, fanOut, documents, null),
               new Admission(lane, fanOut.credit(), own.nowNanos()));

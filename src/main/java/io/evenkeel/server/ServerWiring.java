@@ -2,7 +2,6 @@ package io.evenkeel.server;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.fanout.Lane;
-import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.index.Edition;
@@ -159,7 +158,7 @@ public final class ServerWiring implements AutoCloseable {
 
   private ShareServer serveSearches() {
     Codec.accept(SourceFilter.class);
-    Loop relay = host.threads.loop("relay");
+
     int count =
         Integer.getInteger(
             "evenkeel.searchThreads", Math.min(MOST_SEARCH_THREADS, host.threads.cores()));
@@ -168,15 +167,15 @@ public final class ServerWiring implements AutoCloseable {
             host.threads.pool("search", count),
             host.threads.backgroundPool("costly-search", count),
             count);
-    Relay ranges = Relay.serve(relay, host.calls, host.maps);
+
     var server =
-        ShareServer.serve(self, relay, host.calls, host.maps, index.shares, replication, threads);
+        ShareServer.serve(self, vitals, host.calls, host.maps, index.shares, replication, threads);
     VitalsMeter.start(
         self,
         vitals,
         tree,
         shared,
-        new VitalsMeter.Sources(server::work, ranges::figures, () -> Resources.of(host.folder)));
+        new VitalsMeter.Sources(server::work, () -> Resources.of(host.folder)));
     Logbook.start(vitals, host.network, host.calls);
     return server;
   }

@@ -7,7 +7,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.map.Ranges;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
@@ -33,6 +32,10 @@ public final class StatisticsClient {
 
   private static final int VERSIONS_KEPT = 4;
   private static final int MOST_SERVERS_WITHOUT_MIRRORS = 64;
+  private static final int MIRRORS = 4;
+
+  /** Close ids tend to share a machine. */
+  private static final int MIRRORS_APART = 4;
 
   private final Edition edition;
   private final Loop loop;
@@ -177,14 +180,19 @@ public final class StatisticsClient {
             .exceptionallyCompose(_ -> askRoot(direct));
   }
 
-  /**
-   * In a large cluster, this router's relay for the first range, to which it is connected anyway.
-   */
+  /** In a large cluster, one of a few servers that follow the root. */
   private @Nullable Address mirror() {
     ClusterMap map = maps.current();
-    return map.servers().size() <= MOST_SERVERS_WITHOUT_MIRRORS
-        ? null
-        : map.server(Ranges.of(map).relays(map, 0, calls.self()).getFirst()).address();
+    if (map.servers().size() <= MOST_SERVERS_WITHOUT_MIRRORS) {
+      return null;
+    }
+    int turn = Math.floorMod(calls.self().host().hashCode() + calls.self().port(), MIRRORS);
+    return map.servers().stream()
+        .filter(ServerInfo::live)
+        .skip((1L + turn) * MIRRORS_APART)
+        .map(ServerInfo::address)
+        .findFirst()
+        .orElse(null);
   }
 
   private synchronized long nextTicket() {

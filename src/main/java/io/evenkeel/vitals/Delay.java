@@ -48,7 +48,7 @@ public record Delay(double lateMillis, double overduePerSecond, double coveredPe
 
   static Map<Integer, PeerFigures> byServer(List<PeerFigures> figures) {
     var byServer = new HashMap<Integer, PeerFigures>();
-    figures.forEach(each -> byServer.put(each.server(), each));
+    figures.forEach(each -> byServer.merge(each.server(), each, PeerFigures::plus));
     return byServer;
   }
 

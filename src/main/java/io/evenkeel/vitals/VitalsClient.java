@@ -63,10 +63,7 @@ public final class VitalsClient {
                         logbooks,
                         (waiting, logbook) ->
                             new Overview(
-                                servers.vitals(),
-                                Delay.merge(servers.delays(), logbook.delays()),
-                                logbook.history(),
-                                waiting)));
+                                servers.vitals(), logbook.delays(), logbook.history(), waiting)));
   }
 
   /** Of the keepers' logbooks, the one with the fewest gaps. */

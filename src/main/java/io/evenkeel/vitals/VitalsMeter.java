@@ -3,7 +3,6 @@ package io.evenkeel.vitals;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.fanout.Lane;
-import io.evenkeel.fanout.PeerFigures;
 import io.evenkeel.fanout.SearchWork;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Gathered;
@@ -12,7 +11,6 @@ import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -31,24 +29,21 @@ public final class VitalsMeter {
   private static final Duration READING_PERIOD = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofMillis(1_500);
 
-  /** Where the figures come from. {@code peers} are those that this server asks as a relay. */
-  public record Sources(
-      Function<Lane, SearchWork> work,
-      Supplier<List<PeerFigures>> peers,
-      Supplier<Resources> resources) {}
+  /** Where the figures come from. */
+  public record Sources(Function<Lane, SearchWork> work, Supplier<Resources> resources) {}
 
   record Ask() implements Question<Answer> {}
 
-  /** By server id. The delays are those that relays see. */
-  record Answer(Map<Integer, Vitals> vitals, Map<Integer, Delay> delays) {
+  /** By server id. */
+  record Answer(Map<Integer, Vitals> vitals) {
     static Answer in(Gathered<Answer> gathered) {
-      return Objects.requireNonNullElse(gathered.answer(), new Answer(Map.of(), Map.of()));
+      return Objects.requireNonNullElse(gathered.answer(), new Answer(Map.of()));
     }
 
     Answer plus(Answer other) {
       var all = new HashMap<>(vitals);
       all.putAll(other.vitals);
-      return new Answer(all, Delay.merge(delays, other.delays));
+      return new Answer(all);
     }
   }
 
@@ -57,7 +52,7 @@ public final class VitalsMeter {
   private final Loop loop;
   private final Sources sources;
   private final Window<Counters> own;
-  private final Window<Map<Integer, PeerFigures>> peers;
+
   private long dueNanos;
   private long searches;
   private boolean searched = true;
@@ -68,7 +63,6 @@ public final class VitalsMeter {
     this.sources = sources;
     dueNanos = loop.nowNanos();
     own = new Window<>(loop, counters());
-    peers = new Window<>(loop, Map.of());
   }
 
   /** The loop must have little else to do, or its own backlog would count as a stall. */
@@ -79,7 +73,7 @@ public final class VitalsMeter {
     tree.register(
         Ask.class,
         loop,
-        _ -> completedFuture(new Answer(Map.of(self, meter.vitals()), Delay.in(meter.peers))),
+        _ -> completedFuture(new Answer(Map.of(self, meter.vitals()))),
         Answer::plus);
     shared.serve(new Ask(), () -> tree.gatherFrom(self, new Ask(), TIMEOUT).thenApply(Answer::in));
   }
@@ -105,7 +99,6 @@ public final class VitalsMeter {
     searched = now.cheap.searches() + now.costly.searches() > searches;
     searches = now.cheap.searches() + now.costly.searches();
     own.add(now);
-    peers.add(Delay.byServer(sources.peers().get()));
   }
 
   private Counters counters() {

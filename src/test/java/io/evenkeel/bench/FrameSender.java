@@ -12,6 +12,7 @@ import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Job;
 import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.Scope;
+import io.evenkeel.fanout.Topology;
 import io.evenkeel.index.Edition;
 import io.evenkeel.local.SettingsFolder;
 import io.evenkeel.map.ClusterMap;
@@ -115,7 +116,7 @@ final class FrameSender {
             .orElseThrow()
             .id();
     scope = Scope.of(Set.of(server));
-    fanOut = new FanOut(loop, calls, maps, Lane.CHEAP, FanOut.DIRECT_OWNERS);
+    fanOut = new FanOut(loop, calls, maps, Lane.CHEAP, Topology.DIRECT);
     documents =
         new RemoteDocuments(
             RemoteDocuments.Loops.of(loop), network, calls, maps, MemoryBudget.ofHeap());

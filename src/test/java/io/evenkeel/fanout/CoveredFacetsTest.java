@@ -82,7 +82,7 @@ class CoveredFacetsTest {
     AggPlan within = new AggPlan.Filters(List.of(Node.ALL), Collections.nCopies(facets, terms));
     var plan = new Plan(Node.ALL, null, List.of(), List.of(), 0, false, List.of(within));
     var answer =
-        new FanOut(router, router.calls(), maps, Lane.CHEAP, 64)
+        new FanOut(router, router.calls(), maps, Lane.CHEAP, Topology.DIRECT)
             .search(
                 Job.inFull(plan),
                 INDEX.id(),

@@ -1,11 +1,13 @@
 package io.evenkeel.fanout;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.RouterRoster;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
@@ -24,11 +26,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /** The real fan-out over simulated servers whose every share holds one listing, named after it. */
 final class FanOutRig {
+
   long indexId = 1;
   final SimWorld world;
   final ClusterMap map;
@@ -42,6 +47,11 @@ final class FanOutRig {
   final Map<Integer, CompletableFuture<Boolean>> confirmations = new HashMap<>();
   final Map<Integer, Duration> searchTimes = new HashMap<>();
   final SimNode router;
+
+  /** The routers on the roster. {@link #router} is not among them, so it has no duty. */
+  final List<SimNode> relays = new ArrayList<>();
+
+  final Topology topology;
   int covers;
 
   /** What every server answers as its aggregations. */
@@ -56,11 +66,11 @@ final class FanOutRig {
   final FanOut cheap;
   private final FanOut costly;
 
-  FanOutRig(long seed, int count, int directOwners) {
-    this(seed, Layout.example(count, 4 * count, 3, seed), directOwners);
+  FanOutRig(long seed, int count, int otherRouters) {
+    this(seed, Layout.example(count, 4 * count, 3, seed), otherRouters);
   }
 
-  FanOutRig(long seed, ClusterMap map, int directOwners) {
+  FanOutRig(long seed, ClusterMap map, int otherRouters) {
     world = new SimWorld(seed);
     this.map = map;
     maps = new LocalCoordinator(map, world::nowNanos);
@@ -97,11 +107,33 @@ final class FanOutRig {
           (_, _, shares) -> open(id, shares),
           guard,
           new ShareServer.Threads(searching, searching));
-      Relay.serve(node, node.calls(), maps);
     }
+    IntStream.range(0, otherRouters).forEach(i -> relays.add(world.boot(new Address("relay", i))));
+    var roster =
+        new RouterRoster.Routers(relays.stream().map(SimNode::self).collect(toSet()), Set.of());
+    topology =
+        relays.isEmpty()
+            ? Topology.DIRECT
+            : new Topology(() -> roster, world::nowNanos, Math.max(3, servers.size() / 9));
+    relays.forEach(node -> Relay.serve(node, node, node.calls(), maps, topology));
+
     router = world.boot(new Address("router", 1));
-    cheap = new FanOut(router, router.calls(), maps, Lane.CHEAP, directOwners);
-    costly = new FanOut(router, router.calls(), maps, Lane.COSTLY, directOwners);
+    Relay.serve(router, router, router.calls(), maps, topology);
+    cheap = new FanOut(router, router.calls(), maps, Lane.CHEAP, topology);
+    costly = new FanOut(router, router.calls(), maps, Lane.COSTLY, topology);
+  }
+
+  /** The router that {@link #router} asks first: its root if there are any. */
+  SimNode firstAsked() {
+    return onDuty(topology.belowRouter(router.self(), servers.size()).getFirst());
+  }
+
+  SimNode relayOf(int range) {
+    return onDuty(topology.belowRoot(servers.size()).get(range));
+  }
+
+  private SimNode onDuty(Duty duty) {
+    return relays.get(duty.routers().getFirst().port());
   }
 
   /** Makes the server work through its frames one at a time. */

@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FanOutTest {
-  private static final int DIRECT = 64;
-  private static final int RELAYED = 4;
+  private static final int DIRECT = 0;
+  private static final int RELAYED = 16;
   private static final Duration QUICKLY = Duration.ofMillis(20);
 
   private FanOutRig rig = new FanOutRig(1, 12, DIRECT);
@@ -342,43 +342,9 @@ class FanOutTest {
   }
 
   @Test
-  void aFrozenRelayIsReplacedWhole() {
-    var relayed = new FanOutRig(1, 100, RELAYED);
-    relayed.assertComplete(relayed.search(QUICKLY));
-    assertThat(relayed.router.messagesSent()).as("ranges of 12").isEqualTo(9);
-    SimNode relay =
-        relayed.servers.stream()
-            .filter(server -> server.messagesSent() > 10)
-            .findFirst()
-            .orElseThrow();
-
-    relay.pause();
-
-    relayed.assertComplete(relayed.search(Duration.ofMillis(300)));
-  }
-
-  @Test
-  void aRelayThatCannotKeepUpLosesItsDuty() {
-    rig = new FanOutRig(1, 100, RELAYED);
-    rig.search(QUICKLY);
-    SimNode relay =
-        rig.servers.stream().filter(server -> server.messagesSent() > 10).findFirst().orElseThrow();
-    relay.pause();
-    for (int i = 0; i < 100; i++) {
-      rig.begin(10);
-      rig.world.runFor(Duration.ofMillis(4));
-    }
-    relay.resume();
-    rig.world.runFor(Duration.ofSeconds(1));
-    long before = relay.messagesSent();
-    rig.search(10, QUICKLY);
-    assertThat(relay.messagesSent() - before).as("it answers only as an owner").isOne();
-  }
-
-  @Test
   void underRandomFaultsEveryShareIsCountedOnceOrItsOwnerNamed() {
     for (int seed = 0; seed < 150; seed++) {
-      var faulty = new FanOutRig(seed, 18, seed % 2 == 0 ? DIRECT : RELAYED);
+      var faulty = new FanOutRig(seed, 18, seed % 2 == 0 ? DIRECT : seed % 4 == 1 ? RELAYED : 5);
       faulty.world.weather(
           new SimWorld.Weather(Duration.ofMillis(2), 0.05, Duration.ofMillis(200), 0, 0.05));
       for (int search = 0; search < 10; search++) {
@@ -392,7 +358,9 @@ class FanOutTest {
   private static void strike(FanOutRig rig) {
     RandomGenerator random = rig.world.random();
     int id = random.nextInt(rig.servers.size());
-    SimNode server = rig.servers.get(id);
+    boolean relay = !rig.relays.isEmpty() && random.nextInt(3) == 0;
+    SimNode server =
+        relay ? rig.relays.get(random.nextInt(rig.relays.size())) : rig.servers.get(id);
     switch (random.nextInt(6)) {
       case 0 -> server.crash(random.nextBoolean());
       case 1 -> {

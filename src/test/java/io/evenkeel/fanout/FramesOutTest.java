@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FramesOutTest {
-  private final FanOutRig rig = new FanOutRig(1, 12, 64);
+  private final FanOutRig rig = new FanOutRig(1, 12, 0);
 
   @Test
   void framesWhoseMessagesWereLostDoNotHoldUpLaterSearches() {

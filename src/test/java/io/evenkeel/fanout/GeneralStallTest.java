@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class GeneralStallTest {
   @Test
   void whenMostServersStallAtOnceNobodyIsAskedToCover() {
-    var rig = new FanOutRig(1, 12, 64);
+    var rig = new FanOutRig(1, 12, 0);
     var stalled = rig.servers.subList(0, 8);
     stalled.forEach(SimNode::pause);
     var answer = rig.begin(rig.shares());

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class LargeRepliesTest {
   @Test
   void repliesThatFitTheirServersButNotTheRouterAreRefusedAndTheirRoomIsGivenBack() {
-    var rig = new FanOutRig(1, 16, FanOut.DIRECT_OWNERS);
+    var rig = new FanOutRig(1, 16, 0);
     long[] hashes = new long[(int) (AnswerRoom.ofHeap().mostBytes() / 14 / Long.BYTES)];
 
     rig.results = List.of(new AggPartial.Distinct(hashes, 1));

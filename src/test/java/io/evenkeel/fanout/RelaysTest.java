@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
@@ -7,26 +8,199 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.map.Ranges;
+import io.evenkeel.map.RouterRoster;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A router that uses relays names no server that a router without them would cover. */
 class RelaysTest {
-  private static final int RELAYED = 1;
+  private static final int RELAYED = 6;
+  private static final int WITH_A_ROOT = 16;
   private static final Duration QUICKLY = Duration.ofMillis(30);
 
   /** A costly frame of one range is never hedged for being late, so its relay has its say. */
   private static final int COSTLY_HITS = 201;
+
+  @Test
+  void aServerGetsOneFrameATickHoweverManyRoutersAsk() {
+    for (int routers : List.of(RELAYED, WITH_A_ROOT, 50)) {
+      var rig = new FanOutRig(1, 12, routers);
+      List<FanOut> askers =
+          rig.relays.stream()
+              .map(node -> new FanOut(node, node.calls(), rig.maps, Lane.CHEAP, rig.topology))
+              .toList();
+      List<CompletableFuture<Answer>> answers = new ArrayList<>();
+      for (int search = 0; search < 1000; search++) {
+        long deadline = rig.relays.get(search % routers).nowNanos() + FanOut.LONGEST_WAIT.toNanos();
+        answers.add(
+            askers
+                .get(search % routers)
+                .search(
+                    Job.inFull(Plan.of(Node.ALL, search % 7)),
+                    rig.indexId,
+                    rig.map,
+                    Scope.ALL,
+                    deadline));
+        rig.world.runFor(Duration.ofMillis(1));
+      }
+      rig.world.runFor(QUICKLY);
+
+      assertThat(answers)
+          .allMatch(each -> each.isDone() && each.join().partial().total() == rig.shares());
+      assertThat(rig.servers.getFirst().messagesSent())
+          .as("%d routers", routers)
+          .isBetween(95L, 110L);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "root, killed",
+    "root, frozen",
+    "root, cut off",
+    "relay, killed",
+    "relay, frozen",
+    "relay, cut off"
+  })
+  void aSpareGetsTheAnswersOfOneThatStopsAndNothingIsSearchedTwice(String duty, String fault) {
+    for (int searchMillis : List.of(5, 300)) {
+      var rig = new FanOutRig(1, 36, WITH_A_ROOT);
+      IntStream.range(0, 36)
+          .forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(searchMillis)));
+      SimNode victim = duty.equals("root") ? rig.firstAsked() : rig.relayOf(2);
+      rig.world.after(
+          Duration.ofMillis(4),
+          () -> {
+            switch (fault) {
+              case "killed" -> victim.crash(false);
+              case "frozen" -> victim.pause();
+              default -> rig.world.isolate(victim.self());
+            }
+          });
+
+      rig.assertComplete(rig.search(Duration.ofMillis(60 + 2 * searchMillis + searchMillis / 2)));
+      assertThat(rig.plansRun).isEqualTo(36);
+      assertThat(rig.servers.get(8).messagesSent()).as("it answered both").isGreaterThan(1);
+
+      rig.searchTimes.clear();
+      rig.assertComplete(rig.search(QUICKLY));
+    }
+  }
+
+  @Test
+  void aRelayThatWakesUpRepeatsNothingAndGetsItsDutyBack() {
+    var rig = new FanOutRig(1, 12, RELAYED);
+    SimNode relay = rig.relayOf(0);
+    relay.pause();
+    rig.assertComplete(rig.search(Duration.ofMillis(60)));
+    relay.resume();
+    rig.world.runFor(Duration.ofMillis(300));
+    assertThat(rig.plansRun).isEqualTo(12);
+
+    long before = relay.messagesSent();
+    rig.assertComplete(rig.search(QUICKLY));
+    assertThat(relay.messagesSent() - before).as("three requests and a reply").isEqualTo(4);
+  }
+
+  @Test
+  void aKeptAnswerIsNotGivenOnceItsLeaseHasEnded() {
+    var rig = new FanOutRig(1, 12, RELAYED);
+    IntStream.range(0, 12).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(5)));
+    rig.world.after(Duration.ofMillis(3), rig.relayOf(0)::pause);
+    rig.world.after(Duration.ofMillis(15), () -> rig.guards.put(0, (_, _, _) -> false));
+
+    rig.assertComplete(rig.search(Duration.ofMillis(100)));
+    assertThat(rig.covers).isPositive();
+  }
+
+  @Test
+  void anEqualSearchThatBeginsLaterIsNotGivenAKeptAnswer() {
+    PackedJob job = PackedJob.of(Job.inFull(Plan.of(Node.ALL, 1)));
+    PackedJob other = PackedJob.of(Job.inFull(Plan.of(Node.ALL, 2)));
+    var backlog = new Backlog();
+    var kind = new Backlog.Kind(Scope.ALL, 1, 1);
+    backlog.add(kind, relayed(List.of(job, other), 11, 12));
+    backlog.add(kind, relayed(List.of(job), 21));
+
+    assertThat(backlog.take(10, 0).jobIds(false, () -> 99)).containsExactly(99, 12);
+  }
+
+  private static Backlog.Ticket relayed(List<PackedJob> jobs, long... ids) {
+    var frame =
+        new Frame(
+            new Address("router", 1),
+            0,
+            1,
+            1,
+            false,
+            1,
+            jobs.size(),
+            Demand.NONE,
+            new byte[0],
+            ids,
+            true);
+    return new Backlog.Ticket(
+        jobs, frame, ClusterMap.EMPTY, new Deadline(1), (_, _) -> {}, () -> {});
+  }
+
+  @Test
+  void aServerThatLosesToItsCoversDropsTheFrame() {
+    var rig = new FanOutRig(1, 12, RELAYED);
+    rig.searchTimes.put(3, Duration.ofMillis(200));
+    rig.assertComplete(rig.search(Duration.ofMillis(50)));
+    int plans = rig.plansRun;
+
+    rig.world.runFor(Duration.ofSeconds(1));
+    assertThat(rig.plansRun).isEqualTo(plans);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withEveryOtherRouterGoneSearchesAreStillAnswered(boolean silently) {
+    var rig = new FanOutRig(1, 36, WITH_A_ROOT);
+    rig.relays.forEach(relay -> relay.crash(silently));
+
+    rig.assertComplete(rig.search(Duration.ofSeconds(1)));
+    rig.world.runFor(Duration.ofMillis(200));
+    rig.assertComplete(rig.search(QUICKLY));
+  }
+
+  @Test
+  void aRouterThatGoesMovesFewDutiesAndAColdOneGetsNone() {
+    Set<Address> all =
+        IntStream.range(0, 50).mapToObj(i -> new Address("router", i)).collect(toSet());
+    List<Address> before = relaysOf(all, Set.of());
+    Address gone = before.getFirst();
+    var rest = new HashSet<>(all);
+    rest.remove(gone);
+    List<Address> after = relaysOf(rest, Set.of());
+
+    assertThat(before).hasSize(18).doesNotHaveDuplicates();
+    assertThat(IntStream.range(0, 18).filter(i -> !before.get(i).equals(after.get(i))).count())
+        .isBetween(1L, 4L);
+    assertThat(relaysOf(all, Set.of(gone))).isEqualTo(after);
+  }
+
+  private static List<Address> relaysOf(Set<Address> all, Set<Address> cold) {
+    var routers = new RouterRoster.Routers(all, cold);
+    return new Topology(() -> routers, () -> 0, 64)
+        .belowRoot(288).stream().map(duty -> duty.routers().getFirst()).toList();
+  }
 
   @Test
   void theOnlyServerLeftInARangeIsCoveredWhenItDies() {
@@ -94,12 +268,8 @@ class RelaysTest {
     rig.assertComplete(rig.search(Duration.ofMillis(1_600)));
   }
 
-  /** It loses its leases too, or it could answer for its own groups. */
   private static void cutOffTheRelay(FanOutRig rig) {
-    int relay = Ranges.of(rig.map).relays(rig.map, 0, rig.router.self()).getFirst();
-    Address cutOff = rig.servers.get(relay).self();
-    rig.servers.forEach(other -> rig.world.cut(cutOff, other.self()));
-    rig.guards.put(relay, (_, _, _) -> false);
+    rig.servers.forEach(server -> rig.world.cut(rig.relayOf(0).self(), server.self()));
   }
 
   @Test
@@ -118,7 +288,7 @@ class RelaysTest {
 
     for (int server = 1; server < 36; server++) {
       SimNode node = rig.world.boot(new Address("another-router", server));
-      var asker = new FanOut(node, node.calls(), rig.maps, Lane.CHEAP, RELAYED);
+      var asker = new FanOut(node, node.calls(), rig.maps, Lane.CHEAP, Topology.DIRECT);
       var answer =
           asker.search(
               Job.inFull(Plan.of(Node.ALL, 1)),
@@ -148,15 +318,17 @@ class RelaysTest {
   }
 
   @Test
-  void aMapVersionThatHasExpiredIsGivenUpAtOnceAndNoReserveIsAsked() {
+  void aMapVersionThatHasExpiredIsGivenUpAtOnce() {
     var rig = new FanOutRig(1, 100, RELAYED);
-    var direct = new FanOutRig(1, 12, 64);
+    var direct = new FanOutRig(1, 12, 0);
     for (FanOutRig each : List.of(rig, direct)) {
       each.maps.apply(new Command.Drain(0));
       each.world.runFor(MapSource.KEPT);
       assertThat(each.search(QUICKLY).coverage().missing()).hasSameSizeAs(each.servers);
     }
-    assertThat(rig.router.messagesSent()).as("9 ranges").isEqualTo(9 * Ranges.RELAYS);
+    assertThat(rig.router.messagesSent())
+        .as("for each range, three relays, and itself there and back")
+        .isEqualTo(5 * 5);
   }
 
   @Test
@@ -169,7 +341,7 @@ class RelaysTest {
         .isEqualTo(rig.maps.current().version());
   }
 
-  /** Twelve ids, in ranges of four. */
+  /** Twelve ids. */
   private static ClusterMap twelve(IntUnaryOperator zoneOf, List<Integer> gone) {
     var maps = new LocalCoordinator(ClusterMap.EMPTY, () -> 0);
     for (int id = 0; id < 12; id++) {

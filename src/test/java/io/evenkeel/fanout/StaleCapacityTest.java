@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hedges are weighed by the servers' capacity, so a wrong figure must not use up their budget. */
 class StaleCapacityTest {
-  private final FanOutRig rig = new FanOutRig(1, 12, 64);
+  private final FanOutRig rig = new FanOutRig(1, 12, 0);
 
   @ParameterizedTest
   @ValueSource(ints = {60, 600})

@@ -17,7 +17,7 @@ class StutteringTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void workIsNotPassedFromRelayToRelayForEver(long seed) {
-    var rig = new FanOutRig(seed, 100, 4);
+    var rig = new FanOutRig(seed, 100, 16);
     IntStream.range(0, 100).forEach(server -> rig.searchTimes.put(server, Duration.ofMillis(300)));
     var random = new Random(seed);
     var answer = rig.begin(rig.shares());
@@ -33,7 +33,7 @@ class StutteringTest {
 
   @Test
   void falseAlarmsSoonStopCausingCoversAndCalmRestoresQuickOnes() {
-    var rig = new FanOutRig(1, 12, 64);
+    var rig = new FanOutRig(1, 12, 0);
     var random = new Random(1);
     assertThat(coversInStutters(rig, random, 10)).isPositive();
     assertThat(coversInStutters(rig, random, 50)).as("about 750 if nothing adapts").isLessThan(200);

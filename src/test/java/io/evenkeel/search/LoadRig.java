@@ -1,14 +1,18 @@
 package io.evenkeel.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
+import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
+import io.evenkeel.fanout.Topology;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.RouterRoster;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.NoStatistics;
@@ -25,8 +29,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +74,7 @@ final class LoadRig {
   final SimWorld world = new SimWorld(1);
   final List<SimNode> servers = new ArrayList<>();
   final double[] slowness = new double[SERVERS];
-  private final List<SimNode> routerNodes = new ArrayList<>();
+  final List<SimNode> routerNodes = new ArrayList<>();
   private final List<SearchService> routers = new ArrayList<>();
   private final SearchParser parser =
       new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0);
@@ -103,13 +109,19 @@ final class LoadRig {
           (_, _, _) -> true,
           new ShareServer.Threads(searching, _ -> {}));
     }
-    for (int i = 0; i < routerCount; i++) {
-      SimNode node = world.boot(new Address("router", i));
+    IntStream.range(0, routerCount)
+        .forEach(i -> routerNodes.add(world.boot(new Address("router", i))));
+    var roster =
+        new RouterRoster.Routers(
+            routerNodes.stream().map(SimNode::self).collect(toSet()), Set.of());
+    var topology = new Topology(() -> roster, world::nowNanos, Topology.DIRECT_OWNERS);
+    for (SimNode node : routerNodes) {
+      Relay.serve(node, node, node.calls(), maps, topology);
       var documents =
           new RemoteDocuments(
               RemoteDocuments.Loops.of(node), node, node.calls(), maps, MemoryBudget.ofHeap());
-      routerNodes.add(node);
-      routers.add(new SearchService(node, node, node.calls(), maps, documents, node));
+
+      routers.add(new SearchService(node, node, node.calls(), maps, topology, documents, node));
     }
   }
 

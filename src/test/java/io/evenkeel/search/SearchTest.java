@@ -12,6 +12,7 @@ import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.Scope;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
+import io.evenkeel.fanout.Topology;
 import io.evenkeel.index.ListingsIndex;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
@@ -403,7 +404,7 @@ class SearchTest {
           new ShareServer.Threads(searching, searching));
     }
     SimNode router = world.boot(new Address("router", 1));
-    var fanOut = new FanOut(router, router.calls(), maps, Lane.CHEAP, 64);
+    var fanOut = new FanOut(router, router.calls(), maps, Lane.CHEAP, Topology.DIRECT);
     // A router learns how many owners there are from its first search, which asks them in full.
     long deadlineNanos = router.nowNanos() + FanOut.LONGEST_WAIT.toNanos();
     var first =

@@ -76,7 +76,14 @@ abstract class SeededRun {
         servers >= 4 ? pick(1, 1, 2) : 1,
         levels ? 4 * servers : random.nextInt(1, 7),
         pick(2, 3, 3, 3, 3, 4),
-        2);
+        routers(levels));
+  }
+
+  /**
+   * In some seeds there are enough for whole nodes to use a relay, and for the others a root too.
+   */
+  private int routers(boolean whole) {
+    return whole ? (world.seed() % 2 == 0 ? 5 : 2) : (world.seed() % 6 == 0 ? 12 : 2);
   }
 
   final int pick(int... choices) {

@@ -8,6 +8,7 @@ import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.Scope;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
+import io.evenkeel.fanout.Topology;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.Share;
@@ -15,6 +16,7 @@ import io.evenkeel.index.SmallIndex;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.RouterRoster;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
@@ -50,6 +52,7 @@ final class WideSearches {
   private final SimCluster cluster;
   private final Tally tally;
   private final int directOwners;
+
   private final Map<ServerProcess, SimServer> served = new HashMap<>();
   private final Map<RouterProcess, Router> routers = new HashMap<>();
   private final Map<Long, Long> totalsByVersion = new HashMap<>();
@@ -97,7 +100,7 @@ final class WideSearches {
     var tree = new Tree(node.self(), server.maps, node.calls());
     MapBarrier.serve(tree, server.maps, _ -> CompletableFuture.completedFuture(null));
     Publisher.start(node, node.calls(), tree, server.maps, WideSearches::read, _ -> true, node);
-    Relay.serve(node, node.calls(), server.maps);
+
     ShareServer.serve(
         run.self().server(),
         node,
@@ -153,7 +156,10 @@ final class WideSearches {
     Router(RouterProcess process) {
       node = process.node;
       maps = process.maps;
-      fanOut = new FanOut(node, node.calls(), process.maps, Lane.CHEAP, directOwners);
+      var roster = RouterRoster.join(cluster.config.coordinators(), node, node.calls());
+      var topology = new Topology(roster::routers, roster::sharedNanos, directOwners);
+      Relay.serve(node, node, node.calls(), maps, topology);
+      fanOut = new FanOut(node, node.calls(), maps, Lane.CHEAP, topology);
       statistics = new StatisticsClients(node, node.calls(), process.maps, node);
       process.maps.subscribe(node, map -> node.schedule(SETTLING, () -> settled = map));
     }

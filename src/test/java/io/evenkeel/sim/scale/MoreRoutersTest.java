@@ -1,6 +1,5 @@
 package io.evenkeel.sim.scale;
 
-import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,7 +38,6 @@ class MoreRoutersTest {
   }
 
   @Test
-  @KnownBug("overhead-grows")
   void searchesCostNoMore() {
     searching.sparesTheMeanServer();
   }

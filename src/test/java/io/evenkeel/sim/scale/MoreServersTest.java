@@ -41,13 +41,11 @@ class MoreServersTest {
   }
 
   @Test
-  @KnownBug("overhead-grows")
   void searchesCostTheMeanServerNoMoreBytes() {
     searching.spares("server kB/s");
   }
 
   @Test
-  @KnownBug("overhead-grows")
   void searchesCostTheBusiestServerNoMore() {
     searching.sparesTheBusiestServer();
   }

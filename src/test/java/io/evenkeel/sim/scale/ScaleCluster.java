@@ -35,6 +35,8 @@ import io.evenkeel.store.RecordStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -49,8 +51,7 @@ final class ScaleCluster {
   private static final int COORDINATORS = 3;
   private static final int ZONES = 3;
 
-  /** Of a router's or a coordinator's machine. */
-  private static final int OTHER_CORES = 2;
+  private static final int COORDINATOR_CORES = 2;
 
   private static final long ROUTER_MEMORY_BYTES = 512 << 20;
 
@@ -58,7 +59,7 @@ final class ScaleCluster {
   private static final Duration SETTLING = Duration.ofSeconds(6);
 
   /** A router, with the threads that stand in for its HTTP server. */
-  record Router(RouterWiring wiring, Executor http) {}
+  record Router(RouterWiring wiring, Executor http, Port port) {}
 
   /** What every process starts with. */
   private record Booted(Node node, Loop loop, DetourNetwork network, Calls calls) {}
@@ -122,6 +123,17 @@ final class ScaleCluster {
     return coordinators.getFirst().map();
   }
 
+  /** It gets no more requests. */
+  void cutOffRouterWithMost(String messages) {
+    Router victim =
+        Collections.max(
+            routers,
+            Comparator.comparingLong(
+                each -> each.port.traffic.getOrDefault(messages, new Port.Traffic()).messages));
+    victim.port.node.machine.cutOff = true;
+    routers.remove(victim);
+  }
+
   private void await(BooleanSupplier condition, String what) {
     if (!world.runUntil(condition, Duration.ofMinutes(2))) {
       throw new AssertionError("seed " + world.seed() + ": waited in vain for " + what);
@@ -136,13 +148,13 @@ final class ScaleCluster {
     return new Booted(node, loop, detours, new Calls(detours, loop));
   }
 
-  private Booted bootAlone(Address address, String mainLoop) {
-    var machine = new Machine(scheduler, address.host(), "", OTHER_CORES, random.split());
-    return boot(address, machine, OTHER_CORES, mainLoop);
+  private Booted bootAlone(Address address, int cores, String mainLoop) {
+    var machine = new Machine(scheduler, address.host(), "", cores, random.split());
+    return boot(address, machine, cores, mainLoop);
   }
 
   private void startCoordinator(int number) {
-    Booted own = bootAlone(config.coordinators().get(number), "coordinator");
+    Booted own = bootAlone(config.coordinators().get(number), COORDINATOR_CORES, "coordinator");
     var disk = new SimDisk();
     Coordinator.create(config, number, disk);
     var tuning =
@@ -151,13 +163,14 @@ final class ScaleCluster {
   }
 
   private void startRouter(int number) {
-    Booted own = bootAlone(new Address("router-" + number, 1), "router");
+    Booted own = bootAlone(new Address("router-" + number, 1), settings.routerCores, "router");
     var maps = MapFollower.start(config, own.loop, own.network);
     var memory = new MemoryBudget(ROUTER_MEMORY_BYTES);
     routers.add(
         new Router(
             RouterWiring.start(config, own.node, own.loop, own.network, own.calls, maps, memory),
-            own.node.pool("http", OTHER_CORES)));
+            own.node.pool("http", settings.routerCores),
+            ports.getLast()));
   }
 
   private void createIndex() {

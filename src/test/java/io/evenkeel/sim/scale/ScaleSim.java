@@ -89,6 +89,11 @@ public final class ScaleSim {
       for (int i = 0; i < oneZone.size(); i++) {
         oneZone.get(i).cutOff = i < at(step, settings.lost);
       }
+      Settings.Victim victim = at(step, settings.lostRouter);
+      if (victim != Settings.Victim.NONE) {
+        cluster.world.after(
+            Duration.ofMillis(100), () -> cluster.cutOffRouterWithMost(victim.messages));
+      }
       workload.offer(seconds, at(step, settings.searches), at(step, settings.writes));
       workload.load(at(step, settings.loaders));
       cluster.world.runFor(Duration.ofSeconds(seconds));

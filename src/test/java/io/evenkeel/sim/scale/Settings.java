@@ -59,6 +59,29 @@ final class Settings {
       description = "Machines of one zone that are cut off.")
   List<Integer> lost = List.of(0);
 
+  /** A router, told by the kind of message of which it has the most. */
+  enum Victim {
+    NONE(""),
+    ROOT("fanout.AskRange"),
+    RELAY("fanout.AskShares");
+
+    final String messages;
+
+    Victim(String messages) {
+      this.messages = messages;
+    }
+  }
+
+  @Option(
+      names = "--lost-router",
+      split = ",",
+      paramLabel = "LIST",
+      description = "One more to cut off, 100 ms into the step: ${COMPLETION-CANDIDATES}.")
+  List<Victim> lostRouter = List.of(Victim.NONE);
+
+  @Option(names = "--router-cores")
+  int routerCores = 2;
+
   @Option(names = "--cost", paramLabel = "NAME=MICROS", description = "Changes an entry of Cost.")
   Map<Cost, Double> costs = new EnumMap<>(Cost.class);
 
@@ -72,13 +95,13 @@ final class Settings {
   boolean help;
 
   int steps() {
-    return Stream.of(seconds, searches, writes, loaders, lost)
+    return Stream.of(seconds, searches, writes, loaders, lost, lostRouter)
         .mapToInt(List::size)
         .max()
         .orElseThrow();
   }
 
-  static int at(int step, List<Integer> values) {
+  static <T> T at(int step, List<T> values) {
     return values.get(Math.min(step, values.size() - 1));
   }
 }

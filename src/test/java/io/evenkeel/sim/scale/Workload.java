@@ -99,6 +99,9 @@ final class Workload {
     outcome.thenAccept(
         how -> {
           searched.open--;
+          if (router.port().node.machine.cutOff) {
+            return;
+          }
           searched.count(how);
           if (!how.equals("429")) {
             searched.took(scheduler.nowNanos() - startNanos);

@@ -1,0 +1,20 @@
+package io.evenkeel.fanout;
+
+/** Until when somebody waits for some work. Thread-safe. */
+final class Deadline {
+  private final long atNanos;
+  private volatile boolean cancelled;
+
+  Deadline(long atNanos) {
+    this.atNanos = atNanos;
+  }
+
+  void cancel() {
+    cancelled = true;
+  }
+
+  /** Not positive once nobody waits. */
+  long leftNanos(long nowNanos) {
+    return cancelled ? 0 : atNanos - nowNanos;
+  }
+}

@@ -1,0 +1,132 @@
+package io.evenkeel.fanout;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.fanout.Protocol.Reply;
+import io.evenkeel.query.result.AnswerMerger;
+import io.evenkeel.query.result.Glossary;
+import io.evenkeel.query.result.PeerGlossary;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.CallException;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.Lateness;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One request of a frame, to a server or a relay, and its reply. */
+final class Exchange {
+  final Address to;
+
+  private final Gather gather;
+  private final Peers peers;
+  private final Peers.Link link;
+  private final long number;
+  private final long sentAtNanos;
+  private PeerGlossary glossary;
+  private Lateness.@Nullable Debt debt;
+  private @Nullable Reply reply;
+  private boolean ended;
+
+  Exchange(Gather gather, Address to) {
+    this.gather = gather;
+    this.to = to;
+    peers = gather.peers;
+    link = peers.link(to);
+    number = peers.newNumber();
+    glossary = link.glossary;
+    sentAtNanos = gather.ageNanos();
+  }
+
+  /**
+   * Only a regular request tells of demand, and hears of load. Any other receiver has its own
+   * askers for the same routers, which would be counted twice.
+   *
+   * @param regular whether it is among the frame's first, and to a relay or an owner
+   * @param whenEnded gets the reply, or null if the call failed
+   */
+  void send(
+      Frame frame,
+      boolean regular,
+      BiFunction<Frame, Glossary.Known, Protocol.AskFrame> request,
+      Consumer<@Nullable Reply> whenEnded) {
+    gather.sent.add(this);
+    Frame own = frame.asRequest(number, gather.leftNanos(), regular ? frame.demand() : Demand.NONE);
+    var _ =
+        peers
+            .calls
+            .call(to, request.apply(own, glossary.known()), FanOut.LONGEST_WAIT)
+            .whenComplete(
+                (got, failure) ->
+                    peers.loop.execute(
+                        () -> {
+                          ended(got, failure, regular);
+                          whenEnded.accept(got);
+                        }));
+  }
+
+  private void ended(@Nullable Reply got, @Nullable Throwable failure, boolean regular) {
+    ended = true;
+    if (debt != null) {
+      debt.settle();
+    }
+    if (got != null) {
+      peers.maps.heard(to, got.newestMap());
+      peers.heard(link, regular ? got.load() : Load.UNKNOWN);
+    } else if (Futures.cause(requireNonNull(failure)) instanceof CallException call
+        && call.kind() == CallException.Kind.UNREACHABLE) {
+      peers.lateness.unreachable(to);
+    }
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  long ageNanos() {
+    return gather.ageNanos() - sentAtNanos;
+  }
+
+  /** For how long its receiver has sent no reply, to this or any other request. */
+  long quietNanos() {
+    return Math.min(ageNanos(), peers.loop.nowNanos() - link.heardAtNanos);
+  }
+
+  /** Makes its receiver late until it ends. A costly frame's time says too little for that. */
+  void holdAgainstReceiver() {
+    if (debt == null && !gather.frame.costly()) {
+      debt = peers.lateness.overdue(to);
+    }
+  }
+
+  boolean isHeldAgainstReceiver() {
+    return debt != null;
+  }
+
+  /** Takes the reply for the merge. */
+  void accept(Reply got) {
+    reply = got;
+    glossary = glossary.with(got.glossary());
+    link.glossary = glossary;
+    if (got.coverage().slowest() >= 0) { // A relay may have heard from nobody.
+      gather.slowest = got.coverage().slowest();
+    }
+  }
+
+  /** Tells a receiver that has not replied that nobody waits any longer. */
+  void cancel() {
+    if (!ended) {
+      var _ =
+          peers.calls.call(
+              to, new Protocol.Cancel(number, gather.frame.costly()), FanOut.LONGEST_WAIT);
+    }
+  }
+
+  AnswerMerger.Input answers() {
+    return new AnswerMerger.Input(requireNonNull(reply).answers(), glossary);
+  }
+
+  Coverage coverage() {
+    return requireNonNull(reply).coverage();
+  }
+}

@@ -1,0 +1,140 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.fanout.Protocol.AskRange;
+import io.evenkeel.fanout.Protocol.Reply;
+import io.evenkeel.index.Share;
+import io.evenkeel.runtime.Address;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets one range of a frame answered, by the router that has the duty or else by a spare. The last
+ * spare is this node itself. Servers answer a spare from their {@link RecentAnswers}, so replacing
+ * a relay costs messages and no searching. The first answer counts.
+ */
+final class RangeAsk {
+  /** A relay that answers pings is mostly waiting for its servers, as a spare would be. */
+  private static final int LEEWAY = 3;
+
+  private final Gather gather;
+  private final Peers peers;
+  private final Cuts.Range range;
+  private final List<Exchange> tried = new ArrayList<>(1);
+  private @Nullable Exchange answered;
+  private boolean settled;
+
+  RangeAsk(Gather gather, Cuts.Range range) {
+    this.gather = gather;
+    this.range = range;
+    peers = gather.peers;
+  }
+
+  void askNext() {
+    Address relay =
+        range.duty().routers().stream()
+            .filter(each -> !hasTried(each) && !peers.lateness.isLate(each))
+            .findFirst()
+            .orElse(peers.calls.self());
+    boolean first = tried.isEmpty();
+    var exchange = new Exchange(gather, relay);
+    tried.add(exchange);
+    exchange.send(
+        first ? gather.frame : gather.frame.asRepeat(),
+        first,
+        (frame, known) ->
+            new AskRange(
+                frame,
+                known,
+                range.duty().number(),
+                range.shares().getFirst().owner(),
+                range.shares().getLast().owner()),
+        got -> ended(exchange, got));
+  }
+
+  private boolean hasTried(Address relay) {
+    return !tried.isEmpty() && tried.stream().anyMatch(each -> each.to.equals(relay));
+  }
+
+  private boolean hasSpare() {
+    return !hasTried(peers.calls.self())
+        || range.duty().routers().stream()
+            .anyMatch(each -> !hasTried(each) && !peers.lateness.isLate(each));
+  }
+
+  void check() {
+    Exchange last = tried.getLast();
+    if (settled || gather.done) {
+      return;
+    } else if (hasSpare() && (last.hasEnded() || shouldReplace(last))) {
+      askNext();
+    } else if (tried.stream().allMatch(each -> each.hasEnded() || peers.lateness.isLost(each.to))) {
+      settle(List.of());
+    }
+  }
+
+  /** Few frames are out with a silent relay, since later ones avoid it. So those need no budget. */
+  private boolean shouldReplace(Exchange exchange) {
+    if (exchange.quietNanos() >= 2 * Pace.TICK_NANOS && !exchange.to.equals(peers.calls.self())) {
+      if (gather.frame.costly()) {
+        peers.lateness.doubt(exchange.to);
+      } else {
+        peers.lateness.pingNow(exchange.to);
+      }
+    }
+    if (peers.lateness.isSilent(exchange.to)) {
+      return true;
+    }
+    boolean stalled = peers.lateness.isStalled(exchange.to);
+    boolean stuck = gather.isStuck(exchange.ageNanos());
+    double allowances =
+        gather.allowancesTaken(exchange.ageNanos(), 1 + gather.cut.tiers(), stalled);
+    boolean overdue =
+        stalled ? allowances >= 1 : tried.size() == 1 && allowances >= (stuck ? 1 : LEEWAY);
+    if (overdue && stalled) {
+      exchange.holdAgainstReceiver();
+    }
+    if (!overdue || !(stuck ? peers.budget.allowsForStuck() : peers.budget.allows(allowances))) {
+      return false;
+    }
+    peers.budget.spend(1);
+    return true;
+  }
+
+  private void ended(Exchange exchange, @Nullable Reply got) {
+    if (settled || gather.done) {
+      return;
+    }
+    gather.outdated |= got != null && got.coverage().outdated();
+    if (got == null || got.isRefusal()) {
+      check();
+    } else if (gather.hold(got)) {
+      answered = exchange;
+      exchange.accept(got);
+      gather.answered(gather.ageNanos());
+      blameIfBeaten(tried.getFirst());
+      settle(got.leftOut());
+    }
+  }
+
+  /** One that answers pings and yet loses to a spare may be cut off from its servers. */
+  private void blameIfBeaten(Exchange first) {
+    if (!first.hasEnded() && !first.isHeldAgainstReceiver() && !peers.lateness.isLate(first.to)) {
+      peers.lateness.blame(first.to);
+    }
+  }
+
+  private void settle(List<Share> leftOut) {
+    settled = true;
+    gather.rangeSettled(leftOut);
+  }
+
+  /** As {@link Attempt#collect}. */
+  void collect(List<Exchange> counted, List<Share> leftOut) {
+    if (answered != null) {
+      counted.add(answered);
+    } else {
+      leftOut.addAll(range.shares());
+    }
+  }
+}

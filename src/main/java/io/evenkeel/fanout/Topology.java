@@ -1,0 +1,133 @@
+package io.evenkeel.fanout;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
+
+import io.evenkeel.map.RouterRoster;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Clock;
+import io.evenkeel.wire.Hashes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which routers are roots and relays. Every router works that out alike from the roster, so nobody
+ * hands duties out. Any router does what it is asked, and disagreement only makes more frames.
+ * Thread-safe. See journal/relays.md.
+ */
+public final class Topology {
+  /** With more owners than this, even a few routers divide them. */
+  public static final int DIRECT_OWNERS = Integer.getInteger("evenkeel.directOwners", 64);
+
+  /** That of a router that knows of no other, and asks every server itself. */
+  public static final Topology DIRECT =
+      new Topology(() -> new RouterRoster.Routers(Set.of(), Set.of()), () -> 0, Integer.MAX_VALUE);
+
+  /** Up to this many routers each make their own frames, which saves a hop. */
+  private static final int DIRECT_ROUTERS = 4;
+
+  /** A relay judges a server by its range's median, so a range should span several machines. */
+  private static final int LEAST_RANGE = Integer.getInteger("x.range", 16);
+
+  private static final int ROUTERS_PER_ROOT = Integer.getInteger("evenkeel.routersPerRoot", 16);
+
+  /** With so few ranges, or so few routers, a root would save fewer messages than it adds. */
+  private static final int MOST_WITHOUT_ROOTS = 3;
+
+  /** One router in this many is left without a range, to be a root or a spare. */
+  private static final int ROUTERS_PER_FREE = 5;
+
+  private static final int SPARES = 2;
+
+  private record Assignment(
+      RouterRoster.Routers routers, int owners, List<Duty> roots, List<Duty> ranges) {}
+
+  private final Supplier<RouterRoster.Routers> roster;
+  private final Clock shared;
+  private final int directOwners;
+  private volatile @Nullable Assignment last;
+
+  /** {@code shared} is the clock by which all routers tick. */
+  public Topology(Supplier<RouterRoster.Routers> roster, Clock shared, int directOwners) {
+    this.roster = roster;
+    this.shared = shared;
+    this.directOwners = directOwners;
+  }
+
+  long sharedNanos() {
+    return shared.nowNanos();
+  }
+
+  /** Whom that router asks for its clients' searches. None means the servers themselves. */
+  List<Duty> belowRouter(Address router, int owners) {
+    Assignment all = assignment(owners);
+    return all.roots.isEmpty()
+        ? all.ranges
+        : List.of(
+            Collections.max(
+                all.roots,
+                comparingLong(root -> Hashes.of(router + " " + root.routers().getFirst()))));
+  }
+
+  /** Whom a root asks, in the order of their ranges. */
+  List<Duty> belowRoot(int owners) {
+    return assignment(owners).ranges;
+  }
+
+  private Assignment assignment(int owners) {
+    RouterRoster.Routers routers = roster.get();
+    Assignment known = last;
+    if (known == null || known.owners != owners || !known.routers.equals(routers)) {
+      known = assign(routers, owners);
+      last = known;
+    }
+    return known;
+  }
+
+  private Assignment assign(RouterRoster.Routers routers, int owners) {
+    int count = routers.all().size();
+    if (count <= DIRECT_ROUTERS && owners <= directOwners) {
+      return new Assignment(routers, owners, List.of(), List.of());
+    }
+    int ranges =
+        Math.clamp(
+            owners / Math.clamp(directOwners, 1, LEAST_RANGE), 1, count - count / ROUTERS_PER_FREE);
+    int roots =
+        ROUTERS_PER_ROOT == 0 || Math.min(ranges, count / 3) <= MOST_WITHOUT_ROOTS
+            ? 0
+            : Math.ceilDiv(count, ROUTERS_PER_ROOT);
+
+    Set<Address> busy = new HashSet<>();
+    List<List<Address>> choices = new ArrayList<>();
+    for (int duty = -roots; duty < ranges; duty++) {
+      List<Address> choice = inOrderOfChoice(routers, duty);
+      choice.sort(comparing(routers.cold()::contains).thenComparing(busy::contains));
+      busy.add(choice.getFirst());
+      choices.add(choice);
+    }
+    List<Duty> duties = new ArrayList<>();
+    for (List<Address> choice : choices) {
+      choice
+          .subList(1, count)
+          .sort(comparing(routers.cold()::contains).thenComparing(busy::contains));
+      int number = Math.max(Duty.ROOT, duties.size() - roots);
+      duties.add(new Duty(number, choice.stream().limit(1 + SPARES).toList()));
+    }
+    return new Assignment(
+        routers, owners, duties.subList(0, roots), duties.subList(roots, duties.size()));
+  }
+
+  /** Rendezvous hashing, so a router that comes or goes moves few duties. */
+  private static List<Address> inOrderOfChoice(RouterRoster.Routers routers, int duty) {
+    Map<Long, Address> byHash = new TreeMap<>();
+    routers.all().forEach(router -> byHash.put(Hashes.of(duty + " " + router), router));
+    return new ArrayList<>(byHash.values());
+  }
+}

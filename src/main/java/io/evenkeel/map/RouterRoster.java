@@ -1,0 +1,157 @@
+package io.evenkeel.map;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
+
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Request;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The running routers, as one of them knows them, and a clock that they share. Each router reports
+ * to every coordinator once a second, and hears who else has. Coordinators keep that only in
+ * memory, and while none answers the roster stays as it is. A wrong roster or clock costs only
+ * time. Thread-safe.
+ */
+public final class RouterRoster {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final long LISTED_NANOS = 2 * PERIOD.toNanos();
+
+  /** So a coordinator that has just come back, and has heard from few, makes nobody forgotten. */
+  private static final int REMEMBERED_ROUNDS = 3;
+
+  private static final long WARM_SECONDS = 30;
+
+  /**
+   * Routers in no particular order.
+   *
+   * @param cold those that started well after the rest, and whose code may not be compiled yet
+   */
+  public record Routers(Set<Address> all, Set<Address> cold) {}
+
+  record Report(Address router, long upSeconds) implements Request<Reports> {}
+
+  record Reports(List<Report> all, long nowNanos) {}
+
+  private record Heard(Report report, long at) {}
+
+  private final Loop loop;
+  private final Calls calls;
+  private final List<Address> coordinators;
+  private final long startNanos;
+  private final Map<Address, Heard> heardInRound = new HashMap<>();
+  private long answeredRounds;
+  private long bestRoundTripNanos = PERIOD.toNanos();
+  private volatile long clockOffsetNanos;
+  private volatile Routers routers;
+
+  private RouterRoster(List<Address> coordinators, Loop loop, Calls calls) {
+    this.coordinators = coordinators;
+    this.loop = loop;
+    this.calls = calls;
+    startNanos = loop.nowNanos();
+    routers = new Routers(Set.of(calls.self()), Set.of());
+  }
+
+  /** Makes this node, a coordinator, take routers' reports. */
+  public static void keep(Loop loop, Calls calls) {
+    Map<Address, Heard> heardAtNanos = new LinkedHashMap<>();
+    calls.serve(
+        Report.class,
+        loop,
+        report -> {
+          long now = loop.nowNanos();
+          heardAtNanos.put(report.router, new Heard(report, now));
+          heardAtNanos.values().removeIf(each -> now - each.at > LISTED_NANOS);
+          return completedFuture(
+              new Reports(heardAtNanos.values().stream().map(Heard::report).toList(), now));
+        });
+  }
+
+  /** Puts this node, a router, on the roster. */
+  public static RouterRoster join(List<Address> coordinators, Loop loop, Calls calls) {
+    var roster = new RouterRoster(coordinators, loop, calls);
+    loop.execute(roster::report);
+    loop.every(PERIOD, roster::report);
+    return roster;
+  }
+
+  /** The same object for as long as nothing changes. */
+  public Routers routers() {
+    return routers;
+  }
+
+  /** The time at the first coordinator that answers, within about a millisecond. */
+  public long sharedNanos() {
+    return loop.nowNanos() + clockOffsetNanos;
+  }
+
+  private record Timed(Reports reports, long sentNanos, long roundTripNanos) {}
+
+  private void report() {
+    var report =
+        new Report(calls.self(), Duration.ofNanos(loop.nowNanos() - startNanos).toSeconds());
+    var _ =
+        Futures.all(coordinators.stream().map(each -> tell(each, report)).toList())
+            .thenAcceptAsync(all -> take(all.stream().flatMap(List::stream).toList()), loop);
+  }
+
+  private CompletableFuture<List<Timed>> tell(Address coordinator, Report report) {
+    long sentNanos = loop.nowNanos();
+    return calls
+        .call(coordinator, report, PERIOD)
+        .thenApply(reports -> List.of(new Timed(reports, sentNanos, loop.nowNanos() - sentNanos)))
+        .exceptionally(_ -> List.of());
+  }
+
+  private void take(List<Timed> replies) {
+    if (replies.isEmpty()) {
+      return;
+    }
+    setClock(replies.getFirst());
+    answeredRounds++;
+    for (Timed reply : replies) {
+      reply.reports.all.forEach(
+          each -> heardInRound.put(each.router, new Heard(each, answeredRounds)));
+    }
+    heardInRound.values().removeIf(each -> answeredRounds - each.at >= REMEMBERED_ROUNDS);
+
+    List<Report> youngestFirst =
+        heardInRound.values().stream()
+            .map(Heard::report)
+            .sorted(comparingLong(Report::upSeconds))
+            .toList();
+    long warm = Math.min(WARM_SECONDS, youngestFirst.get(youngestFirst.size() / 2).upSeconds / 2);
+    var newest =
+        new Routers(
+            Set.copyOf(heardInRound.keySet()),
+            youngestFirst.stream()
+                .filter(each -> each.upSeconds < warm)
+                .map(Report::router)
+                .collect(toSet()));
+    if (!newest.equals(routers)) {
+      routers = newest;
+    }
+  }
+
+  /**
+   * Only a quick round trip tells the time well. The standard eases, in case the way has changed.
+   */
+  private void setClock(Timed reply) {
+    bestRoundTripNanos += bestRoundTripNanos / 4 + 1;
+    if (reply.roundTripNanos <= bestRoundTripNanos) {
+      bestRoundTripNanos = reply.roundTripNanos;
+      clockOffsetNanos = reply.reports.nowNanos - reply.sentNanos - reply.roundTripNanos / 2;
+    }
+  }
+}
