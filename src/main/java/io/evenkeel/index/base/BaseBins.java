@@ -1,6 +1,7 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Bins;
+import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.segment.Slots;
 
 /** A field's bins in a base. {@link Contents.Binning} describes its sections. */
@@ -15,7 +16,7 @@ final class BaseBins extends Bins {
     super(bins.cuts(), bins.fine());
     this.values = values;
     bySlot = file + bins.fineBySlot();
-    sorted = file + bins.sorted();
+    sorted = bins.sorted() == 0 ? 0 : file + bins.sorted();
     atLeast = file + bins.atLeast();
     bitmapBytes = 8L * Entry.words(slots);
   }
@@ -51,6 +52,9 @@ final class BaseBins extends Bins {
 
   @Override
   public int countAtMost(long value) {
+    if (sorted == 0) {
+      return countUnsorted(value);
+    }
     int bin = fine().firstReaching(value);
     int low = fine().below(bin);
     for (int high = fine().below(fine().firstAbove(value)); low < high; ) {
@@ -62,5 +66,16 @@ final class BaseBins extends Bins {
       }
     }
     return low;
+  }
+
+  /** A delta's bitmaps go on past its view, which has as many values as its cuts say. */
+  private int countUnsorted(long most) {
+    int count = 0;
+    for (int slot = 0, left = cuts().below(cuts().size()); left > 0; slot++) {
+      int present = (int) (Memory.i64(atLeast + 8L * (slot >>> 6)) >>> slot) & 1;
+      count += present & ~Cuts.isBelow(most, Memory.i64(values + 8L * slot));
+      left -= present;
+    }
+    return count;
   }
 }

@@ -47,7 +47,7 @@ final class BinsWriter {
   }
 
   /** Equal values stay together, so there may be fewer bins. */
-  private static Cuts cuts(long[] sorted, int most, IntToDoubleFunction partBelow) {
+  static Cuts cuts(long[] sorted, int most, IntToDoubleFunction partBelow) {
     var starts = IntArrayList.from(0);
     for (int bin = 1; bin <= most; bin++) {
       int last = starts.get(starts.size() - 1);
@@ -71,7 +71,7 @@ final class BinsWriter {
    * Bins narrow towards each end, where most ranges start and where the newest or best-paid few are
    * found without reading many others.
    */
-  private static double partBelow(int bin) {
+  static double partBelow(int bin) {
     return (1 - Math.cos(Math.PI * bin / Bins.MOST)) / 2;
   }
 }

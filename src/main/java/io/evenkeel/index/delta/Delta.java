@@ -166,7 +166,7 @@ public final class Delta implements AutoCloseable {
     Map<String, TermField> termViews = HashMap.newHashMap(terms.size());
     terms.forEach((name, field) -> termViews.put(name, field.view(size)));
     Map<String, NumberField> numberViews = HashMap.newHashMap(numbers.size());
-    numbers.forEach((name, field) -> numberViews.put(name, field.view()));
+    numbers.forEach((name, field) -> numberViews.put(name, field.view(commons.region, size)));
     List<Role> known = Arrays.asList(roles).subList(0, rolePlaces.size());
     Map<String, List<Children>> childViews = HashMap.newHashMap(children.size());
     children.forEach((path, objects) -> childViews.put(path, objects.view()));
