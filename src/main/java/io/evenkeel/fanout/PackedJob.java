@@ -1,9 +1,9 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
-import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
 
@@ -12,7 +12,6 @@ import java.util.Arrays;
  * owner runs. The router encodes it once, and a relay passes it on unread. Equal by content.
  */
 final class PackedJob {
-  private static final Codec<Plan> PLANS = Codec.of(Plan.class);
 
   private final int mostHits;
   private final byte[] bytes;
@@ -30,7 +29,7 @@ final class PackedJob {
 
   static PackedJob of(Job job) {
     var out = new ByteWriter(512);
-    PLANS.write(out, job.plan().withTopN(job.hitsPerOwner()));
+    PlanCodec.write(out, job.plan().withTopN(job.hitsPerOwner()));
     return new PackedJob(job.plan().topN(), out.view().array(), 0, out.size());
   }
 
@@ -42,10 +41,10 @@ final class PackedJob {
   }
 
   /** What an owner runs for the next job. */
-  static Plan readPlan(ByteReader in) {
+  static Plan readPlan(byte[] frame, ByteReader in) {
     in.readSignedInt();
     in.readCount(1);
-    return PLANS.read(in);
+    return PlanCodec.read(frame, in);
   }
 
   void writeTo(ByteWriter out) {

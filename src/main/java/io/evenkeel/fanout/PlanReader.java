@@ -11,12 +11,14 @@ final class PlanReader {
   /** Few enough that the last plan is still in the cache when its turn comes. */
   private static final int AT_A_TIME = 32;
 
+  private final byte[] frame;
   private final ByteReader jobs;
   private final Plan[] decoded = new Plan[AT_A_TIME];
   private int count;
   private int taken;
 
   PlanReader(byte[] packedJobs) {
+    frame = packedJobs;
     jobs = new ByteReader(packedJobs);
   }
 
@@ -28,7 +30,7 @@ final class PlanReader {
     if (taken == count) {
       taken = 0;
       for (count = 0; count < AT_A_TIME && jobs.remaining() > 0; count++) {
-        decoded[count] = PackedJob.readPlan(jobs);
+        decoded[count] = PackedJob.readPlan(frame, jobs);
       }
     }
     return decoded[taken++];

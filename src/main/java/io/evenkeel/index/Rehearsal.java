@@ -5,9 +5,9 @@ import io.evenkeel.index.kernel.MadeUpPlans;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Glossary;
-import io.evenkeel.wire.Codec;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-  private static final Codec<Plan> PLANS = Codec.of(Plan.class);
 
   /** Searches of a smaller index are quick enough as they are. */
   static final int LEAST_LISTINGS = 20_000;
@@ -96,7 +95,7 @@ final class Rehearsal {
             .toList();
     var plans = shown.isEmpty() ? null : new MadeUpPlans(shown.getFirst().segment(), random);
     for (int i = 0; i < PLANS_IN_FRAME && plans != null; i++) {
-      Plan plan = PLANS.decode(PLANS.encode(plans.next()));
+      Plan plan = PlanCodec.decode(PlanCodec.encode(plans.next()));
       out.begin(plan);
       Kernel.search(shown, plan, out);
       out.end();

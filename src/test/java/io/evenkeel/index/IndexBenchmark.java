@@ -17,6 +17,7 @@ import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.Hit;
@@ -24,7 +25,6 @@ import io.evenkeel.query.result.Partial;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
-import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -57,7 +57,7 @@ import picocli.CommandLine.Option;
 public final class IndexBenchmark implements Callable<Integer> {
   private static final int SERVERS = 12;
   private static final int FRAME = 100;
-  private static final Codec<Plan> PLANS = Codec.of(Plan.class);
+
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   @Option(names = "--dir", required = true, description = "filled on first use, then reused")
@@ -251,7 +251,7 @@ public final class IndexBenchmark implements Callable<Integer> {
       Plan plan = parser.search(body.getBytes(UTF_8), Map.of()).plan();
       int topN = plan.topN() == 0 ? 0 : hits + (plan.topN() - 10) / 5;
       asked.add(
-          new Asked(bodies == null ? shape(search) : body, PLANS.encode(plan.withTopN(topN))));
+          new Asked(bodies == null ? shape(search) : body, PlanCodec.encode(plan.withTopN(topN))));
     }
     return asked;
   }
@@ -275,7 +275,7 @@ public final class IndexBenchmark implements Callable<Integer> {
       var out = new AnswerWriter(glossary);
       for (int i = from; i < Math.min(took.length, from + FRAME); i++) {
         long started = System.nanoTime();
-        Plan plan = PLANS.decode(asked.get(i).plan);
+        Plan plan = PlanCodec.decode(asked.get(i).plan);
         out.begin(plan);
         Kernel.search(shown, plan, out);
         out.end();
@@ -294,7 +294,7 @@ public final class IndexBenchmark implements Callable<Integer> {
       searchNanos.recordValue(took[i]);
       byShape.computeIfAbsent(asked.get(i).shape, _ -> new LongSummaryStatistics()).accept(took[i]);
       if (lucene != null && i % checkEvery == 0) {
-        check(shown, PLANS.decode(asked.get(i).plan), asked.get(i).shape);
+        check(shown, PlanCodec.decode(asked.get(i).plan), asked.get(i).shape);
       }
     }
   }

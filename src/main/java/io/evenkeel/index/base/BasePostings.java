@@ -6,8 +6,11 @@ import io.evenkeel.index.segment.Vectors;
 
 /** What the two forms of an {@link Entry} have in common. */
 abstract sealed class BasePostings extends Postings permits BitmapPostings, ListPostings {
+  /** Stands for the detail of a slot that it lacks. Its low bits pass for a whole detail. */
+  static final int ABSENT = 3 << (Detail.BITS - 1);
+
   final Buffer buffer;
-  private final BaseTerms field;
+  final BaseTerms field;
   private final long entry;
 
   BasePostings(BaseTerms field, long entry, Buffer buffer) {
@@ -16,7 +19,7 @@ abstract sealed class BasePostings extends Postings permits BitmapPostings, List
     this.buffer = buffer;
   }
 
-  /** Writes the details of some slots that it has, which are in order. */
+  /** Writes the details of some slots, which are in order, or {@link #ABSENT}. */
   abstract void details(int[] slots, int count, int[] out);
 
   /** Writes the 64 words of one of its runs. */
@@ -63,7 +66,10 @@ abstract sealed class BasePostings extends Postings permits BitmapPostings, List
     int floor = field.normFloor();
     for (int i = 0; i < count; i++) {
       int detail = out[i];
-      out[i] = Detail.isWhole(detail) ? Detail.presence(detail, floor) : lookUp(slots[i], detail);
+      out[i] =
+          Detail.isWhole(detail)
+              ? Detail.presence(detail, floor) & ((detail >>> Detail.BITS) - 1)
+              : lookUp(slots[i], detail);
     }
   }
 

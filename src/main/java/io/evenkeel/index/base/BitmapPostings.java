@@ -1,7 +1,8 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.BoundVectors;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
-import io.evenkeel.index.segment.Vectors;
 
 /** An {@link Entry} in the form of a bitmap. */
 final class BitmapPostings extends BasePostings {
@@ -31,32 +32,50 @@ final class BitmapPostings extends BasePostings {
     }
   }
 
+  /** The index of a slot's detail, or -1. */
+  private int place(int slot) {
+    long word = Memory.i64(words + 8L * (slot >>> 6));
+    int place =
+        (Memory.i32(marks + 4L * (slot >>> 6)) >>> 8) + Long.bitCount(word & ~(-1L << slot));
+    return place | (((int) (word >>> slot) & 1) - 1);
+  }
+
   @Override
   void details(int[] slots, int count, int[] out) {
     for (int i = 0; i < count; i++) {
-      out[i] = slots[i] >>> 6;
+      out[i] = place(slots[i]);
     }
-    Fetch.entries(marks, Integer.BYTES, out, 0, count);
     for (int i = 0; i < count; i++) {
-      int word = slots[i] >>> 6;
-      int earlier = Long.bitCount(Memory.i64(words + 8L * word) & ~(-1L << slots[i]));
-      out[i] = (Memory.i32(marks + 4L * word) >>> 8) + earlier;
+      int lacks = out[i] >> 31;
+      out[i] = (Memory.u16(details + 2L * out[i]) & ~lacks) | (ABSENT & lacks);
     }
-    Fetch.entries(details, Character.BYTES, out, 0, count);
-    for (int i = 0; i < count; i++) {
-      out[i] = Memory.u16(details + 2L * out[i]);
-    }
+  }
+
+  @Override
+  public int peaksCost(long runs) {
+    return 0;
   }
 
   /** It reads the marks of whole runs. The details and the padding cover the last one. */
   @Override
-  public void keepReaching(float saturation, Slots slots) {
-    int least = (int) Math.ceil(saturation * Entry.PEAK_STEPS);
-    long used = 0;
-    for (long runs = slots.runs; runs != 0; runs &= runs - 1) {
-      int run = Slots.lowest(runs);
-      used |= slots.copyRun(slots, run, Vectors.reaching(marks + 4L * Slots.WORDS * run, least));
+  public void addPeaks(Slots set, int weight, int[] bounds) {
+    BoundVectors.addMapped(marks, weight, set.runs, bounds);
+  }
+
+  @Override
+  public void addTo(long[] bitmap, Slots in) {
+    in.addTo(bitmap, words);
+  }
+
+  @Override
+  public void expect(Slots in, Prefetch prefetch) {
+    prefetch.addBitmap(words, in);
+  }
+
+  @Override
+  public void expectPresences(int[] slots, int count, int link, Prefetch prefetch) {
+    for (int i = 0; i < count; i++) {
+      prefetch.add(link == 0 ? marks + 4L * (slots[i] >>> 6) : details + 2L * place(slots[i]));
     }
-    slots.runs = used;
   }
 }

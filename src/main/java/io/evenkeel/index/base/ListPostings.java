@@ -1,5 +1,7 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.BoundVectors;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -47,36 +49,73 @@ final class ListPostings extends BasePostings {
   @Override
   public void match(Slots in, Slots out) {
     long shared = in.runs & runs;
-    touch(shared);
-    long used = 0;
-    for (long left = shared; left != 0; left &= left - 1) {
-      int run = Slots.lowest(left);
-      spread(run, buffer.words);
-      used |= out.setAnd(run, in, buffer.words, 0);
-    }
-    out.runs = used;
+    long[] bitmap = buffer.emptyBitmap(shared);
+    addTo(bitmap, in);
+    out.setAnd(in, bitmap, shared);
   }
 
-  /** Brings some runs into the cache together, since matching each waits for the one before. */
-  private void touch(long wanted) {
-    for (long left = wanted; left != 0; ) {
+  @Override
+  public void addTo(long[] bitmap, Slots in) {
+    if (Long.bitCount(in.runs & runs) > 4) {
+      expect(in, buffer.prefetch);
+      buffer.prefetch.run();
+    }
+    for (long left = in.runs & runs; left != 0; left &= left - 1) {
+      int run = Slots.lowest(left);
+      spread(run, bitmap, run << 6);
+    }
+  }
+
+  @Override
+  public void expect(Slots in, Prefetch prefetch) {
+    for (long left = in.runs & runs; left != 0; ) {
       int first = Slots.lowest(left);
       // All the wanted runs up to the next that it has and that is not wanted lie together.
-      long gap = Long.lowestOneBit(runs & ~wanted & (-1L << first));
+      long gap = Long.lowestOneBit(runs & ~in.runs & (-1L << first));
       long end = posting(Memory.u16(starts + 2L * Long.bitCount(runs & (gap - 1))));
-      Fetch.range(posting(Memory.u16(startOf(first))), end);
+      prefetch.addRange(posting(Memory.u16(startOf(first))), end);
       left &= -gap;
     }
   }
 
   @Override
   void spread(int run, long[] words) {
-    long start = startOf(run);
     Arrays.fill(words, 0);
-    for (int i = Memory.u16(start), end = endOf(run); i < end; i++) {
-      int slot = Memory.u16(posting(i));
-      words[Slots.wordOf(slot)] |= 1L << slot;
+    spread(run, words, 0);
+  }
+
+  private void spread(int run, long[] words, int first) {
+    long start = startOf(run);
+    for (long at = posting(Memory.u16(start)), end = posting(endOf(run));
+        at != end;
+        at += Entry.POSTING_BYTES) {
+      int slot = Memory.u16(at);
+      words[first + Slots.wordOf(slot)] |= 1L << slot;
     }
+  }
+
+  @Override
+  public int peaksCost(long wanted) {
+    return 1 + count() * Long.bitCount(wanted & runs) / Math.max(1, Long.bitCount(runs));
+  }
+
+  @Override
+  public void addPeaks(Slots set, int weight, int[] bounds) {
+    byte[] byDetail = DetailPeaks.of(field.averageLength());
+    int[] peaks = buffer.peaks;
+    long[] words = set.words;
+    long shared = set.runs & runs;
+    BoundVectors.zero(peaks, shared);
+    for (long left = shared; left != 0; left &= left - 1) {
+      int run = Slots.lowest(left);
+      for (int i = Memory.u16(startOf(run)), end = endOf(run); i < end; i++) {
+        int slot = slotInRun(i);
+        int word = (run << 6) + Slots.wordOf(slot);
+        peaks[word] =
+            Math.max(peaks[word], byDetail[detail(i)] & 0xFF & -((int) (words[word] >>> slot) & 1));
+      }
+    }
+    BoundVectors.add(peaks, weight, shared, bounds);
   }
 
   @Override
@@ -86,14 +125,23 @@ final class ListPostings extends BasePostings {
       for (to = from + 1; to < count && slots[to] >>> Slots.RUN_SHIFT == run; ) {
         to++;
       }
+      if ((runs >>> run & 1) == 0) {
+        Arrays.fill(out, from, to, ABSENT);
+        continue;
+      }
       int first = Memory.u16(startOf(run));
       int length = endOf(run) - first;
       if (length > POSTINGS_WORTH_SEARCHING * (to - from)) {
         for (int i = from; i < to; i++) {
-          out[i] = detail(indexOf(slots[i] & (Slots.RUN - 1), first, length));
+          int index = indexOf(slots[i] & (Slots.RUN - 1), first, length);
+          int lacks = -(slotInRun(index) ^ (slots[i] & (Slots.RUN - 1))) >> 31;
+          out[i] = (detail(index) & ~lacks) | (ABSENT & lacks);
         }
       } else {
         char[] bySlot = buffer.bySlot;
+        for (int i = from; i < to; i++) {
+          bySlot[slots[i] & (Slots.RUN - 1)] = ABSENT;
+        }
         for (int index = first; index < first + length; index++) {
           bySlot[slotInRun(index)] = (char) detail(index);
         }

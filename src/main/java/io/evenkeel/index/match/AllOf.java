@@ -1,10 +1,15 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 
 /** The slots that match every clause. Each is asked only about what the cheaper ones left. */
 @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 final class AllOf extends Clause {
+  /** Over more runs, each clause has enough cache misses of its own to overlap. */
+  private static final int MOST_FETCHED_RUNS = 8;
+
   private final Clause[] required;
 
   private AllOf(Clause[] required, float cost) {
@@ -44,6 +49,18 @@ final class AllOf extends Clause {
     return new AllOf(required, cost);
   }
 
+  /** The slots, of that many, that have all of one or more terms. */
+  static Clause terms(Postings[] terms, int slots) {
+    if (terms.length == 1) {
+      return new PostingsClause(terms[0], slots);
+    }
+    var required = new Clause[terms.length];
+    for (int i = 0; i < terms.length; i++) {
+      insert(new PostingsClause(terms[i], slots), required, i);
+    }
+    return new AllOf(required, required[0].cost);
+  }
+
   private static void insert(Clause clause, Clause[] byCost, int count) {
     int at = count;
     for (; at > 0 && byCost[at - 1].cost > clause.cost; at--) {
@@ -55,8 +72,32 @@ final class AllOf extends Clause {
   @Override
   public void match(Slots in, Slots out) {
     required[0].match(in, out);
+    matchOthers(out);
+  }
+
+  private void matchOthers(Slots out) {
     for (int i = 1; i < required.length && !out.isEmpty(); i++) {
       required[i].match(out, out);
     }
+  }
+
+  @Override
+  void expect(Slots in, Prefetch prefetch) {
+    for (Clause clause : required) {
+      clause.expect(in, prefetch);
+    }
+  }
+
+  /** Once a radius has left few slots, all that the other clauses will read is fetched together. */
+  @Override
+  public void matchFetching(Slots in, Slots out, Prefetch prefetch) {
+    required[0].match(in, out);
+    if (required[0].cost == FIRST && Long.bitCount(out.runs) <= MOST_FETCHED_RUNS) {
+      for (int i = 1; i < required.length; i++) {
+        required[i].expect(out, prefetch);
+      }
+      prefetch.run();
+    }
+    matchOthers(out);
   }
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 
 /** The slots that match at least some number of choices. */
@@ -77,8 +78,12 @@ final class AnyOf extends Clause {
       choices[i].matcher.match(in, matched[i]);
       scratch.budget.spend(Long.bitCount(in.runs));
     }
-    out.set(minimum == 0 ? in : matched[choices.length - 1]);
-    for (int i = 0; minimum > 0 && i < choices.length - 1; i++) {
+    if (minimum == 0) {
+      out.set(in);
+      return;
+    }
+    out.setOr(matched[0], matched[choices.length - 1]);
+    for (int i = 1; i < choices.length - 1; i++) {
       out.or(matched[i]);
     }
   }
@@ -93,5 +98,12 @@ final class AnyOf extends Clause {
       length += set.has(slots[i]);
     }
     return length;
+  }
+
+  @Override
+  void expect(Slots in, Prefetch prefetch) {
+    for (Clause choice : choices) {
+      choice.matcher.expect(in, prefetch);
+    }
   }
 }

@@ -23,7 +23,14 @@ final class Best extends Scoring {
 
   /** Puts the choices in order, from the highest ceiling down. */
   static Clause of(Clause[] choices, int minimum, float part, Scratch scratch) {
-    Arrays.sort(choices, (a, b) -> Float.compare(b.ceiling, a.ceiling));
+    for (int next = 1; next < choices.length; next++) {
+      Clause choice = choices[next];
+      int at = next;
+      for (; at > 0 && choices[at - 1].ceiling < choice.ceiling; at--) {
+        choices[at] = choices[at - 1];
+      }
+      choices[at] = choice;
+    }
     float allCeilings = 0;
     for (Clause choice : choices) {
       allCeilings += choice.ceiling * Sum.SLACK;
@@ -125,6 +132,23 @@ final class Best extends Scoring {
       if (shortfall + any.choices[i].ceiling > 0) {
         led.setAnd(led, any.matched[i]);
       }
+    }
+  }
+
+  /** Each choice offers its own best. If the others add nothing to a score, that is all. */
+  @Override
+  void offerBestOfMany(Slots candidates, int count, Collector collector) {
+    int mark = scratch.sets.mark();
+    Slots led = scratch.sets.take();
+    int leaders = part == 0 ? any.choices.length : 1;
+    for (int i = 0; i < leaders && !(any.choices[i].ceiling < collector.bar()); i++) {
+      led.setAnd(candidates, any.matched[i]);
+      any.choices[i].offerBest(led, led.count(), collector);
+    }
+    scratch.sets.release(mark);
+    // An optional choice leaves matches that score 0, which count until there is a bar.
+    if (leaders < any.choices.length || collector.bar() <= 0) {
+      collector.offerNarrowing(this, candidates);
     }
   }
 }

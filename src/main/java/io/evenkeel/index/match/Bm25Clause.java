@@ -1,7 +1,6 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Postings;
-import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.plan.Bm25;
 
@@ -11,7 +10,7 @@ final class Bm25Clause extends Scoring {
   private static final float ROUNDING = 1e-5f;
 
   private final Occurrences occurrences;
-  private final TermField field;
+
   private final float weight;
   private final float averageLength;
   private final Scratch scratch;
@@ -24,18 +23,16 @@ final class Bm25Clause extends Scoring {
       Scratch scratch) {
     super(
         counted.matcher(),
-        weight
-            * (Math.min(1, counted.occurrences().peak() * stretch(field, averageLength))
-                + ROUNDING));
+        ceiling(weight, counted.occurrences().peak(), stretch(field, averageLength)));
     this.occurrences = counted.occurrences();
-    this.field = field;
+
     this.weight = weight;
     this.averageLength = averageLength;
     this.scratch = scratch;
   }
 
   /** The most by which the cluster's average length raises a saturation over the segment's own. */
-  private static float stretch(TermField field, float averageLength) {
+  static float stretch(TermField field, float averageLength) {
     return Math.max(1, averageLength / field.averageLength());
   }
 
@@ -52,18 +49,13 @@ final class Bm25Clause extends Scoring {
     scratch.ints.release(mark);
   }
 
-  /** A listing has a keyword once, and keywords have no length. */
-  @Override
-  public boolean isFlat() {
-    return !field.isText() && occurrences instanceof PostingsClause;
+  /** No score is higher where the saturation, at the segment's average length, is at most that. */
+  static float ceiling(float weight, float saturation, float stretch) {
+    return weight * (Math.min(1, saturation * stretch) + ROUNDING);
   }
 
-  @Override
-  public void keepReaching(float target, Slots slots) {
-    super.keepReaching(target, slots);
-    if (!slots.isEmpty() && target > 0) {
-      float saturation = (target / weight - ROUNDING) / stretch(field, averageLength);
-      occurrences.keepSaturated(saturation, slots);
-    }
+  /** The inverse: the least such saturation that may give a score. */
+  static float saturation(float score, float weight, float stretch) {
+    return (score / weight - ROUNDING) / stretch;
   }
 }

@@ -4,37 +4,69 @@ import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Rescoring;
 import io.evenkeel.query.plan.Rescoring.Formula;
 import io.evenkeel.schema.LuceneLayout;
 
-/** The most that the functions of a {@code function_score} query can come to in one segment. */
+/** The most that the functions of a {@code function_score} query can come to in some slots. */
 final class FunctionBounds {
   /** Also if some listing might fail the search, since then none may go unscored. */
   private static final double UNKNOWN = Double.POSITIVE_INFINITY;
 
-  private FunctionBounds() {}
+  /** To which of the slots a function applies. */
+  enum Reach {
+    NONE,
+    SOME,
+    ALL
+  }
 
-  static double most(Rescoring rescoring, Segment segment) {
-    double most = 1; // For a listing that no function applies to.
-    for (Rescoring.Part part : rescoring.parts()) {
-      double value = part.formula() instanceof Formula.FieldValue f ? most(f, segment) : 1;
-      if (value == UNKNOWN) {
+  /** For each function. */
+  final Reach[] reaches;
+
+  /** For each function, its highest value, before its weight. */
+  final double[] values;
+
+  private final Rescoring rescoring;
+
+  /** Starts with all the slots of a segment. */
+  FunctionBounds(Rescoring rescoring, Segment segment) {
+    this.rescoring = rescoring;
+    reaches = new Reach[rescoring.parts().size()];
+    values = new double[reaches.length];
+    for (int i = 0; i < values.length; i++) {
+      Rescoring.Part part = rescoring.parts().get(i);
+      reaches[i] = part.filter() instanceof Node.All ? Reach.ALL : Reach.SOME;
+      values[i] = part.formula() instanceof Formula.FieldValue f ? most(f, segment) : 1;
+    }
+  }
+
+  /** The most that the functions come to together. */
+  double most() {
+    boolean multiplies = rescoring.scoreMode() == Rescoring.ScoreMode.MULTIPLY;
+    boolean someApplies = multiplies;
+    double most = multiplies ? 1 : 0;
+    for (int i = 0; i < values.length; i++) {
+      if (values[i] == UNKNOWN) {
         return UNKNOWN;
+      } else if (reaches[i] == Reach.NONE) {
+        continue;
       }
-      double weighted = value * part.weight();
+      float weight = rescoring.parts().get(i).weight();
+      double weighted = values[i] * weight;
+      someApplies |= reaches[i] == Reach.ALL && weight > 0;
       most =
           switch (rescoring.scoreMode()) {
-            case MULTIPLY -> most * Math.max(1, weighted);
+            case MULTIPLY -> most * (reaches[i] == Reach.ALL ? weighted : Math.max(1, weighted));
             case SUM -> most + weighted;
-            case AVG -> Math.max(most, value);
+            case AVG -> Math.max(most, values[i]);
             case FIRST, MAX, MIN -> Math.max(most, weighted);
           };
     }
-    return Math.min(most, rescoring.maxBoost()) * Sum.SLACK;
+    // A listing that no function applies to gets 1.
+    return Math.min(someApplies ? most : Math.max(1, most), rescoring.maxBoost()) * Sum.SLACK;
   }
 
-  /** Between two values at which it is valid, every modifier is valid, and highest at an end. */
   private static double most(Formula.FieldValue formula, Segment segment) {
     NumberField field = segment.numbers(formula.field());
     Bins bins = field == null ? null : field.bins();
@@ -42,10 +74,39 @@ final class FunctionBounds {
       return UNKNOWN;
     }
     Cuts cuts = bins.cuts();
-    double lowest = LuceneLayout.toDouble(cuts.low(0), formula.floating());
-    double highest = LuceneLayout.toDouble(cuts.high(cuts.size() - 1), formula.floating());
-    double absent = cuts.below(cuts.size()) < segment.size() ? formula.missing() : lowest;
-    return Math.max(at(formula, absent), Math.max(at(formula, lowest), at(formula, highest)));
+    double absent = cuts.below(cuts.size()) < segment.size() ? at(formula, formula.missing()) : 0;
+    return Math.max(absent, most(formula, cuts, 0, cuts.size()));
+  }
+
+  /** The most that a function of a number gives from one bin up to another. */
+  static double most(Formula formula, Cuts cuts, int from, int to) {
+    if (from >= to) {
+      return 0;
+    }
+    return switch (formula) {
+      // Between two values at which it is valid, every modifier is valid, and highest at an end.
+      case Formula.FieldValue f ->
+          Math.max(
+              at(f, LuceneLayout.toDouble(cuts.low(from), f.floating())),
+              at(f, LuceneLayout.toDouble(cuts.high(to - 1), f.floating())));
+      case Formula.NumberDecay f -> {
+        double above = LuceneLayout.toDouble(cuts.low(from), f.floating()) - f.origin();
+        double below = f.origin() - LuceneLayout.toDouble(cuts.high(to - 1), f.floating());
+        yield f.curve().height().applyAsDouble(Math.max(above, below));
+      }
+      case Formula.One _, Formula.DistanceDecay _ -> 1;
+    };
+  }
+
+  /** Whether the functions come to the same in all the slots. */
+  boolean isFlat() {
+    for (int i = 0; i < values.length; i++) {
+      boolean fixed = rescoring.parts().get(i).formula() instanceof Formula.One;
+      if (reaches[i] == Reach.SOME || (reaches[i] == Reach.ALL && !fixed)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static double at(Formula.FieldValue formula, double value) {

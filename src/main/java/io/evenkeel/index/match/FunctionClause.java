@@ -17,18 +17,20 @@ final class FunctionClause extends Scoring {
   private final AnyOf filters;
   private final Rescoring rescoring;
   private final IntToDoubleFunction[] functions;
+  private final Segment segment;
   private final Scratch scratch;
   private final double mostFactor;
 
   /** {@code filters} has a choice for each of the rescoring's parts, and requires none. */
   FunctionClause(
       Clause query, AnyOf filters, Rescoring rescoring, Segment segment, Scratch scratch) {
-    double most = FunctionBounds.most(rescoring, segment);
+    double most = new FunctionBounds(rescoring, segment).most();
     super(AllOf.of(query, filters), ceiling(rescoring, query, most));
     mostFactor = most;
     this.query = query;
     this.filters = filters;
     this.rescoring = rescoring;
+    this.segment = segment;
     this.scratch = scratch;
     functions =
         rescoring.parts().stream()
@@ -36,16 +38,18 @@ final class FunctionClause extends Scoring {
             .toArray(IntToDoubleFunction[]::new);
   }
 
-  private static float ceiling(Rescoring rescoring, Clause query, double mostFactor) {
+  static float ceiling(Rescoring rescoring, Clause query, double mostFactor) {
     return Double.isFinite(mostFactor + query.ceiling)
         ? (float) join(rescoring, query.ceiling, mostFactor) * Sum.SLACK
         : Float.POSITIVE_INFINITY;
   }
 
-  @Override
-  public void keepReaching(float target, Slots slots) {
-    super.keepReaching(target, slots);
-    double least = target / Sum.SLACK;
+  /**
+   * The least score of the query that can give the target, where the functions give at most that.
+   */
+  static float needed(Rescoring rescoring, float target, double mostFactor) {
+    // So near to 0, rounding can raise a score by any part of itself.
+    double least = target / Sum.SLACK - Float.MIN_NORMAL;
     double own =
         switch (rescoring.boostMode()) {
           case MULTIPLY -> least / mostFactor;
@@ -53,8 +57,24 @@ final class FunctionClause extends Scoring {
           case AVG -> 2 * least - mostFactor;
           case REPLACE, MAX, MIN -> 0;
         };
+    return own > 0 ? (float) own : 0;
+  }
+
+  @Override
+  public void keepReaching(float target, Slots slots) {
+    super.keepReaching(target, slots);
+    float own = needed(rescoring, target, mostFactor);
     if (own > 0 && Float.isFinite(ceiling) && !slots.isEmpty()) {
-      query.keepReaching((float) own, slots);
+      query.keepReaching(own, slots);
+    }
+  }
+
+  @Override
+  void offerBestOfMany(Slots candidates, int count, Collector collector) {
+    if (Float.isFinite(ceiling)) {
+      new FunctionTiers(query, filters, rescoring, segment, collector).offer(0, candidates, count);
+    } else {
+      collector.offerAll(candidates, ceiling);
     }
   }
 

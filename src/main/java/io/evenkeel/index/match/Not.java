@@ -23,8 +23,7 @@ final class Not extends Clause {
     int mark = scratch.sets.mark();
     Slots matched = scratch.sets.take();
     excluded.match(in, matched);
-    out.set(in);
-    out.andNot(matched);
+    out.setAndNot(in, matched);
     scratch.sets.release(mark);
   }
 }

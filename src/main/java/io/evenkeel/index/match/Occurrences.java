@@ -1,6 +1,5 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.segment.Slots;
 
 /** Says how often something is in each listing that matched: a term, a phrase, or any of some. */
 interface Occurrences {
@@ -12,7 +11,4 @@ interface Occurrences {
 
   /** As {@code Postings.peak}. */
   float peak();
-
-  /** As {@code Postings.keepReaching}. */
-  default void keepSaturated(float saturation, Slots slots) {}
 }

@@ -1,6 +1,7 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 
 /** The slots of a term, or of anything else that has postings. */
@@ -28,7 +29,7 @@ final class PostingsClause extends Clause implements Occurrences {
   }
 
   @Override
-  public void keepSaturated(float saturation, Slots slots) {
-    postings.keepReaching(saturation, slots);
+  void expect(Slots in, Prefetch prefetch) {
+    postings.expect(in, prefetch);
   }
 }

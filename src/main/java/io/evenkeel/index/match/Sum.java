@@ -8,6 +8,8 @@ final class Sum extends Scoring {
   /** Keeps a ceiling above a sum that is rounded upwards. */
   static final float SLACK = 1.00001f;
 
+  private static final int FEW_IN_BOTH = 64;
+
   private final Clause[] parts;
   private final Scratch scratch;
 
@@ -71,5 +73,39 @@ final class Sum extends Scoring {
         parts[i].keepReaching(own, slots);
       }
     }
+  }
+
+  /** The weightiest part offers its best. Any other hit has a score from some other part too. */
+  @Override
+  void offerBestOfMany(Slots candidates, int count, Collector collector) {
+    int first = 0;
+    for (int i = 1; i < parts.length; i++) {
+      first = parts[i].ceiling > parts[first].ceiling ? i : first;
+    }
+    if (parts.length == 2) {
+      offerBestOfTwo(candidates, count, collector);
+      return;
+    }
+    parts[first].offerBest(candidates, count, collector);
+    if (parts.length > 1) {
+      collector.offerNarrowing(this, candidates);
+    }
+  }
+
+  /** The second is often optional, and matches few. */
+  private void offerBestOfTwo(Slots candidates, int count, Collector collector) {
+    int mark = scratch.sets.mark();
+    Slots both = scratch.sets.take();
+    both.set(candidates);
+    parts[1].keepReaching(Float.MIN_VALUE, both);
+    boolean few = both.count() <= FEW_IN_BOTH;
+    if (few) {
+      collector.offerAll(both, ceiling);
+    }
+    parts[0].offerBest(candidates, count, collector);
+    if (!few) {
+      collector.offerNarrowing(this, both);
+    }
+    scratch.sets.release(mark);
   }
 }

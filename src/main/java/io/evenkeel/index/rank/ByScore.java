@@ -1,23 +1,11 @@
 package io.evenkeel.index.rank;
 
-import io.evenkeel.index.match.Clause;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.SortValue;
 import org.apache.lucene.util.NumericUtils;
-import org.jspecify.annotations.Nullable;
 
 /** Orders by score. */
 final class ByScore extends Measure {
-  /** About what a match of the weightiest field, or of most of the words, reaches. */
-  private static final float GOOD_PART_OF_CEILING = 0.55f;
-
-  private final boolean descending;
-  private final Clause query;
-
-  ByScore(boolean descending, Clause query) {
-    this.descending = descending;
-    this.query = query;
-  }
 
   @Override
   long number(int slot, float score) {
@@ -32,17 +20,7 @@ final class ByScore extends Measure {
     }
   }
 
+  /** {@link BestScores} does the narrowing, where the highest come first. */
   @Override
-  void keepUpTo(SortValue last, Slots matches) {
-    if (descending) {
-      query.keepReaching((float) last.asDouble(), matches);
-    }
-  }
-
-  @Override
-  @Nullable SortValue guess(float part, @Nullable SortValue after) {
-    return descending && after == null && Float.isFinite(query.ceiling)
-        ? SortValue.ofDouble(GOOD_PART_OF_CEILING * query.ceiling)
-        : null;
-  }
+  void keepUpTo(SortValue last, Slots matches) {}
 }

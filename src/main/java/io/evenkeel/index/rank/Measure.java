@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 abstract class Measure {
   static Measure of(SortKey key, Segment segment, Clause query, Scratch scratch) {
     return switch (key) {
-      case SortKey.Score k -> new ByScore(k.descending(), query);
+      case SortKey.Score _ -> new ByScore();
       case SortKey.Numeric k -> new ByNumber(k, segment.numbers(k.field()), scratch);
       case SortKey.NumberAsText k -> new ByNumberAsText(segment.numbers(k.field()));
       case SortKey.Distance k -> new ByDistance(k, segment.numbers(k.field()), scratch);

@@ -8,7 +8,16 @@ package io.evenkeel.index.segment;
  * the norm.
  */
 public abstract class Postings {
-  /** Working memory for one run, which all the postings of one thread share. */
+  /** A peak is rounded up to so many parts. */
+  public static final int PEAK_STEPS = 255;
+
+  /** The longest chain of cache misses that {@link #expectPresences} follows. */
+  public static final int PRESENCE_LINKS = 2;
+
+  /** For more slots than this, {@link #presences} fetches ahead by itself. */
+  public static final int MOST_EXPECTED = 32;
+
+  /** Working memory, which all the postings of one thread share. */
   public static final class Buffer {
     public final long[] words = new long[Slots.WORDS];
     public final char[] bySlot = new char[Slots.RUN];
@@ -16,6 +25,16 @@ public abstract class Postings {
 
     /** Takes the sum of reads that are made only to bring memory into the cache. */
     public int touched;
+
+    public final Prefetch prefetch = new Prefetch();
+    public final int[] peaks = new int[Segment.MAX_SLOTS / Long.SIZE];
+    private final long[] bitmap = new long[Segment.MAX_SLOTS / Long.SIZE];
+
+    /** A word for each 64 slots, of which those runs are 0. It is valid until the next call. */
+    public long[] emptyBitmap(long runs) {
+      SlotVectors.zero(bitmap, runs);
+      return bitmap;
+    }
   }
 
   public static int presence(int frequency, int norm) {
@@ -45,12 +64,42 @@ public abstract class Postings {
   /** Writes the 64 words of one of its runs, and returns their summary. */
   public abstract long read(int run, long[] words);
 
-  /** Writes the presences of some slots that it has, which are in order. */
+  /** Writes the presences of some slots, which are in order. The frequency is 0 where it is not. */
   public abstract void presences(int[] slots, int count, int[] out);
 
   /** No listing's saturation is higher, at the field's own average length. */
   public abstract float peak();
 
-  /** May remove slots whose saturation, at the field's own average length, is below that. */
-  public void keepReaching(float saturation, Slots slots) {}
+  /**
+   * Adds its slots to a bitmap, at least in the words that a set uses. What it does to other words
+   * is not defined.
+   */
+  public void addTo(long[] bitmap, Slots in) {
+    long[] words = new long[Slots.WORDS];
+    for (long left = in.runs & runs(); left != 0; left &= left - 1) {
+      int run = Slots.lowest(left);
+      for (long used = read(run, words); used != 0; used &= used - 1) {
+        bitmap[(run << 6) + Slots.lowest(used)] |= words[Slots.lowest(used)];
+      }
+    }
+  }
+
+  /** Says what {@link #match} will read. */
+  public void expect(Slots in, Prefetch prefetch) {}
+
+  /** Says what {@link #presences} will read at one link of its chain. */
+  public void expectPresences(int[] slots, int count, int link, Prefetch prefetch) {}
+
+  /** About how many postings {@link #addPeaks} would read in those runs. */
+  public int peaksCost(long runs) {
+    return Integer.MAX_VALUE;
+  }
+
+  /**
+   * To the {@linkplain BoundVectors bound} of each word of a set, adds the weight times a peak that
+   * none of the word's slots exceeds.
+   */
+  public void addPeaks(Slots set, int weight, int[] bounds) {
+    throw new UnsupportedOperationException();
+  }
 }

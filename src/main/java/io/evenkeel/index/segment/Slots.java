@@ -8,8 +8,8 @@ import java.util.Arrays;
  * other runs hold rubbish, so a set is emptied at a stroke, and an operation takes time only for
  * the runs that are in use.
  *
- * <p>A run is worked on whole, by {@link Vectors}. The loops here and over sets elsewhere have no
- * branch that depends on what they read. So the processor runs ahead, and waits for many cache
+ * <p>A run is worked on whole, by {@link SlotVectors}. The loops here and over sets elsewhere have
+ * no branch that depends on what they read. So the processor runs ahead, and waits for many cache
  * misses at once.
  */
 public final class Slots {
@@ -80,7 +80,7 @@ public final class Slots {
 
   /** The same after the run's words have been changed directly. */
   public long summarise(int run) {
-    return summarise(run, Vectors.summary(words, run << 6));
+    return summarise(run, SlotVectors.summary(words, run << 6));
   }
 
   /** 1 if the set has the slot, and otherwise 0. */
@@ -123,23 +123,17 @@ public final class Slots {
   }
 
   public int count() {
-    long count = 0;
-    for (long left = runs; left != 0; left &= left - 1) {
-      for (int word = lowest(left) << 6, end = word + WORDS; word < end; word++) {
-        count += Long.bitCount(words[word]);
-      }
-    }
-    return (int) count;
+    return runs == 0 ? 0 : SlotVectors.count(words, runs);
   }
 
   public void set(Slots other) {
-    copyRuns(other, other == this ? 0 : other.runs);
+    copyRuns(other, other.runs);
     runs = other.runs;
   }
 
   private void copyRuns(Slots other, long wanted) {
-    for (long left = wanted; left != 0; left &= left - 1) {
-      copyRun(other, lowest(left), -1);
+    if (wanted != 0 && other != this) {
+      SlotVectors.or(other, other, wanted, this);
     }
   }
 
@@ -148,21 +142,17 @@ public final class Slots {
    * caller sets {@link #runs}.
    */
   public long copyRun(Slots other, int run, long wanted) {
-    Vectors.copy(other.words, run << 6, wanted, words);
+    SlotVectors.copy(other.words, run << 6, wanted, words);
     return summarise(run, other.summaries[run] & wanted);
   }
 
   public void setAnd(Slots a, Slots b) {
-    long used = 0;
-    for (long left = a.runs & b.runs; left != 0; left &= left - 1) {
-      used |= setAnd(lowest(left), a, b.words, lowest(left) << 6);
-    }
-    runs = used;
+    setAnd(a, b.words, b.runs);
   }
 
-  /** As {@link #copyRun}, for the slots of {@code a} that are in 64 other words. */
-  public long setAnd(int run, Slots a, long[] others, int first) {
-    return summarise(run, Vectors.and(a.words, run << 6, others, first, 0, words));
+  /** Sets it to the slots of {@code a} that are in some runs of a bitmap. */
+  public void setAnd(Slots a, long[] bitmap, long itsRuns) {
+    runs = SlotVectors.and(a.words, bitmap, 0, a.runs & itsRuns, this);
   }
 
   /**
@@ -170,33 +160,40 @@ public final class Slots {
    * of -1, to those that are not.
    */
   public void setAnd(Slots a, long bitmap, long flip) {
-    long used = 0;
-    for (long left = a.runs; left != 0; left &= left - 1) {
-      int run = lowest(left);
-      used |=
-          summarise(
-              run, Vectors.andMapped(a.words, run << 6, a.summaries[run], bitmap, flip, words));
-    }
-    runs = used;
+    runs = SlotVectors.andMapped(a, bitmap, flip, this);
   }
 
   public void or(Slots other) {
-    copyRuns(other, other.runs & ~runs);
-    for (long left = other.runs & runs; left != 0; left &= left - 1) {
-      int run = lowest(left);
-      Vectors.or(other.words, run << 6, words);
-      summaries[run] |= other.summaries[run];
-    }
-    runs |= other.runs;
+    setOr(this, other);
+  }
+
+  public void setOr(Slots a, Slots b) {
+    copyRuns(a, a.runs & ~b.runs);
+    copyRuns(b, b.runs & ~a.runs);
+    SlotVectors.or(a, b, a.runs & b.runs, this);
+    runs = a.runs | b.runs;
   }
 
   public void andNot(Slots other) {
-    long used = runs & ~other.runs;
-    for (long left = runs & other.runs; left != 0; left &= left - 1) {
-      int run = lowest(left);
-      used |= summarise(run, Vectors.and(words, run << 6, other.words, run << 6, -1, words));
+    setAndNot(this, other);
+  }
+
+  public void setAndNot(Slots a, Slots b) {
+    long apart = a.runs & ~b.runs;
+    copyRuns(a, apart);
+    runs = apart | SlotVectors.and(a.words, b.words, -1, a.runs & b.runs, this);
+  }
+
+  /** Removes some slots, moves those that it had to the front of their array, and counts them. */
+  public int takeOut(int[] slots, int count) {
+    int had = 0;
+    for (int i = 0; i < count; i++) {
+      int slot = slots[i];
+      slots[had] = slot;
+      had += has(slot);
+      remove(slot);
     }
-    runs = used;
+    return had;
   }
 
   public void remove(int slot) {
@@ -213,8 +210,13 @@ public final class Slots {
    * nearly every time.
    */
   public int list(int run, int[] out, int from) {
+    return list(run, -1, out, from);
+  }
+
+  /** The same for only the words that have a bit in {@code wanted}. */
+  public int list(int run, long wanted, int[] out, int from) {
     int end = from;
-    for (long rest = summaries[run]; rest != 0; rest &= rest - 1) {
+    for (long rest = summaries[run] & wanted; rest != 0; rest &= rest - 1) {
       int word = (run << 6) + lowest(rest);
       int first = word << 6;
       long slots = words[word];
@@ -233,5 +235,10 @@ public final class Slots {
       } while (slots != 0);
     }
     return end;
+  }
+
+  /** Adds the bitmap at an address to another, at least in the words that this set uses. */
+  public void addTo(long[] union, long bitmap) {
+    SlotVectors.orMapped(this, bitmap, union);
   }
 }

@@ -3,14 +3,14 @@ package io.evenkeel.index.segment;
 import java.util.stream.Stream;
 
 /**
- * The slots of a segment that come first when scores tie: the first sixteenth of all tie-breaks, a
- * sixteenth of those, and a sixteenth again. A search that only filters finds its hits among them.
+ * The slots of a segment that come first when scores tie: the first quarter of all tie-breaks, a
+ * quarter of those, and so on. Of many matches with one score, the hits are among them.
  */
 public final class TieLeaders {
   public static final TieLeaders NONE = new TieLeaders(new Slots[0]);
 
-  private static final int LEVELS = 3;
-  private static final int BITS_PER_LEVEL = 4;
+  private static final int LEVELS = 6;
+  private static final int BITS_PER_LEVEL = 2;
 
   private final Slots[] levels;
 
@@ -31,16 +31,18 @@ public final class TieLeaders {
     return new TieLeaders(levels);
   }
 
-  /** May remove matches, which are that many, but none of the first {@code wanted} by tie-break. */
-  public void keepFirst(int wanted, Slots matches, int count, Slots spare) {
-    for (int level = levels.length - 1; level >= 0; level--) {
-      if (count >>> (BITS_PER_LEVEL * (level + 1)) >= wanted) {
-        spare.setAnd(matches, levels[level]);
-        if (spare.count() >= wanted) {
-          matches.set(spare);
-          return;
-        }
+  /**
+   * Some of the matches, which are that many, with the first {@code wanted} by tie-break among
+   * them. It returns {@code spare}, or the matches themselves.
+   */
+  public Slots first(int wanted, Slots matches, int count, Slots spare) {
+    int halvings = 31 - Integer.numberOfLeadingZeros(count / (wanted + 2));
+    for (int level = Math.min(levels.length, halvings / BITS_PER_LEVEL) - 1; level >= 0; level--) {
+      spare.setAnd(matches, levels[level]);
+      if (spare.count() >= wanted) {
+        return spare;
       }
     }
+    return matches;
   }
 }

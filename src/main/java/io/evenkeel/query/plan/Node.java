@@ -24,6 +24,14 @@ public sealed interface Node {
   /** One term, scored by BM25. Where the field has no norms, its length counts as 1. */
   record Term(String field, String text, float weight, float averageLength) implements Node {}
 
+  /**
+   * All or any of some distinct terms, with the sum of their scores as {@link Term}s. It is the
+   * form in which terms reach a server, and only {@link TermPacking} makes it.
+   */
+  record Words(String field, boolean all, float averageLength, PackedTerms terms) implements Node {
+    public static final int MOST = Long.SIZE;
+  }
+
   /** Any of the terms, scored as one term whose frequency is the sum of theirs. */
   record Synonyms(String field, List<String> texts, float weight, float averageLength)
       implements Node {}

@@ -4,6 +4,7 @@ import io.evenkeel.query.plan.Node;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.document.LongField;
 import org.apache.lucene.queries.function.FunctionMatchQuery;
@@ -31,6 +32,7 @@ public final class ReferenceQueries {
   public static Query of(Node node, IndexSearcher searcher) throws IOException {
     return switch (node) {
       case Node.Bool n -> bool(n, searcher);
+      case Node.Words n -> of(unpacked(n), searcher);
       case Node.DisMax n -> new DisjunctionMaxQuery(all(n.choices(), searcher), n.tieBreaker());
       case Node.Constant n -> constant(of(n.filter(), searcher), n.score());
       case Node.FunctionScore n ->
@@ -101,5 +103,21 @@ public final class ReferenceQueries {
     var group = new BooleanQuery.Builder().setMinimumNumberShouldMatch(least);
     all(nodes, searcher).forEach(query -> group.add(query, occur));
     return group.build();
+  }
+
+  private static Node unpacked(Node.Words words) {
+    List<Node> terms =
+        IntStream.range(0, words.terms().count())
+            .<Node>mapToObj(
+                i ->
+                    new Node.Term(
+                        words.field(),
+                        words.terms().text(i),
+                        words.terms().weight(i),
+                        words.averageLength()))
+            .toList();
+    return words.all()
+        ? new Node.Bool(terms, List.of(), List.of(), List.of(), 0)
+        : new Node.Bool(List.of(), terms, List.of(), List.of(), 1);
   }
 }

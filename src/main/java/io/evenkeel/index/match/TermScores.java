@@ -1,0 +1,204 @@
+package io.evenkeel.index.match;
+
+import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Prefetch;
+import io.evenkeel.index.segment.Slots;
+import io.evenkeel.index.segment.TermField;
+import io.evenkeel.query.plan.Bm25;
+
+/**
+ * The sum of the BM25 scores of up to 64 distinct terms of one field. As in Lucene, it is added up
+ * in doubles. A choice among the terms is a long with a bit for each.
+ */
+final class TermScores extends Scoring {
+  /** So few slots are quicker scored by all the terms together. */
+  private static final int FEW = 6;
+
+  /** From the weightiest down. */
+  final Postings[] terms;
+
+  final float[] weights;
+
+  /** Whether every match has all the terms. */
+  final boolean all;
+
+  final TermField field;
+
+  /** See {@link Bm25Clause#stretch}. */
+  final float stretch;
+
+  final Scratch scratch;
+  private final float[] ceilings;
+  private final float averageLength;
+
+  /** It puts the terms and their weights in order. */
+  TermScores(
+      Clause matcher,
+      Postings[] terms,
+      float[] weights,
+      boolean all,
+      TermField field,
+      float averageLength,
+      Scratch scratch) {
+    sort(terms, weights);
+    float most = Bm25Clause.stretch(field, averageLength);
+    float[] each = new float[terms.length];
+    float sum = 0;
+    for (int term = 0; term < terms.length; term++) {
+      each[term] = Bm25Clause.ceiling(weights[term], terms[term].peak(), most) * Sum.SLACK;
+      sum += each[term];
+    }
+    super(matcher, sum);
+    this.terms = terms;
+    this.weights = weights;
+    this.all = all;
+    this.field = field;
+    this.averageLength = averageLength;
+    this.scratch = scratch;
+    stretch = most;
+    ceilings = each;
+  }
+
+  private static void sort(Postings[] terms, float[] weights) {
+    for (int next = 1; next < terms.length; next++) {
+      Postings term = terms[next];
+      float weight = weights[next];
+      int at = next;
+      for (; at > 0 && weights[at - 1] < weight; at--) {
+        terms[at] = terms[at - 1];
+        weights[at] = weights[at - 1];
+      }
+      terms[at] = term;
+      weights[at] = weight;
+    }
+  }
+
+  long everyTerm() {
+    return -1L >>> -terms.length;
+  }
+
+  /** No score from those terms is higher. */
+  float ceiling(long chosen) {
+    float sum = 0;
+    for (long left = chosen; left != 0; left &= left - 1) {
+      sum += ceilings[Slots.lowest(left)];
+    }
+    return sum;
+  }
+
+  /** The score of a text with that norm which has those terms once each, and no others. */
+  float scoreOfOnce(long chosen, int norm) {
+    float lengthFactor = scratch.lengthFactors(averageLength)[norm];
+    double sum = 0;
+    for (long left = chosen; left != 0; left &= left - 1) {
+      sum += Bm25.score(weights[Slots.lowest(left)], 1, lengthFactor);
+    }
+    return (float) sum;
+  }
+
+  @Override
+  public void score(int[] slots, int count, float[] out) {
+    if (terms.length > 1 && count <= Postings.MOST_EXPECTED) {
+      fetch(slots, count);
+    }
+    double[] sums = scratch.termSums;
+    for (int term = 0; term < terms.length; term++) {
+      add(term, slots, count, term == 0 ? Scratch.ZEROS : sums, sums);
+    }
+    for (int i = 0; i < count; i++) {
+      out[i] = (float) sums[i];
+    }
+  }
+
+  private void fetch(int[] slots, int count) {
+    Prefetch prefetch = scratch.buffer.prefetch;
+    for (int link = 0; link < Postings.PRESENCE_LINKS; link++) {
+      for (Postings term : terms) {
+        term.expectPresences(slots, count, link, prefetch);
+      }
+      prefetch.run();
+    }
+  }
+
+  private void add(int term, int[] slots, int count, double[] before, double[] sums) {
+    int[] presences = scratch.presences;
+    terms[term].presences(slots, count, presences);
+    float[] byNorm = scratch.lengthFactors(averageLength);
+    float weight = weights[term];
+    for (int i = 0; i < count; i++) {
+      int presence = presences[i];
+      sums[i] =
+          before[i]
+              + Bm25.score(weight, Postings.frequency(presence), byNorm[Postings.norm(presence)]);
+    }
+  }
+
+  /**
+   * Moves to the front those of some slots that the chosen terms may bring to the target, and
+   * counts them. It reads a term only for the slots that the weightier ones left a chance.
+   */
+  int keepReaching(float target, long chosen, int[] slots, int count) {
+    double[] sums = scratch.termSums;
+    int kept = count;
+    for (long left = chosen; left != 0 && kept > FEW; left &= left - 1) {
+      add(Slots.lowest(left), slots, kept, left == chosen ? Scratch.ZEROS : sums, sums);
+      kept = keep(target / Sum.SLACK - ceiling(left & (left - 1)), sums, slots, kept);
+    }
+    return kept;
+  }
+
+  private static int keep(double least, double[] sums, int[] slots, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      double sum = sums[i];
+      sums[kept] = sum;
+      slots[kept] = slots[i];
+      kept += (int) (~Double.doubleToRawLongBits(sum - least) >>> 63);
+    }
+    return kept;
+  }
+
+  @Override
+  public void keepReaching(float target, Slots slots) {
+    super.keepReaching(target, slots);
+    if (!slots.isEmpty() && target > 0 && Float.isFinite(ceiling)) {
+      if (!all) {
+        keepWithNeededTerms(target, slots);
+      }
+      int mark = scratch.ints.mark();
+      new BlockMaxima(this, everyTerm(), slots, 0).keepReaching(target);
+      scratch.ints.release(mark);
+    }
+  }
+
+  /** A slot needs one of the weightiest terms, and any term without which the others fall short. */
+  private void keepWithNeededTerms(float target, Slots slots) {
+    int leaders = 1;
+    while (leaders < terms.length && ceiling(everyTerm() & (-1L << leaders)) >= target) {
+      leaders++;
+    }
+    if (leaders > 1 && leaders < terms.length) {
+      AnyTerm.of(java.util.Arrays.copyOf(terms, leaders), 0, scratch).match(slots, slots);
+    }
+    for (int term = 0;
+        term < terms.length && ceiling(everyTerm() ^ (1L << term)) < target;
+        term++) {
+      terms[term].match(slots, slots);
+    }
+  }
+
+  /** A listing has a keyword once, and keywords have no length. */
+  @Override
+  public boolean isFlat() {
+    return ceiling == 0 || (all && !field.isText());
+  }
+
+  @Override
+  void offerBestOfMany(Slots candidates, int count, Collector collector) {
+    if (Float.isFinite(ceiling)) {
+      new BestFirst(this, collector).offer(candidates, count);
+    } else {
+      super.offerBestOfMany(candidates, count, collector);
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.evenkeel.index.segment;
+
+import static io.evenkeel.index.segment.Slots.WORDS;
+import static java.nio.ByteOrder.nativeOrder;
+import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
+import static jdk.incubator.vector.VectorOperators.NE;
+import static jdk.incubator.vector.VectorOperators.XOR;
+
+import java.lang.foreign.MemorySegment;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The passes over {@link Slots}, under the rules of {@link Vectors}. One that writes a set does so
+ * for some runs, and returns those of them that are left with a slot.
+ */
+final class SlotVectors {
+  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+  private static final int LANES = LONGS.length();
+  private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  /** Where a vector holds only two longs, Java imitates masks and bit counts, very slowly. */
+  private static final boolean WIDE = LANES > 2;
+
+  private SlotVectors() {}
+
+  /** The summary of the 64 words from {@code at}. */
+  static long summary(long[] words, int at) {
+    long summary = 0;
+    for (int i = 0; i < WORDS; i += WIDE ? LANES : 1) {
+      summary |=
+          WIDE
+              ? LongVector.fromArray(LONGS, words, at + i).compare(NE, 0).toLong() << i
+              : Slots.bit(words[at + i], i);
+    }
+    return summary;
+  }
+
+  static int count(long[] words, long runs) {
+    var counts = LongVector.zero(LONGS);
+    int count = 0;
+    for (long left = runs; left != 0; left &= left - 1) {
+      int at = Slots.lowest(left) << 6;
+      for (int i = 0; i < WORDS; i += WIDE ? LANES : 1) {
+        if (WIDE) {
+          counts = counts.add(LongVector.fromArray(LONGS, words, at + i).lanewise(BIT_COUNT));
+        } else {
+          count += Long.bitCount(words[at + i]);
+        }
+      }
+    }
+    return WIDE ? (int) counts.reduceLanes(ADD) : count;
+  }
+
+  static void zero(long[] words, long runs) {
+    for (long left = runs; left != 0; left &= left - 1) {
+      int at = Slots.lowest(left) << 6;
+      for (int i = 0; i < WORDS; i += LANES) {
+        LongVector.zero(LONGS).intoArray(words, at + i);
+      }
+    }
+  }
+
+  /** Of 64 words, copies those that have a bit in {@code wanted}, and zeroes the others. */
+  static void copy(long[] from, int at, long wanted, long[] out) {
+    var bits = LongVector.broadcast(LONGS, wanted);
+    for (int i = 0; i < WORDS; i += LANES) {
+      bits.and(LongVector.fromArray(LONGS, Vectors.WORD_BITS, i))
+          .neg()
+          .lanewise(ASHR, 63)
+          .and(LongVector.fromArray(LONGS, from, at + i))
+          .intoArray(out, at + i);
+    }
+  }
+
+  /** Both sets must use each of the runs. */
+  static void or(Slots a, Slots b, long runs, Slots out) {
+    long[] first = a.words;
+    long[] second = b.words;
+    long[] words = out.words;
+    for (long left = runs; left != 0; left &= left - 1) {
+      int run = Slots.lowest(left);
+      for (int i = 0; i < WORDS; i += LANES) {
+        int at = (run << 6) + i;
+        LongVector.fromArray(LONGS, first, at)
+            .or(LongVector.fromArray(LONGS, second, at))
+            .intoArray(words, at);
+      }
+      out.summaries[run] = a.summaries[run] | b.summaries[run];
+    }
+  }
+
+  /** Writes {@code from & (other ^ flip)}. */
+  static long and(long[] from, long[] other, long flip, long runs, Slots out) {
+    long[] words = out.words;
+    long used = 0;
+    for (long left = runs; left != 0; left &= left - 1) {
+      int run = Slots.lowest(left);
+      long summary = 0;
+      for (int i = 0; i < WORDS; i += LANES) {
+        int at = (run << 6) + i;
+        var both =
+            LongVector.fromArray(LONGS, other, at)
+                .lanewise(XOR, flip)
+                .and(LongVector.fromArray(LONGS, from, at));
+        both.intoArray(words, at);
+        summary |= WIDE ? both.compare(NE, 0).toLong() << i : 0;
+      }
+      summary = WIDE ? summary : summary(words, run << 6);
+      out.summaries[run] = summary;
+      used |= Slots.bit(summary, run);
+    }
+    return used;
+  }
+
+  /**
+   * The same with a bitmap at an address. For words of {@code in} that are 0, it reads the bitmap's
+   * start again, which costs neither a cache miss nor a branch.
+   */
+  static long andMapped(Slots in, long bitmap, long flip, Slots out) {
+    long[] from = in.words;
+    long[] words = out.words;
+    long used = 0;
+    for (long left = in.runs; left != 0; left &= left - 1) {
+      int run = Slots.lowest(left);
+      long wanted = in.summaries[run];
+      long summary = 0;
+      for (int i = 0; i < WORDS; i += LANES) {
+        int at = (run << 6) + i;
+        long isWanted = -((wanted >>> i) & ((1L << LANES) - 1)) >> 63;
+        var both =
+            LongVector.fromMemorySegment(
+                    LONGS, MEMORY, bitmap + (8L * at & isWanted), nativeOrder())
+                .lanewise(XOR, flip)
+                .and(LongVector.fromArray(LONGS, from, at));
+        both.intoArray(words, at);
+        summary |= WIDE ? both.compare(NE, 0).toLong() << i : 0;
+      }
+      summary = WIDE ? summary : summary(words, run << 6);
+      out.summaries[run] = summary;
+      used |= Slots.bit(summary, run);
+    }
+    return used;
+  }
+
+  /** Adds a bitmap to the words that are in use in a set. Others of its runs may get rubbish. */
+  static void orMapped(Slots in, long bitmap, long[] words) {
+    for (long left = in.runs; left != 0; left &= left - 1) {
+      int run = Slots.lowest(left);
+      long wanted = in.summaries[run];
+      for (int i = 0; i < WORDS; i += LANES) {
+        int at = (run << 6) + i;
+        long isWanted = -((wanted >>> i) & ((1L << LANES) - 1)) >> 63;
+        LongVector.fromMemorySegment(LONGS, MEMORY, bitmap + (8L * at & isWanted), nativeOrder())
+            .or(LongVector.fromArray(LONGS, words, at))
+            .intoArray(words, at);
+      }
+    }
+  }
+}

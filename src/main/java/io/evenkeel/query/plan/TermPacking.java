@@ -1,0 +1,81 @@
+package io.evenkeel.query.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites a query so that its plain terms are {@link Node.Words}. No match or score changes. */
+public final class TermPacking {
+  private TermPacking() {}
+
+  public static Node packed(Node node) {
+    return switch (node) {
+      case Node.Term n ->
+          new Node.Words(
+              n.field(), true, n.averageLength(), PackedTerms.of(List.of(n.text()), n.weight()));
+      case Node.Bool n -> bool(n);
+      case Node.DisMax n -> new Node.DisMax(each(n.choices()), n.tieBreaker());
+      case Node.TermSet n when n.texts().size() <= Node.Words.MOST ->
+          new Node.Words(n.field(), false, 1, PackedTerms.of(n.texts()));
+      case Node.Constant n -> new Node.Constant(packed(n.filter()), n.score());
+      case Node.FunctionScore n -> new Node.FunctionScore(packed(n.query()), packed(n.rescoring()));
+      case Node.MinScore n -> new Node.MinScore(packed(n.query()), n.least());
+      case Node.Nested n -> new Node.Nested(n.paths(), packed(n.query()), n.mode());
+      default -> node;
+    };
+  }
+
+  private static Rescoring packed(Rescoring given) {
+    List<Rescoring.Part> parts =
+        given.parts().stream()
+            .map(part -> new Rescoring.Part(packed(part.filter()), part.formula(), part.weight()))
+            .toList();
+    return new Rescoring(parts, given.scoreMode(), given.boostMode(), given.maxBoost());
+  }
+
+  private static Node bool(Node.Bool bool) {
+    int minimum = bool.minimumShould();
+    List<Node> must = joined(bool.must(), true);
+    List<Node> should = minimum <= 1 ? joined(bool.should(), false) : each(bool.should());
+    boolean single =
+        must.size() + should.size() == 1 && bool.filter().isEmpty() && bool.mustNot().isEmpty();
+    if (single && minimum == should.size()) {
+      return must.isEmpty() ? should.getFirst() : must.getFirst();
+    }
+    return new Node.Bool(must, should, each(bool.filter()), each(bool.mustNot()), minimum);
+  }
+
+  /** A sum is rounded once, so its terms are joined only if they are the whole of it. */
+  private static List<Node> joined(List<Node> nodes, boolean all) {
+    Node words = nodes.size() > 1 && nodes.size() <= Node.Words.MOST ? words(nodes, all) : null;
+    return words == null ? each(nodes) : List.of(words);
+  }
+
+  private static @Nullable Node words(List<Node> nodes, boolean all) {
+    if (!(nodes.getFirst() instanceof Node.Term first)) {
+      return null;
+    }
+    List<String> texts = new ArrayList<>(nodes.size());
+    float[] weights = new float[nodes.size()];
+    for (int i = 0; i < weights.length; i++) {
+      if (!(nodes.get(i) instanceof Node.Term term)
+          || !term.field().equals(first.field())
+          || term.averageLength() != first.averageLength()
+          || texts.contains(term.text())) {
+        return null;
+      }
+      texts.add(term.text());
+      weights[i] = term.weight();
+    }
+    return new Node.Words(
+        first.field(), all, first.averageLength(), PackedTerms.of(texts, weights));
+  }
+
+  private static List<Node> each(List<Node> nodes) {
+    var packed = new Node[nodes.size()];
+    for (int i = 0; i < packed.length; i++) {
+      packed[i] = packed(nodes.get(i));
+    }
+    return List.of(packed);
+  }
+}
