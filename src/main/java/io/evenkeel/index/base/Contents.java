@@ -45,7 +45,8 @@ record Contents(
       int cellCount,
       Dictionary dictionary,
       long norms,
-      Texts texts) {}
+      Texts texts,
+      BaseImpacts.@Nullable Sections impacts) {}
 
   /**
    * The terms in byte order.

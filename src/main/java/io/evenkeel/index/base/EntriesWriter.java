@@ -18,6 +18,7 @@ final class EntriesWriter implements AutoCloseable {
   private static final int USUAL_FREQUENCIES = 8;
 
   private final FileWriter out;
+  private final @Nullable ImpactsWriter impacts;
   private final byte[] norms;
   private final float averageLength;
   private final int normFloor;
@@ -43,7 +44,9 @@ final class EntriesWriter implements AutoCloseable {
   private int buffered = Long.BYTES;
 
   /** {@code norms} has an entry for each slot. The section must have been started. */
-  EntriesWriter(FileWriter out, byte[] norms, float averageLength) {
+  EntriesWriter(
+      FileWriter out, byte[] norms, float averageLength, @Nullable ImpactsWriter impacts) {
+    this.impacts = impacts;
     this.out = out;
     this.norms = norms;
     this.averageLength = averageLength;
@@ -85,6 +88,9 @@ final class EntriesWriter implements AutoCloseable {
 
   /** Writes a key's entry from the postings that were gathered, and returns its place. */
   int write(int key, BytesRef term, int count) throws IOException {
+    if (impacts != null) {
+      impacts.add(key, slots, details, count);
+    }
     int peak = describe(count);
     long runs = 0;
     for (int i = 0; i < count; i++) {

@@ -3,6 +3,7 @@ package io.evenkeel.index.base;
 import io.evenkeel.index.segment.KeywordNotes;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.segment.TermLetters;
 import io.evenkeel.schema.DistinctTerms;
 import io.evenkeel.schema.FieldTokens;
 import io.evenkeel.wire.Hashes;
@@ -86,6 +87,7 @@ public final class GrowingTerms {
   private final long otherPlaces;
 
   private final TermOrder order = new TermOrder();
+  private final TermLetters letters = new TermLetters(false);
   private final KeywordNotes notes = new KeywordNotes();
   private int slots;
   private int listings;
@@ -361,8 +363,10 @@ public final class GrowingTerms {
               dictionary.cellCount(),
               UNSORTED,
               norms.place(),
-              texts.contents());
-      var growth = new BaseTerms.Growth(size(), CAPACITY, otherPlaces, averageLength, notes);
+              texts.contents(),
+              null);
+      var growth =
+          new BaseTerms.Growth(size(), CAPACITY, otherPlaces, averageLength, notes, letters);
       view = new DeltaTerms(contents, region.start(), slots, growth, order, dictionary.termBytes());
     }
     return view;

@@ -11,6 +11,7 @@ import java.util.Optional;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one text or keyword field of a base: each listing's tokens, then each key's postings. */
 final class TermsWriter {
@@ -41,12 +42,14 @@ final class TermsWriter {
     var sums = vocabulary.sums();
     Contents.Texts texts;
     long entries;
+    ImpactsWriter impacts =
+        text ? ImpactsWriter.ifShort(norms, keys, sums.listings(), sums.tokens()) : null;
     // A token is one sighting, and may also end a pair or be stacked.
     try (var sightings = new Sightings(keys.size(), 2 * sums.tokens() + slots, out.spillPath());
         var lists = new PairListsWriter(vocabulary, out, cancellation)) {
       boolean single = !text && sums.tokens() == sums.listings();
       texts = single ? writeColumn(out, sightings) : writeUnits(out, sightings, lists);
-      entries = writeEntries(out, sightings);
+      entries = writeEntries(out, sightings, impacts);
     }
     if (places[keys.present()] == 0) {
       return Optional.empty();
@@ -64,7 +67,8 @@ final class TermsWriter {
             cells.length,
             vocabulary.write(out),
             text ? out.section(MemorySegment.ofArray(norms)) : 0,
-            texts));
+            texts,
+            impacts == null ? null : impacts.write(out)));
   }
 
   /** Once written, for a field of which every slot has one keyword: the place of its entry. */
@@ -158,14 +162,16 @@ final class TermsWriter {
     sightings.add(keys.present(), slot, 0);
   }
 
-  private long writeEntries(FileWriter out, Sightings sightings) throws IOException {
+  private long writeEntries(FileWriter out, Sightings sightings, @Nullable ImpactsWriter impacts)
+      throws IOException {
     long section = out.section();
     var sums = vocabulary.sums();
     int[] starts = new int[Sightings.KEYS_IN_PILE + 1];
     var term = new BytesRef();
     Trunk trunk = vocabulary.trunk();
     try (var entries =
-        new EntriesWriter(out, norms, BaseTerms.averageLength(sums.listings(), sums.tokens()))) {
+        new EntriesWriter(
+            out, norms, BaseTerms.averageLength(sums.listings(), sums.tokens()), impacts)) {
       for (int pile = 0; pile < sightings.piles(); pile++) {
         long sorted = sightings.sort(pile, starts, cancellation);
         vocabulary.touch(pile, sightings.piles());

@@ -43,8 +43,7 @@ final class Bm25Clause extends Scoring {
     occurrences.presences(slots, count, presences);
     float[] byNorm = scratch.lengthFactors(averageLength);
     for (int i = 0; i < count; i++) {
-      int presence = presences[i];
-      out[i] = Bm25.score(weight, Postings.frequency(presence), byNorm[Postings.norm(presence)]);
+      out[i] = scoreOf(weight, presences[i], byNorm);
     }
     scratch.ints.release(mark);
   }
@@ -57,5 +56,9 @@ final class Bm25Clause extends Scoring {
   /** The inverse: the least such saturation that may give a score. */
   static float saturation(float score, float weight, float stretch) {
     return (score / weight - ROUNDING) / stretch;
+  }
+
+  static float scoreOf(float weight, int presence, float[] byNorm) {
+    return Bm25.score(weight, Postings.frequency(presence), byNorm[Postings.norm(presence)]);
   }
 }

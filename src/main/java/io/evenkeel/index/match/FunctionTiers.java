@@ -2,6 +2,7 @@ package io.evenkeel.index.match;
 
 import io.evenkeel.index.match.FunctionBounds.Reach;
 import io.evenkeel.index.segment.Bins;
+import io.evenkeel.index.segment.Boxes;
 import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
@@ -129,13 +130,17 @@ final class FunctionTiers {
 
   private void splitByDistance(int function, Formula.DistanceDecay decay, Slots set, int count) {
     NumberField field = segment.numbers(decay.field());
-    if (field == null) {
+    Boxes boxes = field == null ? null : field.boxes();
+    if (field == null || boxes == null) {
       offer(function + 1, set, count);
       return;
     }
     Slots rest = scratch.sets.take();
     Slots tier = scratch.sets.take();
-    RangeClause.of(field, Long.MIN_VALUE, Long.MAX_VALUE, segment.size(), scratch).match(set, rest);
+    rest.clear();
+    for (long runs = set.runs; runs != 0; runs &= runs - 1) {
+      rest.runs |= rest.copyRun(set, Slots.lowest(runs), boxes.complete()[Slots.lowest(runs)]);
+    }
     offerOthers(function, set, rest, tier);
     Rescoring.Curve curve = decay.curve();
     for (int ring = 0; ring < RINGS.length && !rest.isEmpty() && !isHopeless(); ring++) {

@@ -140,18 +140,11 @@ final class NestedClause extends Clause {
       return;
     }
     var mark = scratch.mark();
-    Slots holders = scratch.sets.take();
-    int[] firstOfWord =
-        scratch.ints.take(); // The index of each word's first slot among those given.
-    holders.clear();
-    for (int i = count - 1; i >= 0; i--) {
-      holders.add(slots[i] >>> 6, 1L << slots[i]);
-      firstOfWord[slots[i] >>> 6] = i;
-    }
+    var holders = new ListedSlots(slots, count, scratch);
     double[] totals = new double[count];
     int[] matched = new int[count];
     forEachPart(
-        _ -> holders,
+        _ -> holders.set,
         true,
         (part, query, objects, batch) -> {
           float[] scores = scratch.floats.take();
@@ -159,10 +152,7 @@ final class NestedClause extends Clause {
             runs = batch.fill(objects, runs);
             query.score(batch.slots, batch.count, scores);
             for (int i = 0; i < batch.count; i++) {
-              int slot = part.parent(batch.slots[i]);
-              int index =
-                  firstOfWord[slot >>> 6]
-                      + Long.bitCount(holders.words[slot >>> 6] & ~(-1L << slot));
+              int index = holders.indexOf(part.parent(batch.slots[i]));
               totals[index] = matched[index]++ == 0 ? scores[i] : combine(totals[index], scores[i]);
             }
           }

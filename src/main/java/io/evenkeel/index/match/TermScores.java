@@ -5,6 +5,7 @@ import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.plan.Bm25;
+import java.util.Arrays;
 
 /**
  * The sum of the BM25 scores of up to 64 distinct terms of one field. As in Lucene, it is added up
@@ -126,10 +127,7 @@ final class TermScores extends Scoring {
     float[] byNorm = scratch.lengthFactors(averageLength);
     float weight = weights[term];
     for (int i = 0; i < count; i++) {
-      int presence = presences[i];
-      sums[i] =
-          before[i]
-              + Bm25.score(weight, Postings.frequency(presence), byNorm[Postings.norm(presence)]);
+      sums[i] = before[i] + Bm25Clause.scoreOf(weight, presences[i], byNorm);
     }
   }
 
@@ -178,7 +176,7 @@ final class TermScores extends Scoring {
       leaders++;
     }
     if (leaders > 1 && leaders < terms.length) {
-      AnyTerm.of(java.util.Arrays.copyOf(terms, leaders), 0, scratch).match(slots, slots);
+      AnyTerm.of(Arrays.copyOf(terms, leaders), 0, scratch).match(slots, slots);
     }
     for (int term = 0;
         term < terms.length && ceiling(everyTerm() ^ (1L << term)) < target;

@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.nativeOrder;
 import static jdk.incubator.vector.VectorOperators.GE;
 
 import java.lang.foreign.MemorySegment;
+import java.util.stream.IntStream;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -20,8 +21,7 @@ public final class BoundVectors {
   private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
   private static final int LANES = INTS.length();
   private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-  private static final int[] LANE_BITS =
-      java.util.stream.IntStream.range(0, LANES).map(i -> 1 << i).toArray();
+  private static final int[] LANE_BITS = IntStream.range(0, LANES).map(i -> 1 << i).toArray();
 
   private BoundVectors() {}
 

@@ -9,6 +9,7 @@ import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
 import java.lang.foreign.MemorySegment;
+import java.util.stream.IntStream;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -20,6 +21,9 @@ final class SlotVectors {
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
   private static final int LANES = LONGS.length();
   private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  private static final long[] WORD_BITS =
+      IntStream.range(0, WORDS).mapToLong(i -> 1L << i).toArray();
 
   /** Where a vector holds only two longs, Java imitates masks and bit counts, very slowly. */
   private static final boolean WIDE = LANES > 2;
@@ -67,7 +71,7 @@ final class SlotVectors {
   static void copy(long[] from, int at, long wanted, long[] out) {
     var bits = LongVector.broadcast(LONGS, wanted);
     for (int i = 0; i < WORDS; i += LANES) {
-      bits.and(LongVector.fromArray(LONGS, Vectors.WORD_BITS, i))
+      bits.and(LongVector.fromArray(LONGS, WORD_BITS, i))
           .neg()
           .lanewise(ASHR, 63)
           .and(LongVector.fromArray(LONGS, from, at + i))

@@ -2,6 +2,7 @@ package io.evenkeel.query.lucene;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.evenkeel.query.plan.Node;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
@@ -32,8 +33,8 @@ public record NearTerms(String text, int maxEdits, int prefixLength, boolean tra
     }
     ByteRunAutomaton oneEdit =
         new NearTerms(text, 1, prefixLength, transpositions).automaton().runAutomaton;
-    float edits = oneEdit.run(term.bytes, term.offset, term.length) ? 1 : 2;
+    int edits = oneEdit.run(term.bytes, term.offset, term.length) ? 1 : 2;
     int shorter = Math.min(UnicodeUtil.codePointCount(term), text.codePointCount(0, text.length()));
-    return Math.max(0, 1 - edits / shorter);
+    return Node.Fuzzy.similarity(edits, shorter);
   }
 }

@@ -64,7 +64,15 @@ public sealed interface Node {
       boolean transpositions,
       float weight,
       float averageLength)
-      implements Node {}
+      implements Node {
+    /**
+     * How much a near term counts, from 0 to 1, as in Lucene's fuzzy query. Lengths are in code
+     * points.
+     */
+    public static float similarity(int edits, int shorterLength) {
+      return edits == 0 ? 1 : Math.max(0, 1 - (float) edits / shorterLength);
+    }
+  }
 
   /** Any of one or more terms, which are sorted and distinct. This is every keyword filter. */
   record TermSet(String field, List<String> texts) implements Node {}

@@ -1,0 +1,25 @@
+package io.evenkeel.index.match;
+
+import io.evenkeel.index.segment.Slots;
+
+/** A list of slots in order, as a set that knows each one's index. It takes from the scratch. */
+final class ListedSlots {
+  final Slots set;
+
+  /** The index of each word's first slot. */
+  private final int[] firstOfWord;
+
+  ListedSlots(int[] slots, int count, Scratch scratch) {
+    set = scratch.sets.take();
+    firstOfWord = scratch.ints.take();
+    set.clear();
+    for (int i = count - 1; i >= 0; i--) {
+      set.add(slots[i] >>> 6, 1L << slots[i]);
+      firstOfWord[slots[i] >>> 6] = i;
+    }
+  }
+
+  int indexOf(int slot) {
+    return firstOfWord[slot >>> 6] + Long.bitCount(set.words[slot >>> 6] & ~(-1L << slot));
+  }
+}
