@@ -140,6 +140,8 @@ public sealed interface ClientMessage extends Message {
     OVERLOADED,
     /** The leader is at work, and has all the writes that it can take for now. */
     BUSY,
+    /** It has waited behind earlier parts, and keeps its place if it is sent again at once. */
+    IN_LINE,
     /** Its first write could take a word past the promise, and moves have yet to make room. */
     UNEVEN,
     /** The same for a bulk, while other writes that waited at its leader have been getting room. */

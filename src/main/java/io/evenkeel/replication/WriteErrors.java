@@ -51,7 +51,7 @@ public final class WriteErrors {
           unavailable("the leader of group " + group + " cannot be reached" + suffix);
       case TOO_FEW_REPLICAS ->
           unavailable("group " + group + " is in sync on fewer than two machines" + suffix);
-      case OVERLOADED, BUSY, INCOMPLETE, EXPIRED, OVERTAKEN, VAGUE ->
+      case OVERLOADED, BUSY, IN_LINE, INCOMPLETE, EXPIRED, OVERTAKEN, VAGUE ->
           new WriteResult.Failed(
               429, "rejected_execution_exception", "too many writes are waiting" + suffix);
       case UNEVEN, QUEUED ->

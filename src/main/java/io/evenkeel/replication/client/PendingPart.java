@@ -154,7 +154,7 @@ final class PendingPart {
       busyNanos = isBusy() ? nowNanos : busyNanos;
       pauseNanos =
           switch (why) {
-            case UNEVEN -> Timing.MILLI; // It has had its pause at the leader.
+            case UNEVEN, IN_LINE -> Timing.MILLI; // It has had its pause at the leader.
             // Others may wait behind it, so the pause only keeps a large part from flooding.
             case OVERTAKEN, VAGUE -> Timing.MILLI * (1 + Math.min(bytes >> 14, 50));
             default -> Math.min(2 * pauseNanos, 250 * Timing.MILLI);
@@ -187,6 +187,7 @@ final class PendingPart {
   private boolean isBusy() {
     return obstacle == Obstacle.BUSY
         || obstacle == Obstacle.OVERLOADED
+        || obstacle == Obstacle.IN_LINE
         || obstacle == Obstacle.UNEVEN
         || obstacle == Obstacle.INCOMPLETE
         || obstacle == Obstacle.OVERTAKEN

@@ -48,8 +48,13 @@ final class WriteSender {
   private static final long ATTEMPT_BYTES = 256 << 10;
   private static final long ASK_AGAIN = 200 * Timing.MILLI;
 
-  /** A window whose oldest part has waited this long takes no new request. */
-  private static final long LONGEST_QUEUE = Timing.WRITE_DEADLINE / 2;
+  /** A queue that has stood this long, with its group at work, is no mere burst. */
+  private static final long STANDING = 2 * Timing.SECOND;
+
+  // Such a queue takes no new request while this many wait in all. Clients that wait for their
+  // replies seldom have more under way, and a small cluster stores them in seconds.
+  private static final long MOST_QUEUED_BULK_WRITES = 20_000;
+  private static final long MOST_QUEUED_SMALL_PARTS = 2_000;
 
   /**
    * Small requests have a window of their own, so that bulks that have to wait do not hold them.
@@ -76,11 +81,11 @@ final class WriteSender {
     }
 
     /** Whether parts wait long although the group has been at work all the while. */
-    boolean isSwamped(long nowNanos) {
+    boolean hasStandingQueue(long nowNanos) {
       return !waiting.isEmpty()
           && flows(nowNanos)
-          && nowNanos - flowingSinceNanos > LONGEST_QUEUE
-          && nowNanos - waiting.getFirst().createdNanos > LONGEST_QUEUE;
+          && nowNanos - flowingSinceNanos > STANDING
+          && nowNanos - waiting.getFirst().createdNanos > STANDING;
     }
 
     private boolean flows(long nowNanos) {
@@ -100,6 +105,8 @@ final class WriteSender {
   private final Set<PendingPart> unsent = new LinkedHashSet<>();
   private final Map<Address, Long> askedNanos = new HashMap<>();
   private long nextNumber;
+  private long queuedBulkWrites;
+  private long queuedSmallParts;
   private boolean flushDue;
   private boolean sweeping;
 
@@ -161,11 +168,16 @@ final class WriteSender {
   private PendingPart send(Part part, long bytes, Permit permit, History history) {
     var pending = new PendingPart(part, bytes, permit, history, loop.nowNanos());
     Window window = windows.computeIfAbsent(new Lane(part.group(), part.bulk()), _ -> new Window());
-    if (history.first() && window.isSwamped(loop.nowNanos())) {
+    boolean crowded =
+        part.bulk()
+            ? queuedBulkWrites >= MOST_QUEUED_BULK_WRITES
+            : queuedSmallParts >= MOST_QUEUED_SMALL_PARTS;
+    if (history.first() && crowded && window.hasStandingQueue(loop.nowNanos())) {
       pending.fail(WriteErrors.refused(part.group(), Obstacle.BUSY));
       return pending;
     }
     window.waiting.add(pending);
+    countQueued(part, 1);
     fill(window);
     if (!sweeping) {
       sweeping = true;
@@ -174,12 +186,22 @@ final class WriteSender {
     return pending;
   }
 
+  private void countQueued(Part part, long step) {
+    if (part.bulk()) {
+      queuedBulkWrites += step * part.ops().size();
+    } else {
+      queuedSmallParts += step;
+    }
+  }
+
   private void fill(Window window) {
     while (window.bytes < WINDOW_BYTES && !window.waiting.isEmpty()) {
       PendingPart pending = window.waiting.remove();
+      countQueued(pending.part, -1);
+      long patience = window.flows(loop.nowNanos()) ? Timing.LONGEST_WRITE : Timing.WRITE_DEADLINE;
       if (pending.permit.state() == Permit.State.ENDED) {
         pending.fail(WriteErrors.unwanted());
-      } else if (loop.nowNanos() - pending.createdNanos > Timing.WRITE_DEADLINE) {
+      } else if (loop.nowNanos() - pending.createdNanos > patience) {
         pending.fail(WriteErrors.refused(pending.part.group(), Obstacle.OVERLOADED));
       } else {
         window.bytes += pending.bytes;

@@ -48,6 +48,7 @@ public final class Admissions {
   private final Map<Asker, List<Verdict>> untold = new LinkedHashMap<>();
   private final IntFunction<@Nullable Leader> leaders;
   private final Parked parked;
+  private final WaitingParts waiting;
 
   /** How many parts have had writes logged although room was short for them. */
   private long squeezedIn;
@@ -60,6 +61,7 @@ public final class Admissions {
     this.host = host;
     this.leaders = leaders;
     parked = new Parked(host.loop);
+    waiting = new WaitingParts(host.loop);
   }
 
   /** Any thread may call. */
@@ -102,7 +104,7 @@ public final class Admissions {
       Obstacle obstacle =
           leader == null
               ? Obstacle.NOT_LEADER
-              : take(leader, sent, part -> offers.add(new Offer(from, attempt, part, leader)));
+              : take(leader, sent, part -> offers.add(new Offer(from, attempt, part, leader)), part -> queue(from, attempt.withoutParts(), part, leader));
       if (obstacle != null) {
         declined.add(new Verdict.Declined(sent.request(), obstacle));
       }
@@ -111,6 +113,21 @@ public final class Admissions {
       reply(from, attempt.attempt(), declined);
     }
     if (!offers.isEmpty()) {
+      begin(offers);
+    }
+  }
+
+  private void queue(Address from, WriteAttempt attempt, Part part, Leader leader) {
+    var asker = new Asker(from, attempt.attempt());
+    waiting.add(
+        leader.workload,
+        part,
+        kept.waitsSince(part, host.now()),
+        () -> begin(List.of(new Offer(from, attempt, part, leader))),
+        why -> declineSoon(asker, new Verdict.Declined(part.request(), why)));
+  }
+
+  private void begin(List<Offer> offers) {
       boolean few =
           offers.stream()
                   .mapToInt(each -> each.part.ops().size() + each.part.settled().size())
@@ -120,11 +137,10 @@ public final class Admissions {
           () -> readAhead(offers, few),
           read -> read.forEach(each -> parked.offer(each, rank(each.part))),
           few);
-    }
   }
 
-  /** Hands on the part with all its writes, unless it is to be turned away. */
-  private @Nullable Obstacle take(Leader leader, Part sent, Consumer<Part> taken) {
+  /** Hands on the part with all its writes, to begin or to wait, unless it is to be turned away. */
+  private @Nullable Obstacle take(Leader leader, Part sent, Consumer<Part> taken, Consumer<Part> queued) {
     Part part = kept.restore(sent);
     if (sent.numbers().length == 0
         || (part == null && leader.member.log().receipt(sent.request()) != null)) {
@@ -141,6 +157,10 @@ public final class Admissions {
     }
     if (obstacle == null || allKept || kept.hasRoomToSpare()) {
       kept.keepUndecided(part, List.of(), host.now());
+      if (obstacle == Obstacle.BUSY) {
+        queued.accept(part);
+        return null;
+      }
     }
     if (obstacle == null) {
       taken.accept(part);
@@ -231,7 +251,7 @@ public final class Admissions {
     if (receipt == null) {
       if (sequencer.lacksRoom()) {
         offer.lackedRoom = true;
-        offer.job.end(); // It waits at no cost, and must hold up no other.
+        offer.endJob(); // It waits at no cost, and must hold up no other.
       }
       return sequencer.obstacle();
     }
@@ -318,6 +338,7 @@ public final class Admissions {
     private final Address from;
     private final WriteAttempt attempt;
     private final Part part;
+    private final Workload workload;
     private final Workload.Job job;
     private final long squeezedInBefore = squeezedIn;
     private boolean lackedRoom;
@@ -327,7 +348,8 @@ public final class Admissions {
       this.from = from;
       this.attempt = attempt.withoutParts();
       this.part = part;
-      job = leader.workload.begin(part, host.now());
+      workload = leader.workload;
+      job = workload.begin(part, host.now());
     }
 
     @Override
@@ -337,7 +359,7 @@ public final class Admissions {
 
     @Override
     public void decline(Obstacle obstacle) {
-      job.end();
+      endJob();
       boolean queued = obstacle == Obstacle.UNEVEN && part.bulk() && squeezedIn > squeezedInBefore;
       var verdict = new Verdict.Declined(part.request(), queued ? Obstacle.QUEUED : obstacle);
       Runnable tell = () -> declineSoon(new Asker(from, attempt.attempt()), verdict);
@@ -351,9 +373,15 @@ public final class Admissions {
       }
     }
 
+    void endJob() {
+      job.end();
+      waiting.ended(workload, part);
+    }
+
     void tell(Verdict verdict) {
       if (verdict instanceof Verdict.Done) {
         job.acknowledged(host.now());
+        endJob();
       }
       reply(from, attempt.attempt(), List.of(verdict));
     }
@@ -361,6 +389,7 @@ public final class Admissions {
 
   public void tick() {
     parked.expire();
+    waiting.expire();
     kept.forgetOld(host.now());
     while (!expiries.isEmpty()
         && host.now() - expiries.firstEntry().getValue() > Timing.ATTEMPT_MEMORY) {
