@@ -25,6 +25,11 @@ final class ScratchMap implements AutoCloseable {
     return valueIn(cells, cellOf(key));
   }
 
+  /** Reads the key's first cell, whichever key that has. */
+  int prefetch(long key) {
+    return valueIn(cells, home(key));
+  }
+
   void put(long key, int value) {
     long cell = cellOf(key);
     boolean present = valueIn(cells, cell) != 0;

@@ -75,6 +75,10 @@ public final class WordCounts {
   private int[] listedNumbers;
   private int[] listedTotals = {0};
 
+  /** Keeps the compiler from dropping the reads that only fill the caches. */
+  @SuppressWarnings("unused")
+  private int prefetched;
+
   WordCounts(Scratch scratch) {
     this.scratch = scratch;
     rows = new WordRows(scratch);
@@ -84,18 +88,39 @@ public final class WordCounts {
 
   /** Counts distinct words once more. Their names, in UTF-8, are asked for by index and seldom. */
   void add(int group, long[] words, IntFunction<byte[]> nameAt) {
-    // A loop that does nothing else lets the processor wait for several cache misses at once.
+    changeAll(of(group), words, 1, nameAt);
+  }
+
+  /** Counts distinct words once less. */
+  void remove(int group, long... words) {
+    changeAll(of(group), words, -1, null);
+  }
+
+  /**
+   * A rare word misses the processor's caches three times. So each of those reads is first made for
+   * all the words, in a loop that does nothing else, and the misses overlap.
+   */
+  private void changeAll(
+      GroupCounts group, long[] words, int amount, @Nullable IntFunction<byte[]> nameAt) {
     int[] slots = new int[words.length];
     int[] numbers = new int[words.length];
     for (int i = 0; i < words.length; i++) {
       slots[i] = listed.slotOf(words[i]);
     }
+    int read = 0;
+    for (int i = 0; i < words.length; i++) {
+      read += rows.prefetch(words[i] & (slots[i] >> 31)); // Listed words all read the cell of 0.
+    }
     for (int i = 0; i < words.length; i++) {
       numbers[i] = numberOf(words[i], slots[i]);
     }
-    GroupCounts counts = of(group);
+    group.lowBytes.reserve(rows.end());
+    for (int number : numbers) {
+      read += rows.total(number) + group.lowBytes.getByte(number);
+    }
+    prefetched = read;
     for (int i = 0; i < words.length; i++) {
-      if (change(counts, numbers[i], slots[i], 1) == NAMED_FROM) {
+      if (change(group, numbers[i], slots[i], amount) == NAMED_FROM && nameAt != null) {
         name(numbers[i], nameAt.apply(i));
       }
     }
@@ -108,11 +133,6 @@ public final class WordCounts {
 
   void name(int number, byte[] name) {
     rows.setName(number, name);
-  }
-
-  void remove(int group, long word) {
-    int slot = listed.slotOf(word);
-    change(of(group), numberOf(word, slot), slot, -1);
   }
 
   /** Forgets a group, and returns the number of listings that were counted for it. */

@@ -48,6 +48,11 @@ final class WordRows {
     return numbers.get(word);
   }
 
+  /** Reads where {@link #find} will look first. */
+  int prefetch(long word) {
+    return numbers.prefetch(word);
+  }
+
   /** Numbers a word that has no number. */
   int add(long word) {
     int number = firstFree;
