@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.LogPoint;
 import java.util.List;
@@ -36,7 +37,7 @@ final class Backlog implements AutoCloseable {
 
   /**
    * What the backlogs of a server's indexes share. One may take {@code limitBytes}. Once they have
-   * twice that in all, each may take only an equal part of it.
+   * twice that in all, or less if the heap is short, each may take only an equal part of it.
    */
   static final class Room {
     private final long limitBytes;
@@ -47,9 +48,14 @@ final class Backlog implements AutoCloseable {
     }
 
     private boolean allows(long bytesOfOne) {
+      long all = 0;
+      for (Backlog each : backlogs) {
+        all += each.bytes();
+      }
+      // Those within their equal parts can take one limit between them, whatever the rest hold.
+      long beyond = HeapShare.UNINDEXED_CHANGES.limitWhileHolding(all) - limitBytes;
       return bytesOfOne * backlogs.size() <= limitBytes
-          || (bytesOfOne <= limitBytes
-              && backlogs.stream().mapToLong(Backlog::bytes).sum() < 2 * limitBytes);
+          || (bytesOfOne <= limitBytes && all < Math.min(2 * limitBytes, beyond));
     }
   }
 

@@ -21,7 +21,7 @@ public final class MemoryBudget {
 
   /** A quarter of this process's heap. */
   public static MemoryBudget ofHeap() {
-    return new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
+    return new MemoryBudget(HeapShare.REQUESTS.mostBytes());
   }
 
   public long capacityBytes() {

@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Codec;
@@ -45,7 +46,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   final AtomicLong replacedBytes = new AtomicLong();
 
   public final ReplacedVersions replaced =
-      new ReplacedVersions(Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16));
+      new ReplacedVersions(HeapShare.REPLACED_VERSIONS.mostBytes());
 
   /** Takes over the disk. It refuses one of another format or another cluster. */
   public RecordStore(Disk disk, String clusterId) {

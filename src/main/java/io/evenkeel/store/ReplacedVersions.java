@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import io.evenkeel.runtime.HeapShare;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +36,7 @@ public final class ReplacedVersions {
     var key = new Key(listing.indexId(), listing.id(), listing.term(), listing.seqNo());
     if (version.bytes() <= mostBytes && kept.putIfAbsent(key, version) == null) {
       bytes += version.bytes();
-      while (bytes > mostBytes) {
-        dropOldest();
-      }
+      dropExcess();
     }
   }
 
@@ -50,6 +49,13 @@ public final class ReplacedVersions {
   public synchronized void tick(long nowNanos, long lifeNanos) {
     tickNanos = nowNanos;
     while (!kept.isEmpty() && nowNanos - kept.firstEntry().getValue().sinceNanos > lifeNanos) {
+      dropOldest();
+    }
+    dropExcess();
+  }
+
+  private void dropExcess() {
+    while (bytes > Math.min(mostBytes, HeapShare.REPLACED_VERSIONS.limitWhileHolding(bytes))) {
       dropOldest();
     }
   }

@@ -1,6 +1,7 @@
 package io.evenkeel.index.segment;
 
 import io.evenkeel.query.result.FacetValue;
+import io.evenkeel.runtime.HeapShare;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeywordNotes {
   private static final int LONGEST_KEPT = 256;
-  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long MOST_BYTES = HeapShare.KEYWORD_NOTES.mostBytes();
 
   /** A field with more keywords gets no notes, since its empty arrays would fill half the room. */
   private static final long MOST_KEYWORDS = MOST_BYTES / 16;
@@ -132,6 +133,7 @@ public final class KeywordNotes {
 
   private static void hold(long bytes) {
     synchronized (HOLDERS) {
+      long before = heldBytes;
       heldBytes += bytes;
       if (heldBytes > MOST_BYTES) {
         for (KeywordNotes notes : HOLDERS) {
@@ -142,6 +144,7 @@ public final class KeywordNotes {
         HOLDERS.clear();
         heldBytes = bytes;
       }
+      HeapShare.KEYWORD_NOTES.add(heldBytes - before);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.index.shelf;
 
+import io.evenkeel.runtime.HeapShare;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -9,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Thread-safe.
  */
 final class DeltaRoom {
-  static final DeltaRoom OF_HEAP = new DeltaRoom(Runtime.getRuntime().maxMemory() / 5);
+  static final DeltaRoom OF_HEAP = new DeltaRoom(HeapShare.DELTAS.mostBytes());
 
   private final long mostBytes;
   private final AtomicLong heldBytes = new AtomicLong();
@@ -30,7 +31,9 @@ final class DeltaRoom {
     }
 
     boolean isTooLarge() {
-      return heldBytes.get() > mostBytes && bytes * holders.get() > mostBytes;
+      long held = heldBytes.get();
+      long limit = Math.min(mostBytes, HeapShare.DELTAS.limitWhileHolding(held));
+      return held > limit && bytes * holders.get() > limit;
     }
   }
 }

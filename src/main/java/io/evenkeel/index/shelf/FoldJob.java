@@ -6,6 +6,7 @@ import io.evenkeel.index.base.Seating;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.runtime.Background;
+import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.runtime.Platform;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
@@ -74,9 +75,11 @@ final class FoldJob {
     while (!HEAP_BYTES.tryAcquire(bytes, 100, TimeUnit.MILLISECONDS)) {
       cancellation.check();
     }
+    HeapShare.FOLDS.add(bytes);
     try {
       return Fold.write(sources, file, cancellation);
     } finally {
+      HeapShare.FOLDS.add(-bytes);
       HEAP_BYTES.release(bytes);
     }
   }

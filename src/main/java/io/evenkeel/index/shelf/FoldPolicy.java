@@ -5,6 +5,7 @@ import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.runtime.HeapShare;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -36,7 +37,7 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
 
   /** A fold holds one field's distinct terms, or all its numbers, on the heap. */
   static final long MOST_HEAP_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 4, FoldJob.LEAST_HEAP_BYTES, 128 << 20);
+      Math.max(HeapShare.FOLDS.mostBytes(), FoldJob.LEAST_HEAP_BYTES);
 
   private static final int HEAP_BYTES_PER_VALUE = 32;
 

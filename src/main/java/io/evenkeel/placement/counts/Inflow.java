@@ -1,5 +1,6 @@
 package io.evenkeel.placement.counts;
 
+import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * whose changes do not fit is counted again from the search index instead. One thread adds.
  */
 public final class Inflow {
-  static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 12;
+  static final long MOST_BYTES = HeapShare.UNCOUNTED_CHANGES.mostBytes();
 
   private static final byte[] NO_SOURCE = {};
 
@@ -39,7 +40,8 @@ public final class Inflow {
   }
 
   public void add(Executor counting, int group, long position, List<Change> changes) {
-    if (waitingBytes.get() < mostBytes) {
+    long waiting = waitingBytes.get();
+    if (waiting < Math.min(mostBytes, HeapShare.UNCOUNTED_CHANGES.limitWhileHolding(waiting))) {
       long bytes = Change.bytes(changes);
       waitingBytes.addAndGet(bytes);
       counting.execute(

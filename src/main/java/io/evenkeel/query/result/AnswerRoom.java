@@ -1,7 +1,9 @@
 package io.evenkeel.query.result;
 
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.HeapShare;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /**
  * The bytes that large answers may take at once, where they are written or where they are merged.
@@ -9,15 +11,21 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class AnswerRoom {
   private final long mostBytes;
+  private final LongConsumer budget;
   private final AtomicLong heldBytes = new AtomicLong();
 
   public AnswerRoom(long mostBytes) {
-    this.mostBytes = mostBytes;
+    this(mostBytes, _ -> {});
   }
 
-  /** A sixteenth of this process's heap. */
+  private AnswerRoom(long mostBytes, LongConsumer budget) {
+    this.mostBytes = mostBytes;
+    this.budget = budget;
+  }
+
+  /** A sixteenth of this process's heap. Whatever is taken must be given back. */
   public static AnswerRoom ofHeap() {
-    return new AnswerRoom(Runtime.getRuntime().maxMemory() / 16);
+    return new AnswerRoom(HeapShare.LARGE_ANSWERS.mostBytes(), HeapShare.LARGE_ANSWERS::add);
   }
 
   public long mostBytes() {
@@ -26,12 +34,16 @@ public final class AnswerRoom {
 
   /** Takes the bytes if they fit. */
   public boolean tryTake(long bytes) {
-    return heldBytes.getAndUpdate(held -> held + bytes > mostBytes ? held : held + bytes) + bytes
-        <= mostBytes;
+    boolean fits =
+        heldBytes.getAndUpdate(held -> held + bytes > mostBytes ? held : held + bytes) + bytes
+            <= mostBytes;
+    budget.accept(fits ? bytes : 0);
+    return fits;
   }
 
   public void giveBack(long bytes) {
     heldBytes.addAndGet(-bytes);
+    budget.accept(-bytes);
   }
 
   /** The 429 for an answer that would fit if there were no others. */

@@ -6,6 +6,7 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.wire.ByteWriter;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -53,7 +54,7 @@ public final class AnswerWriter implements AutoCloseable {
 
   /** One with a room of its own, which need not be closed. */
   public AnswerWriter(Glossary glossary) {
-    this(glossary, AnswerRoom.ofHeap());
+    this(glossary, new AnswerRoom(HeapShare.LARGE_ANSWERS.mostBytes()));
   }
 
   public AnswerWriter(Glossary glossary, AnswerRoom room) {

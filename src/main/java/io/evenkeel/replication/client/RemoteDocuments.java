@@ -18,6 +18,7 @@ import io.evenkeel.replication.client.WriteSender.Settled;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Network;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteDocuments implements DocumentClient {
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(3);
   private static final long CACHE_BYTES =
-      Long.getLong("evenkeel.listingCacheBytes", Runtime.getRuntime().maxMemory() / 8);
+      Long.getLong("evenkeel.listingCacheBytes", HeapShare.CACHED_LISTINGS.mostBytes());
   private static final int SCAN_TRIES = 8;
   private static final Duration RETRY = Duration.ofMillis(500);
 

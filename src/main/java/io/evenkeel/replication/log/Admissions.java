@@ -104,7 +104,11 @@ public final class Admissions {
       Obstacle obstacle =
           leader == null
               ? Obstacle.NOT_LEADER
-              : take(leader, sent, part -> offers.add(new Offer(from, attempt, part, leader)), part -> queue(from, attempt.withoutParts(), part, leader));
+              : take(
+                  leader,
+                  sent,
+                  part -> offers.add(new Offer(from, attempt, part, leader)),
+                  part -> queue(from, attempt.withoutParts(), part, leader));
       if (obstacle != null) {
         declined.add(new Verdict.Declined(sent.request(), obstacle));
       }
@@ -128,19 +132,18 @@ public final class Admissions {
   }
 
   private void begin(List<Offer> offers) {
-      boolean few =
-          offers.stream()
-                  .mapToInt(each -> each.part.ops().size() + each.part.settled().size())
-                  .sum()
-              <= FEW_WRITES;
-      host.offLoop(
-          () -> readAhead(offers, few),
-          read -> read.forEach(each -> parked.offer(each, rank(each.part))),
-          few);
+    boolean few =
+        offers.stream().mapToInt(each -> each.part.ops().size() + each.part.settled().size()).sum()
+            <= FEW_WRITES;
+    host.offLoop(
+        () -> readAhead(offers, few),
+        read -> read.forEach(each -> parked.offer(each, rank(each.part))),
+        few);
   }
 
   /** Hands on the part with all its writes, to begin or to wait, unless it is to be turned away. */
-  private @Nullable Obstacle take(Leader leader, Part sent, Consumer<Part> taken, Consumer<Part> queued) {
+  private @Nullable Obstacle take(
+      Leader leader, Part sent, Consumer<Part> taken, Consumer<Part> queued) {
     Part part = kept.restore(sent);
     if (sent.numbers().length == 0
         || (part == null && leader.member.log().receipt(sent.request()) != null)) {

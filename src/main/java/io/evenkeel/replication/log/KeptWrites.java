@@ -3,6 +3,7 @@ package io.evenkeel.replication.log;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
+import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.store.Receipt;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * their numbers again. It includes those of all parked parts, and so bounds them.
  */
 final class KeptWrites {
-  private static final long MOST_BYTES = 32 << 20;
-
   private record Key(long router, long number) {}
 
   private record Kept(WriteOp op, long sinceNanos, long progressNanos) {}
@@ -27,12 +26,16 @@ final class KeptWrites {
 
   /** Whether the part could wait here. Bulks leave a quarter of the room to small requests. */
   boolean hasRoomFor(Part part) {
-    return bytes < (part.bulk() ? MOST_BYTES * 3 / 4 : MOST_BYTES);
+    return bytes < (part.bulk() ? limit() * 3 / 4 : limit());
   }
 
   /** Whether there is room even for writes that their routers may give up. */
   boolean hasRoomToSpare() {
-    return bytes < MOST_BYTES / 2;
+    return bytes < limit() / 2;
+  }
+
+  private long limit() {
+    return HeapShare.UNLOGGED_WRITES.limitWhileHolding(bytes);
   }
 
   /** The part with all its writes, or null if one that it leaves out is not here. */

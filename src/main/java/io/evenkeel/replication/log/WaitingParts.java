@@ -6,9 +6,7 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.Clock;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 

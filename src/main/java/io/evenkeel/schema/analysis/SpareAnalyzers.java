@@ -1,5 +1,6 @@
 package io.evenkeel.schema.analysis;
 
+import io.evenkeel.runtime.HeapShare;
 import java.lang.ref.Cleaner;
 import java.lang.ref.SoftReference;
 import java.util.concurrent.Semaphore;
@@ -19,7 +20,7 @@ final class SpareAnalyzers {
   private static final long SMALL_BYTES = 64 << 10;
 
   private static final Semaphore ROOM_KIBIBYTES =
-      new Semaphore((int) Math.min(Runtime.getRuntime().maxMemory() / 5 / 1024, 1 << 30));
+      new Semaphore((int) Math.min(HeapShare.ANALYZERS.mostBytes() / 1024, 1 << 30));
 
   private static final Cleaner CLEANER = Cleaner.create();
 
@@ -49,7 +50,13 @@ final class SpareAnalyzers {
     } else if (!ROOM_KIBIBYTES.tryAcquire(kibibytes)) {
       return false;
     }
-    CLEANER.register(built, () -> ROOM_KIBIBYTES.release(kibibytes));
+    HeapShare.ANALYZERS.add(1024L * kibibytes);
+    CLEANER.register(
+        built,
+        () -> {
+          HeapShare.ANALYZERS.add(-1024L * kibibytes);
+          ROOM_KIBIBYTES.release(kibibytes);
+        });
     return true;
   }
 
