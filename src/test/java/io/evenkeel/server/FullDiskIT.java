@@ -88,10 +88,10 @@ class FullDiskIT {
     for (NodeFolder server : servers(cluster)) {
       Files.delete(server.data().resolve("records").resolve(DiskReserve.NAME));
     }
-    String large = "{\"mappings\": {\"_meta\": {\"note\": \"%s\"}}}".formatted("x".repeat(50_000));
-    for (int index = 0; index < 4; index++) {
+    for (int change = 0; change < 4; change++) {
+      String meta = "{\"_meta\": {\"note\": \"%s\"}}".formatted(("" + change).repeat(50_000));
       fillTo(100);
-      cluster.send("PUT", "/large-" + index, large).orThrow();
+      cluster.send("PUT", "/jobs/_mapping", meta).orThrow();
     }
 
     // Long enough for the servers to find that their disks are stuck.
