@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.segment.Slots;
@@ -30,6 +31,13 @@ final class BaseBins extends Bins {
     out.setAnd(in, atLeast + fromBin * bitmapBytes, 0);
     if (toBin < cuts().size()) {
       out.setAnd(out, atLeast + toBin * bitmapBytes, -1);
+    }
+  }
+
+  @Override
+  public void expect(int bin, Slots in, Prefetch prefetch) {
+    if (bin < cuts().size()) {
+      prefetch.addBitmap(atLeast + bin * bitmapBytes, in);
     }
   }
 

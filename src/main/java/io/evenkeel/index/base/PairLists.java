@@ -1,9 +1,8 @@
 package io.evenkeel.index.base;
 
-import com.carrotsearch.hppc.IntArrayList;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.Slots;
-import org.apache.lucene.util.ArrayUtil;
 
 /**
  * The slots in which one <em>common</em> term of a text field follows another, unless the two have
@@ -67,63 +66,87 @@ final class PairLists {
 
   private record Bucket(long address, int size, int tag) implements PhraseIndex.PairList {
     private int entry(int index) {
-      return Memory.first(Memory.i32(address + (long) BYTES_EACH * index), Byte.SIZE);
+      return Memory.first(Memory.i32(place(index)), Byte.SIZE);
+    }
+
+    private long place(int index) {
+      return address + (long) BYTES_EACH * index;
+    }
+
+    private int slot(int index) {
+      return Sightings.slot(entry(index));
+    }
+
+    /** 1 if an entry is of this pair, and otherwise 0. */
+    private int isOwn(int entry) {
+      return ((Sightings.hint(entry) ^ tag) - 1) >>> 31;
+    }
+
+    private static int step(int length) {
+      return Math.max(SHORT / 2, Math.ceilDiv(length, PARTS));
     }
 
     @Override
-    public void find(Slots among, IntArrayList slots, IntArrayList frequencies) {
-      find(0, size, among, slots, frequencies);
-    }
-
-    private void find(int from, int to, Slots among, IntArrayList slots, IntArrayList frequencies) {
-      if (to - from <= SHORT) {
-        read(from, to, among, slots, frequencies);
+    public void expect(Prefetch prefetch) {
+      if (size <= SHORT) {
+        prefetch.addRange(address, place(size));
         return;
       }
-      int step = Math.max(SHORT / 2, Math.ceilDiv(to - from, PARTS));
-      int touched = 0;
-      for (int at = from; at < to; at += step) {
-        touched += entry(at);
+      for (int at = 0; at < size; at += step(size)) {
+        prefetch.add(place(at));
       }
-      Fetch.keep(touched);
-      for (int at = from; at < to; at += step) {
-        int end = Math.min(to, at + step);
-        long runs = (2L << runOf(end - 1)) - (1L << runOf(at));
-        if ((runs & among.runs) != 0) {
-          find(at, end, among, slots, frequencies);
+    }
+
+    @Override
+    public void addTo(long[] bitmap, long runs) {
+      addTo(bitmap, runs, 0, size, Long.SIZE - 1);
+    }
+
+    /** No entry of the part is past {@code lastRun}. */
+    private void addTo(long[] bitmap, long runs, int from, int to, int lastRun) {
+      if (to - from <= SHORT || Long.bitCount(runs) > PARTS) {
+        Fetch.range(place(from), place(Math.min(to, from + 4 * SHORT)));
+        for (int i = from; i < to; i++) {
+          int entry = entry(i);
+          bitmap[Sightings.slot(entry) >>> 6] |= (long) isOwn(entry) << Sightings.slot(entry);
+        }
+        return;
+      }
+      for (int at = from, step = step(to - from); at < to; at += step) {
+        int last = at + step < to ? slot(at + step) >>> Slots.RUN_SHIFT : lastRun;
+        if ((runs & ((2L << last) - (1L << (slot(at) >>> Slots.RUN_SHIFT)))) != 0) {
+          addTo(bitmap, runs, at, Math.min(to, at + step), last);
         }
       }
     }
 
-    private int runOf(int index) {
-      return Sightings.slot(entry(index)) >>> Slots.RUN_SHIFT;
-    }
-
-    private void read(int from, int to, Slots among, IntArrayList slots, IntArrayList frequencies) {
-      Fetch.range(address + (long) BYTES_EACH * from, address + (long) BYTES_EACH * to);
-      int first = slots.size();
-      slots.buffer = ArrayUtil.grow(slots.buffer, first + to - from);
-      int[] found = slots.buffer;
-      int end = first;
-      for (int i = from; i < to; i++) {
-        int entry = entry(i);
-        found[end] = Sightings.slot(entry);
-        end += ((Sightings.hint(entry) ^ tag) - 1) >>> 31;
-      }
-      frequencies.buffer = ArrayUtil.grow(frequencies.buffer, end);
-      int size = first;
-      for (int i = first; i < end; i++) {
-        int slot = found[i];
-        if (size > 0 && found[size - 1] == slot) {
-          frequencies.buffer[size - 1]++;
-        } else {
-          found[size] = slot;
-          frequencies.buffer[size] = 1;
-          size += among.has(slot);
+    @Override
+    public void frequencies(int[] slots, int count, int[] out, int[] room) {
+      int index = 0;
+      for (int from = 0, to; from < count; from = to) {
+        int run = slots[from] >>> Slots.RUN_SHIFT;
+        for (to = from; to < count && slots[to] >>> Slots.RUN_SHIFT == run; to++) {
+          room[slots[to] & (Slots.RUN - 1)] = 0;
+        }
+        int last = slots[to - 1];
+        for (index = firstReaching(slots[from], index); index < size && slot(index) <= last; index++) {
+          room[slot(index) & (Slots.RUN - 1)] += isOwn(entry(index));
+        }
+        for (int i = from; i < to; i++) {
+          out[i] = room[slots[i] & (Slots.RUN - 1)];
         }
       }
-      slots.elementsCount = size;
-      frequencies.elementsCount = size;
+    }
+
+    /** The first entry of a slot that it has, which is not before {@code from}. */
+    private int firstReaching(int slot, int from) {
+      int index = from;
+      for (int left = size - from; left > 1; ) {
+        int half = left >>> 1;
+        index += half & ((slot(index + half - 1) - slot) >> 31);
+        left -= half;
+      }
+      return index;
     }
   }
 }

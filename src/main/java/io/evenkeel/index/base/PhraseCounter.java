@@ -5,9 +5,6 @@ import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.Vectors;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -53,9 +50,11 @@ final class PhraseCounter implements PhraseIndex.Counter {
     }
     length = at;
     fours = new long[length];
-    var bytes = ByteBuffer.allocate(Character.BYTES * units.length).order(ByteOrder.nativeOrder());
-    bytes.asCharBuffer().put(units);
-    Arrays.setAll(fours, i -> bytes.getLong(Character.BYTES * i));
+    for (int i = 0; i < length; i++) {
+      for (int unit = 0; unit < 4; unit++) {
+        fours[i] |= (long) units[i + unit] << (Character.SIZE * (Memory.LITTLE_ENDIAN ? unit : 3 - unit));
+      }
+    }
     anchorFrom = from;
     anchorTo = from + (anchor.number() == TermField.NO_TERM ? 2 : Units.length(anchor.number()));
     sought = units[anchorTo - 1] > units[anchorFrom] ? anchorTo - 1 : anchorFrom;

@@ -1,5 +1,7 @@
 package io.evenkeel.index.match;
 
+import org.jspecify.annotations.Nullable;
+import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
@@ -86,6 +88,17 @@ final class AllOf extends Clause {
     for (Clause clause : required) {
       clause.expect(in, prefetch);
     }
+  }
+
+  @Override
+  public Bins.@Nullable Span spanOfMatches(Bins bins) {
+    for (Clause clause : required) {
+      Bins.Span span = clause.spanOfMatches(bins);
+      if (span != null) {
+        return span;
+      }
+    }
+    return null;
   }
 
   /** Once a radius has left few slots, all that the other clauses will read is fetched together. */

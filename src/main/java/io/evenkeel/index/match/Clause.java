@@ -1,5 +1,7 @@
 package io.evenkeel.index.match;
 
+import org.jspecify.annotations.Nullable;
+import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import java.util.Arrays;
@@ -77,6 +79,12 @@ public abstract class Clause {
     if (ceiling < target) {
       slots.clear();
     }
+  }
+
+  /** The bins of a field that all its matches are in, or null if it asks for no range of them. */
+  @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
+  public Bins.@Nullable Span spanOfMatches(Bins bins) {
+    return matcher == this ? null : matcher.spanOfMatches(bins);
   }
 
   /** Says what it will read first, if it is asked to match those slots. */

@@ -1,5 +1,6 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
@@ -11,7 +12,6 @@ final class PairClause extends Clause implements Occurrences {
   private final TermField field;
   private final float peak;
   private final Scratch scratch;
-  private final SlotValues frequencies = new SlotValues();
 
   PairClause(PhraseIndex.PairList list, TermField field, float peak, Scratch scratch) {
     super(Math.min(list.size(), field.slots()) / (field.slots() + 1f), 0);
@@ -24,18 +24,21 @@ final class PairClause extends Clause implements Occurrences {
   @Override
   public void match(Slots in, Slots out) {
     scratch.budget.spend(list.size() / Long.SIZE);
-    frequencies.slots.elementsCount = 0;
-    list.find(in, frequencies.slots, frequencies.values);
-    out.clear();
-    for (int i = 0; i < frequencies.slots.size(); i++) {
-      int slot = frequencies.slots.get(i);
-      out.add(slot >>> 6, 1L << slot);
-    }
+    long[] bitmap = scratch.buffer.emptyBitmap(in.runs);
+    list.addTo(bitmap, in.runs);
+    out.setAnd(in, bitmap, in.runs);
+  }
+
+  @Override
+  void expect(Slots in, Prefetch prefetch) {
+    list.expect(prefetch);
   }
 
   @Override
   public void presences(int[] slots, int count, int[] out) {
-    frequencies.read(slots, count, out);
+    int mark = scratch.ints.mark();
+    list.frequencies(slots, count, out, scratch.ints.take());
+    scratch.ints.release(mark);
     for (int i = 0; i < count; i++) {
       out[i] = Postings.presence(out[i], field.norm(slots[i]));
     }

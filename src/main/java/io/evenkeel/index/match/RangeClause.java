@@ -1,5 +1,7 @@
 package io.evenkeel.index.match;
 
+import org.jspecify.annotations.Nullable;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
@@ -26,7 +28,7 @@ final class RangeClause extends Clause {
       return new ValueClause(field, value -> value >= min && value <= max, scratch);
     }
     int from = bins.cuts().firstReaching(min);
-    int to = bins.cuts().firstAbove(max);
+    int to = max == Long.MAX_VALUE ? bins.cuts().size() : bins.cuts().firstAbove(max);
     if (from >= to) {
       return NONE;
     }
@@ -39,6 +41,18 @@ final class RangeClause extends Clause {
   @Override
   public void match(Slots in, Slots out) {
     bins.match(from, to, in, out);
+  }
+
+  @Override
+  void expect(Slots in, Prefetch prefetch) {
+    bins.expect(from, in, prefetch);
+    bins.expect(to, in, prefetch);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
+  public Bins.@Nullable Span spanOfMatches(Bins asked) {
+    return asked == bins ? new Bins.Span(from, to) : null;
   }
 
   /** Everything but the slots of one bin whose values are outside a range. */
@@ -54,6 +68,11 @@ final class RangeClause extends Clause {
       this.bin = bin;
       this.min = min;
       this.max = max;
+    }
+
+    @Override
+    void expect(Slots in, Prefetch prefetch) {
+      bins.expect(bins.cuts().low(bin) < min ? bin + 1 : bin, in, prefetch);
     }
 
     @Override

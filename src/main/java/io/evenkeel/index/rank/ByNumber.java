@@ -1,5 +1,8 @@
 package io.evenkeel.index.rank;
 
+import io.evenkeel.index.match.Clause;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.NumberField;
@@ -13,12 +16,16 @@ final class ByNumber extends Measure {
   private final SortKey.Numeric key;
   private final @Nullable NumberField field;
   private final @Nullable Bins bins;
+  private final Clause query;
+  private final int slots;
   private final Scratch scratch;
 
-  ByNumber(SortKey.Numeric key, @Nullable NumberField field, Scratch scratch) {
+  ByNumber(SortKey.Numeric key, Segment segment, Clause query, Scratch scratch) {
     this.key = key;
-    this.field = field;
+    this.query = query;
     this.scratch = scratch;
+    slots = segment.size();
+    field = segment.numbers(key.field());
     bins = field == null ? null : field.bins();
   }
 
@@ -70,19 +77,24 @@ final class ByNumber extends Measure {
     if (bins == null) {
       return null;
     }
-    float wanted = part * bins.cuts().below(bins.cuts().size());
+    // A search for the newest often also asks for only the last few days.
+    Cuts cuts = bins.cuts();
+    Bins.Span span = query.spanOfMatches(bins);
+    int from = span == null ? 0 : span.from();
+    int to = span == null ? cuts.size() : span.to();
+    float wanted = part * (span == null ? slots : cuts.below(to) - cuts.below(from));
     if (key.descending()) {
-      int end = after == null ? bins.cuts().size() : bins.cuts().firstReaching(after.number());
-      for (int bin = end - 1; bin > 0; bin--) {
-        if (bins.cuts().below(end) - bins.cuts().below(bin) >= wanted) {
-          return SortValue.of(bins.cuts().low(bin));
+      int end = after == null ? to : Math.min(to, cuts.firstReaching(after.number()));
+      for (int bin = end - 1; bin > from; bin--) {
+        if (cuts.below(end) - cuts.below(bin) >= wanted) {
+          return SortValue.of(cuts.low(bin));
         }
       }
     } else {
-      int start = after == null ? 0 : bins.cuts().firstAbove(after.number());
-      for (int bin = start; bin < bins.cuts().size() - 1; bin++) {
-        if (bins.cuts().below(bin + 1) - bins.cuts().below(start) >= wanted) {
-          return SortValue.of(bins.cuts().high(bin));
+      int start = after == null ? from : Math.max(from, cuts.firstAbove(after.number()));
+      for (int bin = start; bin < to - 1; bin++) {
+        if (cuts.below(bin + 1) - cuts.below(start) >= wanted) {
+          return SortValue.of(cuts.high(bin));
         }
       }
     }

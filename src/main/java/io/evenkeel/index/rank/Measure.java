@@ -14,7 +14,7 @@ abstract class Measure {
   static Measure of(SortKey key, Segment segment, Clause query, Scratch scratch) {
     return switch (key) {
       case SortKey.Score _ -> new ByScore();
-      case SortKey.Numeric k -> new ByNumber(k, segment.numbers(k.field()), scratch);
+      case SortKey.Numeric k -> new ByNumber(k, segment, query, scratch);
       case SortKey.NumberAsText k -> new ByNumberAsText(segment.numbers(k.field()));
       case SortKey.Distance k -> new ByDistance(k, segment.numbers(k.field()), scratch);
       case SortKey.Distances k -> new ByDistances(k, segment, scratch);

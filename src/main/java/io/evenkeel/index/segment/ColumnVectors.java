@@ -1,5 +1,11 @@
 package io.evenkeel.index.segment;
 
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.ShortVector;
+import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_S2I;
+import static java.nio.ByteOrder.nativeOrder;
+import java.lang.foreign.MemorySegment;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.GT;
@@ -24,6 +30,11 @@ public final class ColumnVectors {
   /** Lengths of arrays of counts are multiples of this. */
   public static final int COUNTS_AT_ONCE = INTS.length();
 
+  /** Whether the processor moves a vector's chosen lanes together in one step. */
+  public static final boolean PACKS = INTS.vectorBitSize() >= 512;
+
+  private static final VectorSpecies<Short> HALVES = VectorSpecies.of(short.class, VectorShape.forBitSize(Math.max(64, INTS.vectorBitSize() / 2)));
+  private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
   private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
   private static final int QUARTER_TURN = 1 << 30;
   private static final float RADIANS = (float) (Math.PI / 2 / QUARTER_TURN);
@@ -148,6 +159,28 @@ public final class ColumnVectors {
     split(second, out, first + 2);
     split(third, out, first + 4);
     split(last, out, first + 6);
+  }
+
+  /**
+   * Writes the 16-bit values that a column at an address has for a set's slots in one run, and
+   * counts them. It reads whole words' values, and writes up to a vector past its result. It is
+   * quick only if {@link #PACKS}.
+   */
+  public static int pack(long column, Slots set, int run, int[] out) {
+    int end = 0;
+    for (long words = set.summaries[run]; words != 0; words &= words - 1) {
+      int word = (run << 6) + Slots.lowest(words);
+      long slots = set.words[word];
+      for (int i = 0; i < Long.SIZE; i += INTS.length()) {
+        long some = (slots >>> i) & ((1L << INTS.length()) - 1);
+        var values = ShortVector.fromMemorySegment(HALVES, MEMORY, column + 2L * ((word << 6) + i), nativeOrder());
+        ((IntVector) values.convertShape(ZERO_EXTEND_S2I, INTS, 0))
+            .compress(VectorMask.fromLong(INTS, some))
+            .intoArray(out, end);
+        end += Long.bitCount(some);
+      }
+    }
+    return end;
   }
 
   private static void split(long oddAndBoth, int[] out, int even) {

@@ -1,6 +1,5 @@
 package io.evenkeel.index.segment;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +28,14 @@ public interface PhraseIndex {
     /** It has no more places than this, and takes time in proportion. */
     int size();
 
-    /** Adds those of some slots that have the pair, in order, and how often each has it. */
-    void find(Slots among, IntArrayList slots, IntArrayList frequencies);
+    /** Says what {@link #addTo} will read first. */
+    void expect(Prefetch prefetch);
+
+    /** Adds its slots in some runs to a bitmap of every slot. Other runs may get rubbish. */
+    void addTo(long[] bitmap, long runs);
+
+    /** Writes how often each of some slots, which are in order, has the pair. It needs an int of room for each slot of a run. */
+    void frequencies(int[] slots, int count, int[] out, int[] room);
   }
 
   /** The slots with stacked terms, or null if there are none. */
