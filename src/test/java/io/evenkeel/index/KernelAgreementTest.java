@@ -176,6 +176,29 @@ class KernelAgreementTest {
     assertThat(index.pairList(100, 119)).isNotNull();
   }
 
+  /** So few phrases are asked for that they get postings, and some come too often to fit them. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void agreesOnCommonPhrasesThatAreAskedForAgain(long seed) {
+    var random = new Random(seed);
+    Schema schema = Schema.parse(IndexedServer.indexInfo(1, Sample.MAPPINGS).definition());
+    Supplier<String> word = () -> "w" + random.nextInt(3);
+    IntFunction<byte[]> sources =
+        i ->
+            "{\"pay\":%d,\"body\":\"%s\"}"
+                .formatted(i % 100, String.join(" ", Sample.some(random.nextInt(300), word)))
+                .getBytes(UTF_8);
+    Supplier<Node> queries =
+        () -> {
+          var words = IntStream.range(0, 3).mapToObj(i -> new Node.Phrase.Word(word.get(), i));
+          List<Node> phrase = List.of(new Node.Phrase("body", words.toList(), 0, 2, 90));
+          int least = random.nextInt(70);
+          List<Node> pay = List.of(new Node.NumberRange("pay", least, least + 30));
+          return new Node.Bool(phrase, List.of(), pay, List.of(), 0);
+        };
+    agree(schema, 2_400, sources, queries, random);
+  }
+
   /** Each circle's edge passes close to a point, anywhere on Earth and at any radius. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(Seeds.SOURCE)

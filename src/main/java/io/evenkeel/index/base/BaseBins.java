@@ -1,8 +1,8 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Cuts;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 
 /** A field's bins in a base. {@link Contents.Binning} describes its sections. */

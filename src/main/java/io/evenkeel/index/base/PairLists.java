@@ -1,7 +1,7 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.PhraseIndex;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 
 /**
@@ -129,7 +129,9 @@ final class PairLists {
           room[slots[to] & (Slots.RUN - 1)] = 0;
         }
         int last = slots[to - 1];
-        for (index = firstReaching(slots[from], index); index < size && slot(index) <= last; index++) {
+        for (index = firstReaching(slots[from], index);
+            index < size && slot(index) <= last;
+            index++) {
           room[slot(index) & (Slots.RUN - 1)] += isOwn(entry(index));
         }
         for (int i = from; i < to; i++) {

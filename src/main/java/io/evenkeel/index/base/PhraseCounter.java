@@ -52,7 +52,8 @@ final class PhraseCounter implements PhraseIndex.Counter {
     fours = new long[length];
     for (int i = 0; i < length; i++) {
       for (int unit = 0; unit < 4; unit++) {
-        fours[i] |= (long) units[i + unit] << (Character.SIZE * (Memory.LITTLE_ENDIAN ? unit : 3 - unit));
+        fours[i] |=
+            (long) units[i + unit] << (Character.SIZE * (Memory.LITTLE_ENDIAN ? unit : 3 - unit));
       }
     }
     anchorFrom = from;
@@ -62,6 +63,39 @@ final class PhraseCounter implements PhraseIndex.Counter {
 
   @Override
   public void count(int[] slots, int count, int[] out) {
+    CostlyPhrases.Frequencies known = next == null ? field.costlyPhrases.find(units) : null;
+    if (known == null) {
+      read(slots, count, out);
+      field.costlyPhrases.noteReads(units, next == null ? count : 0, field.slots());
+      return;
+    }
+    int unknown = 0;
+    for (int i = 0; i < count; i++) {
+      out[i] = Postings.presence(known.get(slots[i]), field.norm(slots[i]));
+      unknown += out[i] >>> 31;
+    }
+    if (unknown > 0) {
+      readUnknown(slots, out, unknown, known);
+    }
+  }
+
+  /** Replaces the presences that are negative, which are that many, and notes them. */
+  private void readUnknown(int[] slots, int[] out, int unknown, CostlyPhrases.Frequencies known) {
+    int[] unread = new int[unknown];
+    int[] presences = new int[unknown];
+    for (int i = 0, at = 0; at < unknown; at += out[i++] >>> 31) {
+      unread[at] = slots[i];
+    }
+    read(unread, unknown, presences);
+    for (int i = 0, at = 0; at < unknown; i++) {
+      if (out[i] < 0) {
+        out[i] = presences[at++];
+        known.set(slots[i], Postings.frequency(out[i]));
+      }
+    }
+  }
+
+  private void read(int[] slots, int count, int[] out) {
     anchor.details(slots, count, out);
     field.fetchStarts(slots, 0, count);
     for (int from = 0; from < count; from += TOUCHED_AHEAD) {

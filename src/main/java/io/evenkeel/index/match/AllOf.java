@@ -1,10 +1,10 @@
 package io.evenkeel.index.match;
 
-import org.jspecify.annotations.Nullable;
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
+import org.jspecify.annotations.Nullable;
 
 /** The slots that match every clause. Each is asked only about what the cheaper ones left. */
 @SuppressWarnings("ReferenceEquality") // Identity is what is meant.

@@ -1,10 +1,10 @@
 package io.evenkeel.index.match;
 
-import org.jspecify.annotations.Nullable;
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query, bound to one segment. It is asked once to match, and then perhaps to score some of its

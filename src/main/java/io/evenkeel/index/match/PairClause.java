@@ -1,8 +1,8 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 

@@ -1,10 +1,10 @@
 package io.evenkeel.index.match;
 
-import org.jspecify.annotations.Nullable;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.NumberField;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The slots in some bins. A range is the bins that it touches, less the slots that fall outside it

@@ -1,11 +1,11 @@
 package io.evenkeel.index.rank;
 
 import io.evenkeel.index.match.Clause;
-import io.evenkeel.index.segment.Segment;
-import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.segment.Bins;
+import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.segment.NumberField;
+import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;

@@ -1,11 +1,6 @@
 package io.evenkeel.index.segment;
 
-import jdk.incubator.vector.VectorShape;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.ShortVector;
-import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_S2I;
 import static java.nio.ByteOrder.nativeOrder;
-import java.lang.foreign.MemorySegment;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.GT;
@@ -13,10 +8,15 @@ import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.XOR;
+import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_S2I;
 
+import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /** As {@link Vectors}, for the loops over columns and counts. */
@@ -33,7 +33,8 @@ public final class ColumnVectors {
   /** Whether the processor moves a vector's chosen lanes together in one step. */
   public static final boolean PACKS = INTS.vectorBitSize() >= 512;
 
-  private static final VectorSpecies<Short> HALVES = VectorSpecies.of(short.class, VectorShape.forBitSize(Math.max(64, INTS.vectorBitSize() / 2)));
+  private static final VectorSpecies<Short> HALVES =
+      VectorSpecies.of(short.class, VectorShape.forBitSize(Math.max(64, INTS.vectorBitSize() / 2)));
   private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
   private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
   private static final int QUARTER_TURN = 1 << 30;
@@ -173,7 +174,9 @@ public final class ColumnVectors {
       long slots = set.words[word];
       for (int i = 0; i < Long.SIZE; i += INTS.length()) {
         long some = (slots >>> i) & ((1L << INTS.length()) - 1);
-        var values = ShortVector.fromMemorySegment(HALVES, MEMORY, column + 2L * ((word << 6) + i), nativeOrder());
+        var values =
+            ShortVector.fromMemorySegment(
+                HALVES, MEMORY, column + 2L * ((word << 6) + i), nativeOrder());
         ((IntVector) values.convertShape(ZERO_EXTEND_S2I, INTS, 0))
             .compress(VectorMask.fromLong(INTS, some))
             .intoArray(out, end);

@@ -34,7 +34,10 @@ public interface PhraseIndex {
     /** Adds its slots in some runs to a bitmap of every slot. Other runs may get rubbish. */
     void addTo(long[] bitmap, long runs);
 
-    /** Writes how often each of some slots, which are in order, has the pair. It needs an int of room for each slot of a run. */
+    /**
+     * Writes how often each of some slots, which are in order, has the pair. It needs an int of
+     * room for each slot of a run.
+     */
     void frequencies(int[] slots, int count, int[] out, int[] room);
   }
 
