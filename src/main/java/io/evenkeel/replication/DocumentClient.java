@@ -28,6 +28,14 @@ public interface DocumentClient {
   }
 
   /**
+   * Whether a new request with so many writes should be refused whole, before any work is spent on
+   * it, since most groups would soon refuse their parts of it.
+   */
+  default boolean isTooBusyFor(int writes) {
+    return false;
+  }
+
+  /**
    * Settles every write to these ids whose outcome is unknown to its client: reads that follow see
    * it, or it is never applied.
    *

@@ -68,6 +68,21 @@ class WriteOverloadTest {
     assertThat(rig.group().epoch()).isEqualTo(1);
   }
 
+  @Test
+  void aRouterTurnsWholeBulksAwayOnlyWhileItsQueueOfThemStands() {
+    for (int bulk = 0; bulk < 300; bulk++) {
+      var _ = send(rig.router, 100, 500);
+    }
+    rig.run(1);
+    assertThat(rig.router.isTooBusyFor(100)).isFalse();
+
+    rig.run(2);
+    assertThat(rig.router.isTooBusyFor(100)).isTrue();
+    assertThat(rig.router.isTooBusyFor(1)).isFalse();
+    rig.until(() -> !rig.router.isTooBusyFor(100));
+    assertThat(stored()).isEqualTo(replies.size()).isLessThan(200);
+  }
+
   private int stored() {
     return (int) replies.stream().filter(reply -> reply.status == 200).count();
   }

@@ -28,7 +28,7 @@ final class Bulk {
   /** A leader may take only the start of a part, and is then sent no more than it may take next. */
   private static final int LEAST_WRITES = 64;
 
-  private static final int FEW_WRITES = 32;
+  static final int FEW_WRITES = 32;
 
   /** A group, and what completes once all its writes have their results. */
   private record Queue(int group, CompletableFuture<Boolean> over) {}

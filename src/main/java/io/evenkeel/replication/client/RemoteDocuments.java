@@ -111,6 +111,11 @@ public final class RemoteDocuments implements DocumentClient {
   }
 
   @Override
+  public boolean isTooBusyFor(int count) {
+    return count > Bulk.FEW_WRITES && writes.isSwamped();
+  }
+
+  @Override
   public CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
       long indexId,
       Map<Integer, List<String>> idsByGroup,

@@ -109,6 +109,7 @@ final class WriteSender {
   private long queuedSmallParts;
   private boolean flushDue;
   private boolean sweeping;
+  private volatile boolean swamped;
 
   WriteSender(Loop loop, Network network, MapSource maps) {
     this.loop = loop;
@@ -357,8 +358,25 @@ final class WriteSender {
     clocks.forget(id -> id < map.servers().size() && map.server(id).address().equals(address));
   }
 
+  /**
+   * Whether the room for bulks is nearly full, and not for a few slow groups. Any thread may ask.
+   */
+  boolean isSwamped() {
+    return swamped;
+  }
+
+  private boolean mostGroupsQueueBulks() {
+    long now = loop.nowNanos();
+    long queuing =
+        windows.entrySet().stream()
+            .filter(each -> each.getKey().bulk && each.getValue().hasStandingQueue(now))
+            .count();
+    return 2 * queuing > maps.current().groups().size();
+  }
+
   private void sweep() {
     review();
+    swamped = queuedBulkWrites >= MOST_QUEUED_BULK_WRITES * 3 / 4 && mostGroupsQueueBulks();
     sweeping = !active.isEmpty();
     if (sweeping) {
       loop.schedule(Timing.TICK, this::sweep);

@@ -13,6 +13,7 @@ import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Traffic;
 import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +101,10 @@ public final class Writes {
             ? SourceFilter.fromParameters(params.values())
             : null;
 
+    if (documents.isTooBusyFor(actions.size())) {
+      traffic.record(0, actions.size(), request.startNanos());
+      throw ApiException.overloaded("too many writes are waiting; none of this bulk was applied");
+    }
     var arrived = WriteOp.Arrival.of(request.arrived(), true);
     List<Outcome> outcomes =
         new Writer(indexes, documents, null, request.permit(), arrived, request.memory())
