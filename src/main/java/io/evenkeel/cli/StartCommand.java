@@ -114,7 +114,9 @@ final class StartCommand implements Callable<Integer> {
       NodeFolder folder = NodeFolder.of(dir, "server-" + machine + "-" + i);
       var address = new Address(reachedAt, layout.serverPort(i));
       nodes.add(
-          metered(NodeLaunch.server(folder, address, machine, location.zone()), firstServer + i));
+          metered(
+              NodeLaunch.server(folder, address, machine, location.zone(), servers),
+              firstServer + i));
     }
     for (int i = 0; i < routers; i++) {
       NodeFolder folder = NodeFolder.of(dir, "router-" + machine + "-" + i);

@@ -248,7 +248,9 @@ public final class LocalCluster implements AutoCloseable {
     for (int i = 0; i < layout.servers(); i++) {
       var address = new Address(host, layout.serverPort(i));
       NodeFolder folder = NodeFolder.of(dir, "server-" + i);
-      launches.add(NodeLaunch.server(folder, address, "machine-" + i, "zone-" + i % ZONES));
+      launches.add(
+          NodeLaunch.server(
+              folder, address, "machine-" + i, "zone-" + i % ZONES, layout.servers()));
     }
     for (int i = 0; i < layout.routers(); i++) {
       var address = new Address(host, layout.routerPort(i));

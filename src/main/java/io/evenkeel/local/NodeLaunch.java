@@ -22,35 +22,44 @@ import java.util.stream.Stream;
  * the same JVM options as a node started by hand.
  *
  * @param ports what it will listen on, checked first so that a clash gets a clear message
+ * @param javaOptions its own, which the user's override
  */
 public record NodeLaunch(
-    NodeFolder folder, String role, List<String> options, List<Integer> ports) {
+    NodeFolder folder, String role, List<String> options, List<Integer> ports, String javaOptions) {
   private static final Duration START_LIMIT = Duration.ofMinutes(3);
   private static final Duration PORT_RELEASE = Duration.ofSeconds(3);
 
   public static NodeLaunch coordinator(NodeFolder folder, Address address) {
-    return new NodeLaunch(folder, "coordinator", List.of(), List.of(address.port()));
+    return new NodeLaunch(folder, "coordinator", List.of(), List.of(address.port()), "");
   }
 
-  public static NodeLaunch server(NodeFolder folder, Address address, String machine, String zone) {
+  /**
+   * One of that many servers here. It searches on its part of the cores: with more threads than
+   * cores, frames would take turns with each other, and with every other thread on the machine.
+   */
+  public static NodeLaunch server(
+      NodeFolder folder, Address address, String machine, String zone, int servers) {
+    int cores = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), servers);
     var options = List.of("--address=" + address, "--machine=" + machine, "--zone=" + zone);
-    return new NodeLaunch(folder, "server", options, List.of(address.port()));
+    return new NodeLaunch(
+        folder, "server", options, List.of(address.port()), "-Devenkeel.cores=" + cores + " ");
   }
 
   public static NodeLaunch router(NodeFolder folder, Address address, int httpPort) {
     var options = List.of("--address=" + address, "--http-port=" + httpPort);
-    return new NodeLaunch(folder, "router", options, List.of(address.port(), httpPort));
+    return new NodeLaunch(folder, "router", options, List.of(address.port(), httpPort), "");
   }
 
   public NodeLaunch with(List<String> more) {
     var all = Stream.concat(options.stream(), more.stream()).toList();
-    return new NodeLaunch(folder, role, all, ports);
+    return new NodeLaunch(folder, role, all, ports, javaOptions);
   }
 
   /** For a server or a coordinator. A router serves its metrics with everything else. */
   public NodeLaunch withMetricsPort(int port) {
     var all = Stream.concat(ports.stream(), Stream.of(port)).toList();
-    return new NodeLaunch(folder, role, options, all).with(List.of("--metrics-port=" + port));
+    return new NodeLaunch(folder, role, options, all, javaOptions)
+        .with(List.of("--metrics-port=" + port));
   }
 
   /**
@@ -82,6 +91,7 @@ public record NodeLaunch(
               .redirectOutput(Redirect.appendTo(logFile))
               .redirectErrorStream(true);
       builder.environment().put("EVENKEEL_NO_BUILD", "1");
+      builder.environment().merge("EVENKEEL_JAVA_OPTS", javaOptions, (users, own) -> own + users);
       if (Files.exists(folder.jvmOptions())) {
         String option = " @" + folder.jvmOptions().getFileName();
         builder.environment().merge("EVENKEEL_JAVA_OPTS", option, String::concat);

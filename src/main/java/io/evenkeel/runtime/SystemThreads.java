@@ -36,7 +36,7 @@ public final class SystemThreads implements Threads {
 
   @Override
   public int cores() {
-    return Runtime.getRuntime().availableProcessors();
+    return Integer.getInteger("evenkeel.cores", Runtime.getRuntime().availableProcessors());
   }
 
   @Override
