@@ -24,7 +24,7 @@ public enum HeapShare {
 
   // A router's, which fit beside its analyzers and answers whatever they hold.
   REQUESTS(4),
-  CACHED_LISTINGS(8);
+  CACHED_LISTINGS(4);
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final HeapBudget BUDGET = new HeapBudget(HEAP_BYTES);

@@ -245,12 +245,13 @@ public final class GroupLog {
 
   /**
    * That version of a listing, if it is logged, stored or lately replaced. A version never changes,
-   * so one that some member has shown may be taken from any. Any thread may ask.
+   * so one that some member has shown may be taken from any. Its owner and stamps may be out of
+   * date. Any thread may ask.
    */
   public @Nullable Listing version(long indexId, long hash, String id, long term, long seqNo) {
     // A version is in the next of these places before it leaves the last.
     Listing logged = pending.version(indexId, id, term, seqNo);
-    Listing listing = logged != null ? logged : store.get(group, indexId, hash, id);
+    Listing listing = logged != null ? logged : store.asWritten(group, indexId, hash, id);
     return listing != null && listing.isVersion(term, seqNo)
         ? listing
         : store.replaced.find(indexId, id, term, seqNo);

@@ -145,6 +145,12 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return rowsAt(Keys.listing(slot(group), indexId, hash, id)).listing();
   }
 
+  /** As {@link #get}, with one read in place of two, but with the owner and stamps of its write. */
+  @Nullable Listing asWritten(int group, long indexId, long hash, String id) {
+    byte[] row = disk.get(Disk.Table.RECORDS, Keys.listing(slot(group), indexId, hash, id));
+    return row == null ? null : decodeWith(LISTING::decode, row);
+  }
+
   ListingRows rowsAt(byte[] key) {
     return decodeWith(at -> ListingRows.read(disk, at), key);
   }

@@ -11,6 +11,7 @@ import io.evenkeel.replication.member.Standing;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.Stamps;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
@@ -114,7 +115,7 @@ final class IdReads {
             ? before.log().version(request.indexId(), hash, id, wanted.term(), wanted.seqNo())
             : null;
     if (version != null) {
-      return resultOf(version);
+      return resultOf(version.withStamps(Stamps.NONE)); // They would only fill routers' caches.
     }
     long committed = before.log().committed();
     if (poll == null && before.doubts(id, committed)) {
