@@ -1,5 +1,6 @@
 package io.evenkeel.tree;
 
+import java.util.HashSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.MapSource;
@@ -25,7 +26,7 @@ import java.util.function.Supplier;
  * gets the result of work that began after it asked.
  */
 public final class SharedWork {
-  /** The root, and the next in the succession if the root does not answer. */
+  /** The root, and the next on another machine if the root does not answer. */
   private static final int TRIED = 2;
 
   record Ask(Message question, long mapVersion) implements Request<Tree.Reply>, Wrapper {
@@ -67,8 +68,8 @@ public final class SharedWork {
   public <A> CompletableFuture<Gathered<A>> askAsOf(
       long mapVersion, Question<A> question, Duration timeout) {
     Calls.expectRepliesTo(question.getClass());
-    List<ServerInfo> first =
-        tree.succession().order(maps.current().servers()).limit(TRIED).toList();
+    var machines = new HashSet<String>();
+List<ServerInfo> first = tree.succession().order(maps.current().servers()).filter(each -> machines.add(each.machine())).limit(TRIED).toList();
     return askInTurn(first, 0, new Ask(question, mapVersion), timeout.plus(gap()));
   }
 
