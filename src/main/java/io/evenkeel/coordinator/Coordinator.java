@@ -39,7 +39,7 @@ public final class Coordinator {
 
   private final RaftRunner.Parts parts;
   private final int index;
-  private final long run = ThreadLocalRandom.current().nextLong();
+  private final long run;
   private final Bypass bypass;
   private final Excuses excuses;
   private final Assurance assurance;
@@ -56,6 +56,7 @@ public final class Coordinator {
       Network network,
       Calls calls) {
     this.index = index;
+run = loop.random().nextLong();
     bypass = new Bypass(cluster.coordinators(), calls);
     excuses = new Excuses(loop);
     assurance = new Assurance(cluster.coordinators(), loop, calls);

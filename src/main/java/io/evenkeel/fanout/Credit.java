@@ -44,17 +44,18 @@ public final class Credit {
     offered = new Rate(lane.demandWindow(), activeAtNanos);
   }
 
-  /** Counts a search that a client has asked for, whether it is admitted or not. */
-  public synchronized void offered(long nowNanos) {
-    if (nowNanos - activeAtNanos > forgottenNanos) {
-      load = Load.UNKNOWN;
-    }
-    offered.add(nowNanos, 1);
-    activeAtNanos = nowNanos;
-  }
+  /** Counts searches that clients have asked for, whether they are admitted or not. */
+public synchronized void offered(long nowNanos, int searches) {
+offered.add(nowNanos, searches);
+activeAtNanos = nowNanos - activeAtNanos > 0 ? nowNanos : activeAtNanos;
+}
 
-  public synchronized Grant grant(long nowNanos) {
-    Demand own = demand(nowNanos);
+/** After an idle spell it forgets the servers' figures, and sets no limit until the next reply. */
+public synchronized Grant grant(long nowNanos) {
+if (nowNanos - activeAtNanos > forgottenNanos) {
+load = Load.UNKNOWN;
+}
+Demand own = demand(nowNanos);
     Demand all = own.plus(load.others());
     double part =
         Math.max(

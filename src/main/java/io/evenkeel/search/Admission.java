@@ -10,7 +10,7 @@ import java.time.Duration;
  *
  * <p>A router may have as many searches in hand as its {@link Credit} pays for within some time. A
  * burst drains, so it may queue for five times the lane's {@linkplain Lane#queue queue}. In an
- * overload a long queue only adds delay, so the time is then the lane's own.
+ * overload a long queue only adds delay, so the time is then the lane's own. The limit is worked out once a millisecond, and a search only counts itself.
  */
 final class Admission {
   private static final int QUEUES_PER_BURST = 5;
@@ -48,96 +48,106 @@ final class Admission {
   /** The part of its timeout that a search may be expected to take. */
   private static final double USABLE_TIMEOUT = 0.6;
 
-  private final Credit credit;
-  private final double queueSeconds;
-  private final Rate answered;
-  private final Rate shed;
-  private final Rate timedOut;
-  private final Rate thisInstant;
-  private final Rate lasting;
-  private long spareAtNanos;
-  private int running;
+  private static final long REVIEW_NANOS = Duration.ofMillis(1).toNanos();
 
-  Admission(Lane lane, Credit credit, long nowNanos) {
-    this.credit = credit;
-    queueSeconds = lane.queue().toNanos() / 1e9;
-    Duration window = lane.queue().multipliedBy(QUEUES_PER_BURST);
-    answered = new Rate(window, nowNanos);
-    shed = new Rate(window, nowNanos);
-    timedOut = new Rate(window, nowNanos);
-    thisInstant = new Rate(lane.queue().dividedBy(INSTANTS_PER_QUEUE), nowNanos);
-    lasting = new Rate(lane.demandWindow(), nowNanos);
-    spareAtNanos = nowNanos;
-  }
+/** Events of one kind, which all come within a millisecond after a review. */
+private final class Tally {
+private final Rate rate;
+int sinceReview;
 
-  /** Sheds a search if there is no room whatever it asks for, which saves parsing it. */
-  synchronized boolean shedsAny(long nowNanos) {
-    return sheds(nowNanos, credit.grant(nowNanos), Long.MAX_VALUE);
-  }
+Tally(Duration window, long nowNanos) {
+rate = new Rate(window, nowNanos);
+}
 
-  synchronized boolean tryEnter(long nowNanos, long timeoutNanos) {
-    Credit.Grant grant = credit.grant(nowNanos);
-    if (sheds(nowNanos, grant, timeoutNanos)) {
-      return false;
-    }
-    offered(nowNanos, grant);
-    running++;
-    return true;
-  }
+double review(long nowNanos) {
+rate.add(reviewedAtNanos, sinceReview);
+sinceReview = 0;
+return rate.perSecond(nowNanos);
+}
+}
 
-  synchronized void leave(long nowNanos, boolean byTimeout) {
-    running--;
-    (byTimeout ? timedOut : answered).add(nowNanos, 1);
-  }
+private final Credit credit;
+private final double queueSeconds;
+private final Tally offered;
+private final Tally answered;
+private final Tally shed;
+private final Tally timedOut;
+private long reviewedAtNanos;
+private long spareAtNanos;
+private int running;
+private double limit;
 
-  /** A router with nothing in hand sheds nothing, since only a search can bring it more credit. */
-  private boolean sheds(long nowNanos, Credit.Grant grant, long timeoutNanos) {
-    if (running == 0 || running < limit(nowNanos, grant, timeoutNanos)) {
-      return false;
-    }
-    offered(nowNanos, grant);
-    shed.add(nowNanos, 1);
-    return true;
-  }
+/** How many searches may be ahead of one, for each second of its timeout. */
+private double limitPerSecond;
 
-  private void offered(long nowNanos, Credit.Grant grant) {
-    credit.offered(nowNanos);
-    if (thisInstant.perSecond(nowNanos) < STEEPEST * grant.perSecond()) {
-      thisInstant.add(nowNanos, 1);
-      lasting.add(nowNanos, 1);
-    }
-    if (!grant.isSaturated()) {
-      spareAtNanos = nowNanos;
-    }
-  }
+Admission(Lane lane, Credit credit, long nowNanos) {
+this.credit = credit;
+queueSeconds = lane.queue().toNanos() / 1e9;
+Duration window = lane.queue().multipliedBy(QUEUES_PER_BURST);
+offered = new Tally(lane.demandWindow(), nowNanos);
+answered = new Tally(window, nowNanos);
+shed = new Tally(window, nowNanos);
+timedOut = new Tally(window, nowNanos);
+spareAtNanos = nowNanos;
+reviewedAtNanos = nowNanos - REVIEW_NANOS;
+}
 
-  /**
-   * Searches with a short timeout never make a long queue, since they leave it by timing out, and
-   * in an overload all of them would. So the queue ahead of one must then fit well within it.
-   */
-  private double limit(long nowNanos, Credit.Grant grant, long timeoutNanos) {
-    double answers = answered.perSecond(nowNanos);
-    double ownRate = Math.max(OVERLOAD * answers, ANY_ROUTERS_RATE);
-    boolean shedding = shed.perSecond(nowNanos) > MANY * (answers + running);
-    boolean timingOut = timedOut.perSecond(nowNanos) > MANY * (answers + running);
-    boolean overloaded =
-        shedding ? grant.isSaturated() : lasting.perSecond(nowNanos) > OVERLOAD * grant.perSecond();
-    boolean standing =
-        grant.isSaturated()
-            && (nowNanos - spareAtNanos) / 1e9 > QUEUES_UNTIL_STANDING * queueSeconds;
+/** Sheds a search if there is no room whatever it asks for, which saves parsing it. */
+synchronized boolean shedsAny(long nowNanos) {
+return sheds(nowNanos, Long.MAX_VALUE);
+}
 
-    double paidFor = grant.perSecond() * queueSeconds * (overloaded ? 1 : QUEUES_PER_BURST);
-    if (standing) {
-      paidFor = Math.min(paidFor, Math.max(grant.perSecond(), ANY_ROUTERS_RATE) * queueSeconds);
-    }
-    double limit =
-        shedding
-            ? Math.min(paidFor, ownRate * queueSeconds)
-            : Math.max(paidFor, grant.part() * POOL);
-    if (shedding || timingOut) {
-      double seconds = USABLE_TIMEOUT * timeoutNanos / 1e9;
-      limit = Math.min(limit, Math.min(grant.perSecond(), ownRate) * seconds);
-    }
-    return Math.min(limit, MOST_RUNNING);
-  }
+synchronized boolean tryEnter(long nowNanos, long timeoutNanos) {
+if (sheds(nowNanos, timeoutNanos)) {
+return false;
+}
+offered.sinceReview++;
+running++;
+return true;
+}
+
+synchronized void leave(long nowNanos, boolean byTimeout) {
+reviewIfDue(nowNanos);
+running--;
+(byTimeout ? timedOut : answered).sinceReview++;
+}
+
+/** A router with nothing in hand sheds nothing, since only a search can bring it more credit. */
+private boolean sheds(long nowNanos, long timeoutNanos) {
+reviewIfDue(nowNanos);
+if (running == 0 || running < Math.min(limit, limitPerSecond * timeoutNanos / 1e9)) {
+return false;
+}
+offered.sinceReview++;
+shed.sinceReview++;
+return true;
+}
+
+/**
+ * Searches with a short timeout never make a long queue, since they leave it by timing out, and
+ * in an overload all of them would. So the queue ahead of one must then fit well within it.
+ */
+private void reviewIfDue(long nowNanos) {
+if (nowNanos - reviewedAtNanos < REVIEW_NANOS) {
+return;
+}
+credit.offered(reviewedAtNanos, offered.sinceReview);
+Credit.Grant grant = credit.grant(nowNanos);
+double answers = answered.review(nowNanos);
+boolean shedding = shed.review(nowNanos) > MANY * (answers + running);
+boolean timingOut = timedOut.review(nowNanos) > MANY * (answers + running);
+double ownRate = Math.max(OVERLOAD * answers, ANY_ROUTERS_RATE);
+
+double paidFor = grant.perSecond() * queueSeconds * (isOverloaded(nowNanos, grant, shedding) ? 1 : QUEUES_PER_BURST);
+limit = Math.min(MOST_RUNNING, shedding ? Math.min(paidFor, ownRate * queueSeconds) : Math.max(paidFor, grant.part() * POOL));
+limitPerSecond = shedding || timingOut ? USABLE_TIMEOUT * Math.min(grant.perSecond(), ownRate) : Double.POSITIVE_INFINITY;
+reviewedAtNanos = nowNanos;
+}
+
+private boolean isOverloaded(long nowNanos, Credit.Grant grant, boolean shedding) {
+offered.sinceReview = (int) Math.min(offered.sinceReview, Math.ceil(STEEPEST * grant.perSecond() * queueSeconds / INSTANTS_PER_QUEUE));
+double demand = offered.review(nowNanos);
+spareAtNanos = grant.isSaturated() ? spareAtNanos : nowNanos;
+return grant.isSaturated() && (shedding || demand > OVERLOAD * grant.perSecond() || (nowNanos - spareAtNanos) / 1e9 > QUEUES_UNTIL_STANDING * queueSeconds);
+}
 }

@@ -1,5 +1,7 @@
 package io.evenkeel.search;
 
+import java.util.Comparator;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
@@ -74,7 +76,7 @@ final class LoadRig {
   final SimWorld world = new SimWorld(1);
   final List<SimNode> servers = new ArrayList<>();
   final double[] slowness = new double[SERVERS];
-  final List<SimNode> routerNodes = new ArrayList<>();
+  private final List<SimNode> routerNodes = new ArrayList<>();
   private final List<SearchService> routers = new ArrayList<>();
   private final SearchParser parser =
       new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0);
@@ -137,7 +139,14 @@ final class LoadRig {
     };
   }
 
-  /** Sends searches at random moments. The last few may end only in the next spell. */
+  /** That router, which is the relay if there is one, gets no more searches. */
+SimNode takeBusiestRouterOutOfService() {
+int place = routerNodes.indexOf(Collections.max(routerNodes, Comparator.comparingLong(SimNode::messagesSent)));
+routers.remove(place);
+return routerNodes.remove(place);
+}
+
+/** Sends searches at random moments. The last few may end only in the next spell. */
   Outcomes offer(double timesPeak, int seconds, @Nullable Duration timeout) {
     var outcomes = new Outcomes();
     long endNanos = world.nowNanos() + Duration.ofSeconds(seconds).toNanos();

@@ -75,8 +75,26 @@ class LoadTest {
     assertAllQuick(rig.offer(0.7, 5, null));
   }
 
-  @Test
-  void aZoneIsLostAndReturnsAtHalfThePeakAndEverySearchIsAnswered() {
+  @ParameterizedTest
+@ValueSource(strings = {"killed", "frozen", "cut off"})
+void norDoesTheRelaysFailure(String failure) {
+rig = new LoadRig(8);
+rig.offer(0.7, 3, null);
+SimNode relay = rig.takeBusiestRouterOutOfService();
+switch (failure) {
+case "killed" -> relay.crash(false);
+case "frozen" -> relay.pause();
+default -> rig.world.isolate(relay.self());
+}
+
+Outcomes firstSecond = rig.offer(0.7, 1, null);
+assertAllQuick(rig.offer(0.7, 2, null));
+assertThat(firstSecond.answered()).as("%s", firstSecond).isEqualTo(firstSecond.offered);
+assertThat(firstSecond.p99Millis()).as("%s", firstSecond).isLessThan(200);
+}
+
+@Test
+void aZoneIsLostAndReturnsAtHalfThePeakAndEverySearchIsAnswered() {
     List<SimNode> zone = List.of(0, 3, 6, 9).stream().map(rig.servers::get).toList();
     rig.offer(0.5, 3, null);
 
