@@ -86,7 +86,11 @@ final class Askers {
     return total;
   }
 
-  private Asker askerOf(Frame frame) {
+  synchronized int count() {
+return askers.size();
+}
+
+private Asker askerOf(Frame frame) {
     return askers.computeIfAbsent(frame.sender(), _ -> new Asker());
   }
 }

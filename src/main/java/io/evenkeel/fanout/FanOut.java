@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import org.jspecify.annotations.Nullable;
 import io.evenkeel.fanout.Backlog.Merged;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
@@ -38,8 +39,8 @@ public final class FanOut {
   private final Backlog backlog = new Backlog();
   private final List<Gather> out = new ArrayList<>();
   private volatile int lastOwners = 1;
-  private int lastTiers;
-  private boolean sendIsDue;
+  private volatile int lastTiers;
+  private Loop.@Nullable Timer nextSend;
 
   /** That of a router's own searches. */
   public FanOut(Loop loop, Calls calls, MapSource maps, Lane lane, Topology topology) {
@@ -131,10 +132,12 @@ public final class FanOut {
     return backlog.bytes();
   }
 
-  /** Only the first job of a frame wakes the loop, and the one that fills it. */
+  /** Only the first job of a frame wakes the loop, and the one that fills it. A relay that has a frame from each of its askers waits no longer. */
   void submit(Backlog.Kind kind, Backlog.Ticket ticket) {
     int before = backlog.add(kind, ticket);
-    if (before == 0 || (before < lane.jobs && before + ticket.jobs().size() >= lane.jobs)) {
+    if (isRelay && pace.completesTick(topology.sharedNanos(), lastTiers, peers.credit.relayed.count())) {
+loop.execute(this::sendWhatWaits);
+} else if (before == 0 || (before < lane.jobs && before + ticket.jobs().size() >= lane.jobs)) {
       loop.execute(this::sendSoon);
     }
   }
@@ -144,9 +147,8 @@ public final class FanOut {
     while (backlog.size() >= lane.jobs && pace.hasRoom(loop.nowNanos())) {
       sendFrame();
     }
-    if (!sendIsDue && backlog.size() > 0 && pace.hasRoom(loop.nowNanos())) {
-      sendIsDue = true;
-      loop.schedule(Duration.ofNanos(waitNanos()), this::sendWhatWaits);
+    if (nextSend == null && backlog.size() > 0 && pace.hasRoom(loop.nowNanos())) {
+      nextSend = loop.schedule(Duration.ofNanos(waitNanos()), this::sendWhatWaits);
     }
   }
 
@@ -161,7 +163,10 @@ public final class FanOut {
 
   /** Jobs that arrive meanwhile wait for the next frame, or a scrap would follow each one. */
   private void sendWhatWaits() {
-    sendIsDue = false;
+    if (nextSend != null) {
+nextSend.cancel();
+nextSend = null;
+}
     for (int kinds = backlog.kinds(); kinds > 0 && pace.hasRoom(loop.nowNanos()); kinds--) {
       sendFrame();
     }

@@ -18,8 +18,11 @@ final class Pace {
   /** How far apart the frames of all askers together reach a busy server. */
   static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** How long before a root's or relay's tick its askers send, so that their frames are there. */
-  private static final long LEAD_NANOS = Long.getLong("x.lead", 5000) * 1000;
+  /**
+ * By the roots and relays that its frames pass, how long before the relays' tick a node sends. A
+ * frame that takes longer than that to arrive waits for the next tick.
+ */
+private static final long[] LEAD_NANOS = {0, 7_000_000, 11_500_000};
 
   /** About twice what a request and its reply cost the asker, whose time counts too. */
   private static final long GAP_PER_REQUEST_NANOS = 150_000;
@@ -56,6 +59,11 @@ final class Pace {
   private long sentAtNanos;
   private long overlappedAtNanos;
 
+// Guarded by this.
+private long arrivalsTick;
+private int arrivals;
+private long completedTick = Long.MIN_VALUE;
+
   Pace(Lane lane, long nowNanos) {
     this.lane = lane;
     sentAtNanos = nowNanos;
@@ -71,9 +79,30 @@ final class Pace {
   }
 
   /** The wait of a node whose frames have that many roots and relays to pass. */
-  long untilTick(long sharedNanos, int tiers) {
-    return Math.min(Math.floorMod(-sharedNanos - tiers * LEAD_NANOS, TICK_NANOS), longestNanos);
-  }
+  synchronized long untilTick(long sharedNanos, int tiers) {
+    long tick = nextTick(sharedNanos, tiers);
+tick += tick == completedTick ? 1 : 0;
+return Math.min(tick * TICK_NANOS - LEAD_NANOS[tiers] - sharedNanos, longestNanos);
+}
+
+/**
+ * Notes a frame that has come to a relay, on any thread. If that makes one from each asker, the
+ * relay sends now in the place of its next tick.
+ */
+synchronized boolean completesTick(long sharedNanos, int tiers, int askers) {
+long tick = nextTick(sharedNanos, tiers);
+arrivals = tick == arrivalsTick ? arrivals + 1 : 1;
+arrivalsTick = tick;
+if (arrivals < askers || tick == completedTick) {
+return false;
+}
+completedTick = tick;
+return true;
+}
+
+private static long nextTick(long sharedNanos, int tiers) {
+return Math.ceilDiv(sharedNanos + LEAD_NANOS[tiers], TICK_NANOS);
+}
 
   boolean hasRoom(long nowNanos) {
     return sent - passed < lane.window || nowNanos - sentAtNanos >= STALLED_NANOS;

@@ -34,12 +34,14 @@ public final class Topology {
   private static final int DIRECT_ROUTERS = 4;
 
   /** A relay judges a server by its range's median, so a range should span several machines. */
-  private static final int LEAST_RANGE = Integer.getInteger("x.range", 16);
+  private static final int LEAST_RANGE = 16;
 
-  private static final int ROUTERS_PER_ROOT = Integer.getInteger("evenkeel.routersPerRoot", 16);
+  private static final int ROUTERS_PER_ROOT = 16;
 
-  /** With so few ranges, or so few routers, a root would save fewer messages than it adds. */
-  private static final int MOST_WITHOUT_ROOTS = 3;
+  /** With fewer ranges or routers than these, a root would save too few messages for its hop. */
+private static final int RANGES_FOR_ROOTS = 4;
+
+private static final int ROUTERS_FOR_ROOTS = 12;
 
   /** One router in this many is left without a range, to be a root or a spare. */
   private static final int ROUTERS_PER_FREE = 5;
@@ -100,7 +102,7 @@ public final class Topology {
         Math.clamp(
             owners / Math.clamp(directOwners, 1, LEAST_RANGE), 1, count - count / ROUTERS_PER_FREE);
     int roots =
-        ROUTERS_PER_ROOT == 0 || Math.min(ranges, count / 3) <= MOST_WITHOUT_ROOTS
+        ranges < RANGES_FOR_ROOTS || count < ROUTERS_FOR_ROOTS
             ? 0
             : Math.ceilDiv(count, ROUTERS_PER_ROOT);
 
