@@ -118,11 +118,13 @@ final class Backlog {
       return out.toByteArray();
     }
 
-    /** As {@link Frame#jobIds}. */
-    long[] jobIds(boolean toRelays, LongSupplier fresh) {
-      return toRelays || tickets.getFirst().relayed != null
-          ? ids.stream().mapToLong(id -> id == null ? fresh.getAsLong() : id).toArray()
-          : new long[0];
+    boolean isRelayed() {
+return tickets.getFirst().relayed != null;
+}
+
+/** As {@link Frame#jobIds}. */
+long[] jobIds(LongSupplier fresh) {
+return ids.stream().mapToLong(id -> id == null ? fresh.getAsLong() : id).toArray();
     }
 
     int[] mostHits() {

@@ -14,7 +14,8 @@ final class CapacityMeter {
   private final int threads;
   private final Rate answered;
   private final Rate busySeconds;
-  private final double windowSeconds;
+  private final Rate latelyBusySeconds;
+private final double windowSeconds;
   private int frames;
   private long changedAtNanos;
 
@@ -24,7 +25,8 @@ final class CapacityMeter {
     changedAtNanos = clock.nowNanos();
     answered = new Rate(lane.capacityWindow(), changedAtNanos);
     busySeconds = new Rate(lane.capacityWindow(), changedAtNanos);
-    windowSeconds = lane.capacityWindow().toNanos() / 1e9;
+    latelyBusySeconds = new Rate(lane.demandWindow(), changedAtNanos);
+windowSeconds = lane.capacityWindow().toNanos() / 1e9;
   }
 
   synchronized void queued() {
@@ -48,8 +50,9 @@ final class CapacityMeter {
     return busy > 0 ? (float) (done / busy) : Load.UNKNOWN.capacity();
   }
 
-  synchronized float busyThreads() {
-    return (float) (threads * busySeconds.perSecond(clock.nowNanos()));
+  /** This follows a change sooner than the capacity does. */
+synchronized float busyThreads() {
+    return (float) (latelyBusySeconds.perSecond(clock.nowNanos()));
   }
 
   /** The start of a long stretch, such as a pause, has faded by its end, as the answers have. */
@@ -58,7 +61,8 @@ final class CapacityMeter {
     double seconds =
         -windowSeconds * StrictMath.expm1((changedAtNanos - now) / 1e9 / windowSeconds);
     busySeconds.add(now, seconds * Math.min(frames, threads) / threads);
-    changedAtNanos = now;
+    latelyBusySeconds.add(now, seconds * Math.min(frames, threads));
+changedAtNanos = now;
     frames += by;
   }
 }

@@ -11,16 +11,20 @@ import io.evenkeel.runtime.Rate;
  * however many routers there are, and no router needs to know of another. But no part is less than
  * an equal one, so that a flood through one router does not starve the rest. That can at most
  * double the sum.
+ *
+ * <p>News of the others takes a round trip, so the part is that of the last frame to be answered. If
+ * all routers' demand rose at once, each would otherwise think that its part had risen.
  */
 public final class Credit {
   /**
    * What the servers give this node now.
    *
-   * @param part this node's part of the servers' time, above 0 and up to 1
+   * @param part this node's part of the demand that it knows of, above 0 and up to 1
    * @param perSecond the searches that the servers have time to answer for this node
    * @param utilization this node's demand over that, which may be well above 1
+   * @param ifAlone what {@code perSecond} will be, if no other router's demand has changed
    */
-  public record Grant(double part, double perSecond, double utilization) {
+  public record Grant(double part, double perSecond, double utilization, double ifAlone) {
     /** Whether the servers have next to no time to spare. */
     public boolean isSaturated() {
       return utilization > 0.95;
@@ -34,7 +38,8 @@ public final class Credit {
   private final long forgottenNanos;
   private final Rate offered;
   private Load load = Load.UNKNOWN;
-  private long activeAtNanos;
+  private Demand answered = new Demand(1, 1);
+private long activeAtNanos;
 
   Credit(Clock clock, Lane lane) {
     this.clock = clock;
@@ -56,13 +61,14 @@ if (nowNanos - activeAtNanos > forgottenNanos) {
 load = Load.UNKNOWN;
 }
 Demand own = demand(nowNanos);
-    Demand all = own.plus(load.others());
-    double part =
-        Math.max(
-            (double) own.perSecond() / all.perSecond(), (double) own.routers() / all.routers());
-    double perSecond = part * load.capacity();
-    return new Grant(part, perSecond, own.perSecond() / perSecond);
-  }
+    double perSecond = partOf(answered) * load.capacity();
+return new Grant(partOf(own), perSecond, own.perSecond() / perSecond, partOf(own) * load.capacity());
+}
+
+private double partOf(Demand own) {
+Demand all = own.plus(load.others());
+return Math.max((double) own.perSecond() / all.perSecond(), (double) own.routers() / all.routers());
+}
 
   /** A relay's is that of its routers. A router's is at least one search a second. */
   synchronized Demand demand(long nowNanos) {
@@ -75,7 +81,12 @@ Demand own = demand(nowNanos);
     activeAtNanos = clock.nowNanos();
   }
 
-  synchronized Load load() {
+  /** Notes that most servers have answered a frame which stated that demand. */
+synchronized void answered(Demand stated) {
+answered = stated;
+}
+
+synchronized Load load() {
     return load;
   }
 }

@@ -14,7 +14,6 @@ import java.util.List;
  * @param waitNanos for how long after its arrival somebody may still be waiting for the answers
  * @param searches how many searches the jobs stand for, since equal ones travel once
  * @param demand the sender's, or that of the routers that it relays for
- * @param packedJobs one {@link PackedJob} after another
  * @param jobIds one for each job if the frame passes a relay, and otherwise none. Every search that
  *     an id stands for began before the id was made, so any answer to it is new enough
  * @param repeat whether some of its jobs have also been sent by way of another relay
@@ -28,7 +27,7 @@ record Frame(
     long waitNanos,
     int searches,
     Demand demand,
-    byte[] packedJobs,
+    Jobs content,
     long[] jobIds,
     boolean repeat) {
   Frame asRequest(long number, long leftNanos, Demand stated) {
@@ -41,7 +40,7 @@ record Frame(
         leftNanos,
         searches,
         stated,
-        packedJobs,
+        content,
         jobIds,
         repeat);
   }
@@ -56,14 +55,15 @@ record Frame(
         waitNanos,
         searches,
         demand,
-        packedJobs,
+        content,
         jobIds,
         true);
   }
 
   List<PackedJob> jobs() {
     List<PackedJob> jobs = new ArrayList<>();
-    for (var in = new ByteReader(packedJobs); in.remaining() > 0; ) {
+    byte[] packedJobs = content.packed();
+for (var in = new ByteReader(packedJobs); in.remaining() > 0; ) {
       jobs.add(PackedJob.read(packedJobs, in));
     }
     return jobs;

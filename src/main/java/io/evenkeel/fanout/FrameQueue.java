@@ -30,7 +30,7 @@ final class FrameQueue {
 
   /** A null answer is a refusal. */
   CompletableFuture<@Nullable Answered> add(Frame frame, Supplier<@Nullable Answered> answer) {
-    long size = FRAME_BYTES + (long) frame.packedJobs().length;
+    long size = FRAME_BYTES + (long) frame.content().length();
     bytes.addAndGet(size);
     meter.queued();
     return CompletableFuture.supplyAsync(

@@ -74,8 +74,8 @@ final class Gather {
     this.cut = cut;
     this.flight = flight;
     this.whenRoom = whenRoom;
-    frame =
-        new Frame(
+    boolean relayed = cut.tiers() > 0 || batch.isRelayed();
+frame = new Frame(
             peers.calls.self(),
             0,
             batch.asOf.version(),
@@ -84,8 +84,7 @@ final class Gather {
             batch.waitNanos(),
             batch.searches,
             peers.credit.demand(peers.loop.nowNanos()),
-            batch.packedJobs(),
-            batch.jobIds(cut.tiers() > 0, peers::newNumber),
+            relayed ? Jobs.compressed(batch.packedJobs()) : Jobs.plain(batch.packedJobs()), relayed ? batch.jobIds(peers::newNumber) : new long[0],
             batch.repeat);
     startNanos = peers.watched.nowNanos();
     deadlineNanos = peers.loop.nowNanos() + batch.waitNanos();
@@ -171,6 +170,7 @@ final class Gather {
     if (medianNanos < 0) {
       medianNanos = nanos;
       flight.mostAnswered();
+peers.credit.answered(frame.demand());
       peers.loop.execute(whenRoom);
     }
   }

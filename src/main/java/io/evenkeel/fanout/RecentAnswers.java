@@ -53,7 +53,7 @@ final class RecentAnswers {
         Glossary glossary,
         Function<byte[], @Nullable PackedAnswers> search) {
       if (byPlace.isEmpty()) {
-        return search.apply(frame.packedJobs());
+        return search.apply(frame.content().packed());
       }
       byPlace
           .values()

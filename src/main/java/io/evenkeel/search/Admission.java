@@ -77,6 +77,9 @@ private long spareAtNanos;
 private int running;
 private double limit;
 
+/** A token bucket of the searches that may count towards an overload. */
+private double countable;
+
 /** How many searches may be ahead of one, for each second of its timeout. */
 private double limitPerSecond;
 
@@ -138,14 +141,18 @@ boolean shedding = shed.review(nowNanos) > MANY * (answers + running);
 boolean timingOut = timedOut.review(nowNanos) > MANY * (answers + running);
 double ownRate = Math.max(OVERLOAD * answers, ANY_ROUTERS_RATE);
 
-double paidFor = grant.perSecond() * queueSeconds * (isOverloaded(nowNanos, grant, shedding) ? 1 : QUEUES_PER_BURST);
+double paidFor = queueSeconds * (isOverloaded(nowNanos, grant, shedding) ? grant.perSecond() : QUEUES_PER_BURST * grant.ifAlone());
 limit = Math.min(MOST_RUNNING, shedding ? Math.min(paidFor, ownRate * queueSeconds) : Math.max(paidFor, grant.part() * POOL));
 limitPerSecond = shedding || timingOut ? USABLE_TIMEOUT * Math.min(grant.perSecond(), ownRate) : Double.POSITIVE_INFINITY;
 reviewedAtNanos = nowNanos;
 }
 
 private boolean isOverloaded(long nowNanos, Credit.Grant grant, boolean shedding) {
-offered.sinceReview = (int) Math.min(offered.sinceReview, Math.ceil(STEEPEST * grant.perSecond() * queueSeconds / INSTANTS_PER_QUEUE));
+double steepest = STEEPEST * grant.perSecond();
+double inAnInstant = Math.clamp(steepest * queueSeconds / INSTANTS_PER_QUEUE, 1, MOST_RUNNING);
+countable = Math.min(countable + steepest * (nowNanos - reviewedAtNanos) / 1e9, inAnInstant);
+offered.sinceReview = Math.min(offered.sinceReview, (int) countable);
+countable -= offered.sinceReview;
 double demand = offered.review(nowNanos);
 spareAtNanos = grant.isSaturated() ? spareAtNanos : nowNanos;
 return grant.isSaturated() && (shedding || demand > OVERLOAD * grant.perSecond() || (nowNanos - spareAtNanos) / 1e9 > QUEUES_UNTIL_STANDING * queueSeconds);

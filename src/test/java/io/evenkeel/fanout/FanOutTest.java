@@ -54,9 +54,7 @@ class FanOutTest {
     assertThat(framesOfABusySecond()).as("as the router can afford").isBetween(450L, 600L);
 
     searchesTake(Duration.ofMillis(15));
-    for (int second = 0; second < 7; second++) {
-      var _ = framesOfABusySecond(); // The load is an average over 2 s.
-    }
+    var _ = framesOfABusySecond(); // The gap grows during this.
     assertThat(framesOfABusySecond()).as("one a tick").isBetween(95L, 105L);
   }
 

@@ -52,7 +52,18 @@ class LoadTest {
   }
 
   @Test
-  void theBacklogOfAPauseOfAllServersIsNotShed() {
+void fiftyRoutersSeeAnOverloadBeforeTheyHearOfEachOthers() {
+rig = new LoadRig(50);
+rig.offer(0.5, 2, null);
+
+Outcomes firstSecond = rig.offer(5, 1, null);
+rig.world.runFor(Duration.ofSeconds(2));
+
+assertThat(firstSecond.p99Millis()).as("%s", firstSecond).isLessThan(350);
+}
+
+@Test
+void theBacklogOfAPauseOfAllServersIsNotShed() {
     rig.offer(0.7, 3, null);
     rig.servers.forEach(SimNode::pause);
     rig.world.after(Duration.ofMillis(400), () -> rig.servers.forEach(SimNode::resume));
