@@ -23,7 +23,6 @@ import io.evenkeel.runtime.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +55,7 @@ public final class Coordinator {
       Network network,
       Calls calls) {
     this.index = index;
-run = loop.random().nextLong();
+    run = loop.random().nextLong();
     bypass = new Bypass(cluster.coordinators(), calls);
     excuses = new Excuses(loop);
     assurance = new Assurance(cluster.coordinators(), loop, calls);

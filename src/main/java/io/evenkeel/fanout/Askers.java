@@ -87,10 +87,10 @@ final class Askers {
   }
 
   synchronized int count() {
-return askers.size();
-}
+    return askers.size();
+  }
 
-private Asker askerOf(Frame frame) {
+  private Asker askerOf(Frame frame) {
     return askers.computeIfAbsent(frame.sender(), _ -> new Asker());
   }
 }

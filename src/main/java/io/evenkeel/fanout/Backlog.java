@@ -119,12 +119,12 @@ final class Backlog {
     }
 
     boolean isRelayed() {
-return tickets.getFirst().relayed != null;
-}
+      return tickets.getFirst().relayed != null;
+    }
 
-/** As {@link Frame#jobIds}. */
-long[] jobIds(LongSupplier fresh) {
-return ids.stream().mapToLong(id -> id == null ? fresh.getAsLong() : id).toArray();
+    /** As {@link Frame#jobIds}. */
+    long[] jobIds(LongSupplier fresh) {
+      return ids.stream().mapToLong(id -> id == null ? fresh.getAsLong() : id).toArray();
     }
 
     int[] mostHits() {

@@ -15,7 +15,7 @@ final class CapacityMeter {
   private final Rate answered;
   private final Rate busySeconds;
   private final Rate latelyBusySeconds;
-private final double windowSeconds;
+  private final double windowSeconds;
   private int frames;
   private long changedAtNanos;
 
@@ -26,7 +26,7 @@ private final double windowSeconds;
     answered = new Rate(lane.capacityWindow(), changedAtNanos);
     busySeconds = new Rate(lane.capacityWindow(), changedAtNanos);
     latelyBusySeconds = new Rate(lane.demandWindow(), changedAtNanos);
-windowSeconds = lane.capacityWindow().toNanos() / 1e9;
+    windowSeconds = lane.capacityWindow().toNanos() / 1e9;
   }
 
   synchronized void queued() {
@@ -51,8 +51,8 @@ windowSeconds = lane.capacityWindow().toNanos() / 1e9;
   }
 
   /** This follows a change sooner than the capacity does. */
-synchronized float busyThreads() {
-    return (float) (latelyBusySeconds.perSecond(clock.nowNanos()));
+  synchronized float busyThreads() {
+    return (float) latelyBusySeconds.perSecond(clock.nowNanos());
   }
 
   /** The start of a long stretch, such as a pause, has faded by its end, as the answers have. */
@@ -62,7 +62,7 @@ synchronized float busyThreads() {
         -windowSeconds * StrictMath.expm1((changedAtNanos - now) / 1e9 / windowSeconds);
     busySeconds.add(now, seconds * Math.min(frames, threads) / threads);
     latelyBusySeconds.add(now, seconds * Math.min(frames, threads));
-changedAtNanos = now;
+    changedAtNanos = now;
     frames += by;
   }
 }

@@ -12,8 +12,8 @@ import io.evenkeel.runtime.Rate;
  * an equal one, so that a flood through one router does not starve the rest. That can at most
  * double the sum.
  *
- * <p>News of the others takes a round trip, so the part is that of the last frame to be answered. If
- * all routers' demand rose at once, each would otherwise think that its part had risen.
+ * <p>News of the others takes a round trip, so the part is that of the last frame to be answered.
+ * If all routers' demand rose at once, each would otherwise think that its part had risen.
  */
 public final class Credit {
   /**
@@ -39,7 +39,7 @@ public final class Credit {
   private final Rate offered;
   private Load load = Load.UNKNOWN;
   private Demand answered = new Demand(1, 1);
-private long activeAtNanos;
+  private long activeAtNanos;
 
   Credit(Clock clock, Lane lane) {
     this.clock = clock;
@@ -50,25 +50,29 @@ private long activeAtNanos;
   }
 
   /** Counts searches that clients have asked for, whether they are admitted or not. */
-public synchronized void offered(long nowNanos, int searches) {
-offered.add(nowNanos, searches);
-activeAtNanos = nowNanos - activeAtNanos > 0 ? nowNanos : activeAtNanos;
-}
+  public synchronized void offered(long nowNanos, int searches) {
+    offered.add(nowNanos, searches);
+    activeAtNanos = nowNanos - activeAtNanos > 0 ? nowNanos : activeAtNanos;
+  }
 
-/** After an idle spell it forgets the servers' figures, and sets no limit until the next reply. */
-public synchronized Grant grant(long nowNanos) {
-if (nowNanos - activeAtNanos > forgottenNanos) {
-load = Load.UNKNOWN;
-}
-Demand own = demand(nowNanos);
+  /**
+   * After an idle spell it forgets the servers' figures, and sets no limit until the next reply.
+   */
+  public synchronized Grant grant(long nowNanos) {
+    if (nowNanos - activeAtNanos > forgottenNanos) {
+      load = Load.UNKNOWN;
+    }
+    Demand own = demand(nowNanos);
     double perSecond = partOf(answered) * load.capacity();
-return new Grant(partOf(own), perSecond, own.perSecond() / perSecond, partOf(own) * load.capacity());
-}
+    return new Grant(
+        partOf(own), perSecond, own.perSecond() / perSecond, partOf(own) * load.capacity());
+  }
 
-private double partOf(Demand own) {
-Demand all = own.plus(load.others());
-return Math.max((double) own.perSecond() / all.perSecond(), (double) own.routers() / all.routers());
-}
+  private double partOf(Demand own) {
+    Demand all = own.plus(load.others());
+    return Math.max(
+        (double) own.perSecond() / all.perSecond(), (double) own.routers() / all.routers());
+  }
 
   /** A relay's is that of its routers. A router's is at least one search a second. */
   synchronized Demand demand(long nowNanos) {
@@ -82,11 +86,11 @@ return Math.max((double) own.perSecond() / all.perSecond(), (double) own.routers
   }
 
   /** Notes that most servers have answered a frame which stated that demand. */
-synchronized void answered(Demand stated) {
-answered = stated;
-}
+  synchronized void answered(Demand stated) {
+    answered = stated;
+  }
 
-synchronized Load load() {
+  synchronized Load load() {
     return load;
   }
 }

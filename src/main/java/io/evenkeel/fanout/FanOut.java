@@ -1,6 +1,5 @@
 package io.evenkeel.fanout;
 
-import org.jspecify.annotations.Nullable;
 import io.evenkeel.fanout.Backlog.Merged;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the cheap or the costly jobs of a router or a relay, over many owners. Each frame is made
@@ -132,12 +132,16 @@ public final class FanOut {
     return backlog.bytes();
   }
 
-  /** Only the first job of a frame wakes the loop, and the one that fills it. A relay that has a frame from each of its askers waits no longer. */
+  /**
+   * Only the first job of a frame wakes the loop, and the one that fills it. A relay that has a
+   * frame from each of its askers waits no longer.
+   */
   void submit(Backlog.Kind kind, Backlog.Ticket ticket) {
     int before = backlog.add(kind, ticket);
-    if (isRelay && pace.completesTick(topology.sharedNanos(), lastTiers, peers.credit.relayed.count())) {
-loop.execute(this::sendWhatWaits);
-} else if (before == 0 || (before < lane.jobs && before + ticket.jobs().size() >= lane.jobs)) {
+    if (isRelay
+        && pace.completesTick(topology.sharedNanos(), lastTiers, peers.credit.relayed.count())) {
+      loop.execute(this::sendWhatWaits);
+    } else if (before == 0 || (before < lane.jobs && before + ticket.jobs().size() >= lane.jobs)) {
       loop.execute(this::sendSoon);
     }
   }
@@ -164,9 +168,9 @@ loop.execute(this::sendWhatWaits);
   /** Jobs that arrive meanwhile wait for the next frame, or a scrap would follow each one. */
   private void sendWhatWaits() {
     if (nextSend != null) {
-nextSend.cancel();
-nextSend = null;
-}
+      nextSend.cancel();
+      nextSend = null;
+    }
     for (int kinds = backlog.kinds(); kinds > 0 && pace.hasRoom(loop.nowNanos()); kinds--) {
       sendFrame();
     }

@@ -63,7 +63,7 @@ record Frame(
   List<PackedJob> jobs() {
     List<PackedJob> jobs = new ArrayList<>();
     byte[] packedJobs = content.packed();
-for (var in = new ByteReader(packedJobs); in.remaining() > 0; ) {
+    for (var in = new ByteReader(packedJobs); in.remaining() > 0; ) {
       jobs.add(PackedJob.read(packedJobs, in));
     }
     return jobs;

@@ -75,7 +75,8 @@ final class Gather {
     this.flight = flight;
     this.whenRoom = whenRoom;
     boolean relayed = cut.tiers() > 0 || batch.isRelayed();
-frame = new Frame(
+    frame =
+        new Frame(
             peers.calls.self(),
             0,
             batch.asOf.version(),
@@ -84,7 +85,8 @@ frame = new Frame(
             batch.waitNanos(),
             batch.searches,
             peers.credit.demand(peers.loop.nowNanos()),
-            relayed ? Jobs.compressed(batch.packedJobs()) : Jobs.plain(batch.packedJobs()), relayed ? batch.jobIds(peers::newNumber) : new long[0],
+            relayed ? Jobs.compressed(batch.packedJobs()) : Jobs.plain(batch.packedJobs()),
+            relayed ? batch.jobIds(peers::newNumber) : new long[0],
             batch.repeat);
     startNanos = peers.watched.nowNanos();
     deadlineNanos = peers.loop.nowNanos() + batch.waitNanos();
@@ -170,7 +172,7 @@ frame = new Frame(
     if (medianNanos < 0) {
       medianNanos = nanos;
       flight.mostAnswered();
-peers.credit.answered(frame.demand());
+      peers.credit.answered(frame.demand());
       peers.loop.execute(whenRoom);
     }
   }

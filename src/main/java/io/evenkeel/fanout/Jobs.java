@@ -2,9 +2,10 @@ package io.evenkeel.fanout;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.apache.lucene.util.compress.LZ4;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.util.compress.LZ4;
+
 /**
  * A frame's {@link PackedJob}s, one after another, and perhaps compressed with LZ4.
  *

@@ -19,10 +19,10 @@ final class Pace {
   static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
 
   /**
- * By the roots and relays that its frames pass, how long before the relays' tick a node sends. A
- * frame that takes longer than that to arrive waits for the next tick.
- */
-private static final long[] LEAD_NANOS = {0, 7_000_000, 11_500_000};
+   * By the roots and relays that its frames pass, how long before the relays' tick a node sends. A
+   * frame that takes longer than that to arrive waits for the next tick.
+   */
+  private static final long[] LEAD_NANOS = {0, 7_000_000, 11_500_000};
 
   /** About twice what a request and its reply cost the asker, whose time counts too. */
   private static final long GAP_PER_REQUEST_NANOS = 150_000;
@@ -59,10 +59,10 @@ private static final long[] LEAD_NANOS = {0, 7_000_000, 11_500_000};
   private long sentAtNanos;
   private long overlappedAtNanos;
 
-// Guarded by this.
-private long arrivalsTick;
-private int arrivals;
-private long completedTick = Long.MIN_VALUE;
+  // Guarded by this.
+  private long arrivalsTick;
+  private int arrivals;
+  private long completedTick = Long.MIN_VALUE;
 
   Pace(Lane lane, long nowNanos) {
     this.lane = lane;
@@ -81,28 +81,28 @@ private long completedTick = Long.MIN_VALUE;
   /** The wait of a node whose frames have that many roots and relays to pass. */
   synchronized long untilTick(long sharedNanos, int tiers) {
     long tick = nextTick(sharedNanos, tiers);
-tick += tick == completedTick ? 1 : 0;
-return Math.min(tick * TICK_NANOS - LEAD_NANOS[tiers] - sharedNanos, longestNanos);
-}
+    tick += tick == completedTick ? 1 : 0;
+    return Math.min(tick * TICK_NANOS - LEAD_NANOS[tiers] - sharedNanos, longestNanos);
+  }
 
-/**
- * Notes a frame that has come to a relay, on any thread. If that makes one from each asker, the
- * relay sends now in the place of its next tick.
- */
-synchronized boolean completesTick(long sharedNanos, int tiers, int askers) {
-long tick = nextTick(sharedNanos, tiers);
-arrivals = tick == arrivalsTick ? arrivals + 1 : 1;
-arrivalsTick = tick;
-if (arrivals < askers || tick == completedTick) {
-return false;
-}
-completedTick = tick;
-return true;
-}
+  /**
+   * Notes a frame that has come to a relay, on any thread. If that makes one from each asker, the
+   * relay sends now in the place of its next tick.
+   */
+  synchronized boolean completesTick(long sharedNanos, int tiers, int askers) {
+    long tick = nextTick(sharedNanos, tiers);
+    arrivals = tick == arrivalsTick ? arrivals + 1 : 1;
+    arrivalsTick = tick;
+    if (arrivals < askers || tick == completedTick) {
+      return false;
+    }
+    completedTick = tick;
+    return true;
+  }
 
-private static long nextTick(long sharedNanos, int tiers) {
-return Math.ceilDiv(sharedNanos + LEAD_NANOS[tiers], TICK_NANOS);
-}
+  private static long nextTick(long sharedNanos, int tiers) {
+    return Math.ceilDiv(sharedNanos + LEAD_NANOS[tiers], TICK_NANOS);
+  }
 
   boolean hasRoom(long nowNanos) {
     return sent - passed < lane.window || nowNanos - sentAtNanos >= STALLED_NANOS;

@@ -39,9 +39,9 @@ public final class Topology {
   private static final int ROUTERS_PER_ROOT = 16;
 
   /** With fewer ranges or routers than these, a root would save too few messages for its hop. */
-private static final int RANGES_FOR_ROOTS = 4;
+  private static final int RANGES_FOR_ROOTS = 4;
 
-private static final int ROUTERS_FOR_ROOTS = 12;
+  private static final int ROUTERS_FOR_ROOTS = 12;
 
   /** One router in this many is left without a range, to be a root or a spare. */
   private static final int ROUTERS_PER_FREE = 5;
@@ -98,9 +98,11 @@ private static final int ROUTERS_FOR_ROOTS = 12;
     if (count <= DIRECT_ROUTERS && owners <= directOwners) {
       return new Assignment(routers, owners, List.of(), List.of());
     }
-    int ranges =
-        Math.clamp(
-            owners / Math.clamp(directOwners, 1, LEAST_RANGE), 1, count - count / ROUTERS_PER_FREE);
+    // A root's load is mostly messages and a relay's mostly bytes, and this many ranges level them.
+    int wanted =
+        Math.min(
+            owners / Math.clamp(directOwners, 1, LEAST_RANGE), (int) (1.5 * Math.sqrt(owners)) + 1);
+    int ranges = Math.clamp(wanted, 1, count - count / ROUTERS_PER_FREE);
     int roots =
         ranges < RANGES_FOR_ROOTS || count < ROUTERS_FOR_ROOTS
             ? 0

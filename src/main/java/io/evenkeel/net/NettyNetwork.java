@@ -20,10 +20,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link io.evenkeel.runtime.Network} of a real node. Connections open on first use. */
@@ -38,12 +40,16 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   private final Address self;
   private final Duration idlePeriod;
   private final @Nullable MutualTls tls;
-  private final EventLoopGroup threads = Sockets.threads("network", 1);
+  private final EventLoopGroup threads;
+  private final List<EventLoop> threadsInOrder;
   private final EventLoopGroup liveness = Sockets.threads("liveness", 1);
   private final Map<Lane, Connection> connections = new ConcurrentHashMap<>();
   private final Map<Address, Long> failedAtNanos = new ConcurrentHashMap<>();
 
-  private NettyNetwork(String clusterId, NodeConfig node, Duration idlePeriod) throws IOException {
+  private NettyNetwork(String clusterId, NodeConfig node, Duration idlePeriod, int threadCount)
+      throws IOException {
+    threads = Sockets.threads("network", threadCount);
+    threadsInOrder = Stream.generate(threads::next).limit(threadCount).toList();
     this.idlePeriod = idlePeriod;
     this.clusterId = clusterId;
     self = node.address();
@@ -52,10 +58,16 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
 
   /** Starts listening. Beyond loopback that is refused without TLS. */
   public static NettyNetwork open(String clusterId, NodeConfig node) throws IOException {
-    return open(clusterId, node, IDLE_PERIOD);
+    return open(clusterId, node, 1);
   }
 
-  static NettyNetwork open(String clusterId, NodeConfig node, Duration idlePeriod)
+  /** The same, with the peers divided among that many threads. */
+  public static NettyNetwork open(String clusterId, NodeConfig node, int threadCount)
+      throws IOException {
+    return open(clusterId, node, IDLE_PERIOD, threadCount);
+  }
+
+  static NettyNetwork open(String clusterId, NodeConfig node, Duration idlePeriod, int threadCount)
       throws IOException {
     InetAddress host = InetAddress.getByName(node.bindHost());
     if (node.tls() == null && !host.isLoopbackAddress()) {
@@ -65,7 +77,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
               + node.bindHost()
               + " without certificates; make them with init");
     }
-    var network = new NettyNetwork(clusterId, node, idlePeriod);
+    var network = new NettyNetwork(clusterId, node, idlePeriod, threadCount);
     network.bind(host);
     return network;
   }
@@ -97,7 +109,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
       return;
     }
     if (to.equals(self)) {
-      threads.execute(() -> deliver(self, message));
+      threadsInOrder.getFirst().execute(() -> deliver(self, message));
     } else {
       connections.computeIfAbsent(new Lane(to, Lane.Kind.of(message)), this::dial).send(message);
     }
@@ -171,7 +183,9 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   }
 
   private EventLoop threadOf(Lane lane) {
-    return (lane.kind() == Lane.Kind.LIVENESS ? liveness : threads).next();
+    return lane.kind() == Lane.Kind.LIVENESS
+        ? liveness.next()
+        : threadsInOrder.get(Math.floorMod(lane.peer().hashCode(), threadsInOrder.size()));
   }
 
   /** Only its hello says which thread a connection is for. Nothing is sent until it is there. */

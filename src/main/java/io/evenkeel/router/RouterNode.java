@@ -59,7 +59,11 @@ public final class RouterNode implements AutoCloseable {
     Files.createDirectories(node.data());
     Monitoring.watchProcess(node.data());
     ShareServer.refuseFramesForNow();
-    NettyNetwork network = NettyNetwork.open(cluster.clusterId(), node);
+    NettyNetwork network =
+        NettyNetwork.open(
+            cluster.clusterId(),
+            node,
+            RouterWiring.networkThreads(cluster, Runtime.getRuntime().availableProcessors()));
     var threads = new SystemThreads();
     Executor workers = Thread::startVirtualThread;
     MemoryBudget memory = MemoryBudget.ofHeap();

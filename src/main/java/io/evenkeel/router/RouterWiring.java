@@ -65,6 +65,13 @@ public record RouterWiring(
     return new RouterWiring(coordinators, tree, documents, searches, relay);
   }
 
+  /** In a very wide cluster, one thread cannot carry a root's or a relay's traffic. */
+  public static int networkThreads(ClusterConfig cluster, int cores) {
+    return Integer.getInteger(
+        "evenkeel.networkThreads",
+        Math.max(1, Math.min(cores / 2, cluster.initialServers() / 500)));
+  }
+
   private static Topology joinOtherRouters(ClusterConfig cluster, Loop loop, Calls calls) {
     RouterRoster roster = RouterRoster.join(cluster.coordinators(), loop, calls);
     return new Topology(roster::routers, roster::sharedNanos, Topology.DIRECT_OWNERS);

@@ -10,7 +10,8 @@ import java.time.Duration;
  *
  * <p>A router may have as many searches in hand as its {@link Credit} pays for within some time. A
  * burst drains, so it may queue for five times the lane's {@linkplain Lane#queue queue}. In an
- * overload a long queue only adds delay, so the time is then the lane's own. The limit is worked out once a millisecond, and a search only counts itself.
+ * overload a long queue only adds delay, so the time is then the lane's own. The limit is worked
+ * out once a millisecond, and a search only counts itself.
  */
 final class Admission {
   private static final int QUEUES_PER_BURST = 5;
@@ -50,111 +51,126 @@ final class Admission {
 
   private static final long REVIEW_NANOS = Duration.ofMillis(1).toNanos();
 
-/** Events of one kind, which all come within a millisecond after a review. */
-private final class Tally {
-private final Rate rate;
-int sinceReview;
+  /** Events of one kind, which all come within a millisecond after a review. */
+  private final class Tally {
+    private final Rate rate;
+    int sinceReview;
 
-Tally(Duration window, long nowNanos) {
-rate = new Rate(window, nowNanos);
-}
+    Tally(Duration window, long nowNanos) {
+      rate = new Rate(window, nowNanos);
+    }
 
-double review(long nowNanos) {
-rate.add(reviewedAtNanos, sinceReview);
-sinceReview = 0;
-return rate.perSecond(nowNanos);
-}
-}
+    double review(long nowNanos) {
+      rate.add(reviewedAtNanos, sinceReview);
+      sinceReview = 0;
+      return rate.perSecond(nowNanos);
+    }
+  }
 
-private final Credit credit;
-private final double queueSeconds;
-private final Tally offered;
-private final Tally answered;
-private final Tally shed;
-private final Tally timedOut;
-private long reviewedAtNanos;
-private long spareAtNanos;
-private int running;
-private double limit;
+  private final Credit credit;
+  private final double queueSeconds;
+  private final Tally offered;
+  private final Tally answered;
+  private final Tally shed;
+  private final Tally timedOut;
+  private long reviewedAtNanos;
+  private long spareAtNanos;
+  private int running;
+  private double limit;
 
-/** A token bucket of the searches that may count towards an overload. */
-private double countable;
+  /** A token bucket of the searches that may count towards an overload. */
+  private double countable;
 
-/** How many searches may be ahead of one, for each second of its timeout. */
-private double limitPerSecond;
+  /** How many searches may be ahead of one, for each second of its timeout. */
+  private double limitPerSecond;
 
-Admission(Lane lane, Credit credit, long nowNanos) {
-this.credit = credit;
-queueSeconds = lane.queue().toNanos() / 1e9;
-Duration window = lane.queue().multipliedBy(QUEUES_PER_BURST);
-offered = new Tally(lane.demandWindow(), nowNanos);
-answered = new Tally(window, nowNanos);
-shed = new Tally(window, nowNanos);
-timedOut = new Tally(window, nowNanos);
-spareAtNanos = nowNanos;
-reviewedAtNanos = nowNanos - REVIEW_NANOS;
-}
+  Admission(Lane lane, Credit credit, long nowNanos) {
+    this.credit = credit;
+    queueSeconds = lane.queue().toNanos() / 1e9;
+    Duration window = lane.queue().multipliedBy(QUEUES_PER_BURST);
+    offered = new Tally(lane.demandWindow(), nowNanos);
+    answered = new Tally(window, nowNanos);
+    shed = new Tally(window, nowNanos);
+    timedOut = new Tally(window, nowNanos);
+    spareAtNanos = nowNanos;
+    reviewedAtNanos = nowNanos - REVIEW_NANOS;
+  }
 
-/** Sheds a search if there is no room whatever it asks for, which saves parsing it. */
-synchronized boolean shedsAny(long nowNanos) {
-return sheds(nowNanos, Long.MAX_VALUE);
-}
+  /** Sheds a search if there is no room whatever it asks for, which saves parsing it. */
+  synchronized boolean shedsAny(long nowNanos) {
+    return sheds(nowNanos, Long.MAX_VALUE);
+  }
 
-synchronized boolean tryEnter(long nowNanos, long timeoutNanos) {
-if (sheds(nowNanos, timeoutNanos)) {
-return false;
-}
-offered.sinceReview++;
-running++;
-return true;
-}
+  synchronized boolean tryEnter(long nowNanos, long timeoutNanos) {
+    if (sheds(nowNanos, timeoutNanos)) {
+      return false;
+    }
+    offered.sinceReview++;
+    running++;
+    return true;
+  }
 
-synchronized void leave(long nowNanos, boolean byTimeout) {
-reviewIfDue(nowNanos);
-running--;
-(byTimeout ? timedOut : answered).sinceReview++;
-}
+  synchronized void leave(long nowNanos, boolean byTimeout) {
+    reviewIfDue(nowNanos);
+    running--;
+    (byTimeout ? timedOut : answered).sinceReview++;
+  }
 
-/** A router with nothing in hand sheds nothing, since only a search can bring it more credit. */
-private boolean sheds(long nowNanos, long timeoutNanos) {
-reviewIfDue(nowNanos);
-if (running == 0 || running < Math.min(limit, limitPerSecond * timeoutNanos / 1e9)) {
-return false;
-}
-offered.sinceReview++;
-shed.sinceReview++;
-return true;
-}
+  /** A router with nothing in hand sheds nothing, since only a search can bring it more credit. */
+  private boolean sheds(long nowNanos, long timeoutNanos) {
+    reviewIfDue(nowNanos);
+    if (running == 0 || running < Math.min(limit, limitPerSecond * timeoutNanos / 1e9)) {
+      return false;
+    }
+    offered.sinceReview++;
+    shed.sinceReview++;
+    return true;
+  }
 
-/**
- * Searches with a short timeout never make a long queue, since they leave it by timing out, and
- * in an overload all of them would. So the queue ahead of one must then fit well within it.
- */
-private void reviewIfDue(long nowNanos) {
-if (nowNanos - reviewedAtNanos < REVIEW_NANOS) {
-return;
-}
-credit.offered(reviewedAtNanos, offered.sinceReview);
-Credit.Grant grant = credit.grant(nowNanos);
-double answers = answered.review(nowNanos);
-boolean shedding = shed.review(nowNanos) > MANY * (answers + running);
-boolean timingOut = timedOut.review(nowNanos) > MANY * (answers + running);
-double ownRate = Math.max(OVERLOAD * answers, ANY_ROUTERS_RATE);
+  /**
+   * Searches with a short timeout never make a long queue, since they leave it by timing out, and
+   * in an overload all of them would. So the queue ahead of one must then fit well within it.
+   */
+  private void reviewIfDue(long nowNanos) {
+    if (nowNanos - reviewedAtNanos < REVIEW_NANOS) {
+      return;
+    }
+    credit.offered(reviewedAtNanos, offered.sinceReview);
+    Credit.Grant grant = credit.grant(nowNanos);
+    double answers = answered.review(nowNanos);
+    boolean shedding = shed.review(nowNanos) > MANY * (answers + running);
+    boolean timingOut = timedOut.review(nowNanos) > MANY * (answers + running);
+    double ownRate = Math.max(OVERLOAD * answers, ANY_ROUTERS_RATE);
 
-double paidFor = queueSeconds * (isOverloaded(nowNanos, grant, shedding) ? grant.perSecond() : QUEUES_PER_BURST * grant.ifAlone());
-limit = Math.min(MOST_RUNNING, shedding ? Math.min(paidFor, ownRate * queueSeconds) : Math.max(paidFor, grant.part() * POOL));
-limitPerSecond = shedding || timingOut ? USABLE_TIMEOUT * Math.min(grant.perSecond(), ownRate) : Double.POSITIVE_INFINITY;
-reviewedAtNanos = nowNanos;
-}
+    double paidFor =
+        queueSeconds
+            * (isOverloaded(nowNanos, grant, shedding)
+                ? grant.perSecond()
+                : QUEUES_PER_BURST * grant.ifAlone());
+    limit =
+        Math.min(
+            MOST_RUNNING,
+            shedding
+                ? Math.min(paidFor, ownRate * queueSeconds)
+                : Math.max(paidFor, grant.part() * POOL));
+    limitPerSecond =
+        shedding || timingOut
+            ? USABLE_TIMEOUT * Math.min(grant.perSecond(), ownRate)
+            : Double.POSITIVE_INFINITY;
+    reviewedAtNanos = nowNanos;
+  }
 
-private boolean isOverloaded(long nowNanos, Credit.Grant grant, boolean shedding) {
-double steepest = STEEPEST * grant.perSecond();
-double inAnInstant = Math.clamp(steepest * queueSeconds / INSTANTS_PER_QUEUE, 1, MOST_RUNNING);
-countable = Math.min(countable + steepest * (nowNanos - reviewedAtNanos) / 1e9, inAnInstant);
-offered.sinceReview = Math.min(offered.sinceReview, (int) countable);
-countable -= offered.sinceReview;
-double demand = offered.review(nowNanos);
-spareAtNanos = grant.isSaturated() ? spareAtNanos : nowNanos;
-return grant.isSaturated() && (shedding || demand > OVERLOAD * grant.perSecond() || (nowNanos - spareAtNanos) / 1e9 > QUEUES_UNTIL_STANDING * queueSeconds);
-}
+  private boolean isOverloaded(long nowNanos, Credit.Grant grant, boolean shedding) {
+    double steepest = STEEPEST * grant.perSecond();
+    double inAnInstant = Math.clamp(steepest * queueSeconds / INSTANTS_PER_QUEUE, 1, MOST_RUNNING);
+    countable = Math.min(countable + steepest * (nowNanos - reviewedAtNanos) / 1e9, inAnInstant);
+    offered.sinceReview = Math.min(offered.sinceReview, (int) countable);
+    countable -= offered.sinceReview;
+    double demand = offered.review(nowNanos);
+    spareAtNanos = grant.isSaturated() ? spareAtNanos : nowNanos;
+    return grant.isSaturated()
+        && (shedding
+            || demand > OVERLOAD * grant.perSecond()
+            || (nowNanos - spareAtNanos) / 1e9 > QUEUES_UNTIL_STANDING * queueSeconds);
+  }
 }

@@ -116,15 +116,18 @@ public final class RollCalls {
         ? askEach(live, DIRECT_TIMEOUT).thenApply(roll -> read(roll, List.of()))
         : shared
             .askAsOf(0, new Ask(), TREE_TIMEOUT.plus(RECALL_TIMEOUT).plus(HOP.multipliedBy(2)))
-            .thenCompose(root -> checked(Roll.in(root), live).thenApply(roll -> read(roll, root.missing())));
-}
+            .thenCompose(
+                root -> checked(Roll.in(root), live).thenApply(roll -> read(roll, root.missing())));
+  }
 
-/** If most servers seem absent, the fault is more likely the root's, so this node asks them. */
-private CompletableFuture<Roll> checked(Roll roll, List<ServerInfo> live) {
-BitSet present = roll.ids();
-List<ServerInfo> absent = live.stream().filter(each -> !present.get(each.id())).toList();
-return 2 * absent.size() > live.size() ? askEach(absent, DIRECT_TIMEOUT).thenApply(roll::plus) : completedFuture(roll);
-}
+  /** If most servers seem absent, the fault is more likely the root's, so this node asks them. */
+  private CompletableFuture<Roll> checked(Roll roll, List<ServerInfo> live) {
+    BitSet present = roll.ids();
+    List<ServerInfo> absent = live.stream().filter(each -> !present.get(each.id())).toList();
+    return 2 * absent.size() > live.size()
+        ? askEach(absent, DIRECT_TIMEOUT).thenApply(roll::plus)
+        : completedFuture(roll);
+  }
 
   /** A server that left this node unanswered is absent, whoever else has heard from it. */
   private RollCall read(Roll roll, List<Integer> unanswering) {

@@ -1,6 +1,5 @@
 package io.evenkeel.tree;
 
-import java.util.HashSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.MapSource;
@@ -14,6 +13,7 @@ import io.evenkeel.runtime.SpacedCall;
 import io.evenkeel.runtime.Wrapper;
 import io.evenkeel.wire.Codec;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +69,12 @@ public final class SharedWork {
       long mapVersion, Question<A> question, Duration timeout) {
     Calls.expectRepliesTo(question.getClass());
     var machines = new HashSet<String>();
-List<ServerInfo> first = tree.succession().order(maps.current().servers()).filter(each -> machines.add(each.machine())).limit(TRIED).toList();
+    List<ServerInfo> first =
+        tree.succession()
+            .order(maps.current().servers())
+            .filter(each -> machines.add(each.machine()))
+            .limit(TRIED)
+            .toList();
     return askInTurn(first, 0, new Ask(question, mapVersion), timeout.plus(gap()));
   }
 

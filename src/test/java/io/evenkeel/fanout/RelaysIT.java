@@ -15,17 +15,25 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Four real servers, told to behave as a large cluster does. */
+/** Four real servers and two routers, told to behave as a large cluster does. */
 class RelaysIT {
   private static final int LISTINGS = 60;
   private static final Map<String, String> AS_IF_LARGE =
-      Map.of("EVENKEEL_JAVA_OPTS", "-Devenkeel.directOwners=1");
+      Map.of("EVENKEEL_JAVA_OPTS", "-Devenkeel.directOwners=1 -Devenkeel.networkThreads=2");
 
   @Test
   void listingsAreWrittenRefreshedAndFoundThroughRelays(@TempDir Path dir) throws IOException {
     try (PortBlock ports = PortBlock.claim()) {
       var up =
-          Launcher.runWith(AS_IF_LARGE, "up", "--dir", dir, "--servers=4", "--port", ports.port());
+          Launcher.runWith(
+              AS_IF_LARGE,
+              "up",
+              "--dir",
+              dir,
+              "--servers=4",
+              "--routers=2",
+              "--port",
+              ports.port());
       assertThat(up.exit()).as(up.err()).isZero();
       try (var client = new ClusterClient(LocalCluster.open(dir, Lifetime.BRIEF).endpoint())) {
         for (int id = 0; id < LISTINGS; id++) {

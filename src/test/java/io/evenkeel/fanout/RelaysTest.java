@@ -118,29 +118,30 @@ class RelaysTest {
   }
 
   @Test
-void aLargeFrameIsCompressedAndASpareGetsKeptAndNewAnswersInTheirPlaces() {
-var rig = new FanOutRig(1, 12, RELAYED);
-IntStream.range(0, 12).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(25)));
-var answers = new ArrayList<>(IntStream.range(0, 140).mapToObj(rig::begin).toList());
-var packed = new byte[4096];
-assertThat(Jobs.compressed(packed).bytes()).hasSizeLessThan(100);
-assertThat(Jobs.compressed(packed).packed()).isEqualTo(packed);
+  void aLargeFrameIsCompressedAndASpareGetsKeptAndNewAnswersInTheirPlaces() {
+    var rig = new FanOutRig(1, 12, RELAYED);
+    IntStream.range(0, 12).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(25)));
+    var answers = new ArrayList<>(IntStream.range(0, 140).mapToObj(rig::begin).toList());
+    var packed = new byte[4096];
+    assertThat(Jobs.compressed(packed).bytes()).hasSizeLessThan(100);
+    assertThat(Jobs.compressed(packed).packed()).isEqualTo(packed);
 
-rig.world.runFor(Duration.ofMillis(3));
-rig.relayOf(0).pause();
-for (int more = 0; more < 100; more++) {
-answers.add(rig.begin(answers.size() % 140));
-rig.world.runFor(Duration.ofMillis(1));
-}
-rig.world.runFor(Duration.ofMillis(200));
+    rig.world.runFor(Duration.ofMillis(3));
+    rig.relayOf(0).pause();
+    for (int more = 0; more < 100; more++) {
+      answers.add(rig.begin(answers.size() % 140));
+      rig.world.runFor(Duration.ofMillis(1));
+    }
+    rig.world.runFor(Duration.ofMillis(200));
 
-for (int i = 0; i < answers.size(); i++) {
-assertThat(answers.get(i).resultNow().partial().hits()).isEqualTo(answers.get(139).resultNow().partial().hits().subList(0, i % 140));
-}
-}
+    for (int i = 0; i < answers.size(); i++) {
+      assertThat(answers.get(i).resultNow().partial().hits())
+          .isEqualTo(answers.get(139).resultNow().partial().hits().subList(0, i % 140));
+    }
+  }
 
-@Test
-void aKeptAnswerIsNotGivenOnceItsLeaseHasEnded() {
+  @Test
+  void aKeptAnswerIsNotGivenOnceItsLeaseHasEnded() {
     var rig = new FanOutRig(1, 12, RELAYED);
     IntStream.range(0, 12).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(5)));
     rig.world.after(Duration.ofMillis(3), rig.relayOf(0)::pause);
@@ -159,7 +160,7 @@ void aKeptAnswerIsNotGivenOnceItsLeaseHasEnded() {
     backlog.add(kind, relayed(List.of(job, other), 11, 12));
     backlog.add(kind, relayed(List.of(job), 21));
 
-    assertThat(backlog.take(10, 0).jobIds( () -> 99)).containsExactly(99, 12);
+    assertThat(backlog.take(10, 0).jobIds(() -> 99)).containsExactly(99, 12);
   }
 
   private static Backlog.Ticket relayed(List<PackedJob> jobs, long... ids) {

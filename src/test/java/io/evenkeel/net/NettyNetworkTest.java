@@ -112,8 +112,8 @@ class NettyNetworkTest {
   @Test
   void idleConnectionsCloseWithoutEitherEndReportingAFailure() throws Exception {
     var idle = Duration.ofMillis(300);
-    var asking = NettyNetwork.open("c", config(freeAddress(), "127.0.0.1"), idle);
-    var asked = NettyNetwork.open("c", config(freeAddress(), "127.0.0.1"), idle);
+    var asking = NettyNetwork.open("c", config(freeAddress(), "127.0.0.1"), idle, 1);
+    var asked = NettyNetwork.open("c", config(freeAddress(), "127.0.0.1"), idle, 1);
     List<Address> reported = new CopyOnWriteArrayList<>();
     asking.onUnreachable(Runnable::run, reported::add);
     asked.onUnreachable(Runnable::run, reported::add);

@@ -1,7 +1,5 @@
 package io.evenkeel.search;
 
-import java.util.Comparator;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
@@ -29,6 +27,8 @@ import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -140,13 +140,15 @@ final class LoadRig {
   }
 
   /** That router, which is the relay if there is one, gets no more searches. */
-SimNode takeBusiestRouterOutOfService() {
-int place = routerNodes.indexOf(Collections.max(routerNodes, Comparator.comparingLong(SimNode::messagesSent)));
-routers.remove(place);
-return routerNodes.remove(place);
-}
+  SimNode takeBusiestRouterOutOfService() {
+    int place =
+        routerNodes.indexOf(
+            Collections.max(routerNodes, Comparator.comparingLong(SimNode::messagesSent)));
+    routers.remove(place);
+    return routerNodes.remove(place);
+  }
 
-/** Sends searches at random moments. The last few may end only in the next spell. */
+  /** Sends searches at random moments. The last few may end only in the next spell. */
   Outcomes offer(double timesPeak, int seconds, @Nullable Duration timeout) {
     var outcomes = new Outcomes();
     long endNanos = world.nowNanos() + Duration.ofSeconds(seconds).toNanos();

@@ -52,18 +52,18 @@ class LoadTest {
   }
 
   @Test
-void fiftyRoutersSeeAnOverloadBeforeTheyHearOfEachOthers() {
-rig = new LoadRig(50);
-rig.offer(0.5, 2, null);
+  void fiftyRoutersSeeAnOverloadBeforeTheyHearOfEachOthers() {
+    rig = new LoadRig(50);
+    rig.offer(0.5, 2, null);
 
-Outcomes firstSecond = rig.offer(5, 1, null);
-rig.world.runFor(Duration.ofSeconds(2));
+    Outcomes firstSecond = rig.offer(5, 1, null);
+    rig.world.runFor(Duration.ofSeconds(2));
 
-assertThat(firstSecond.p99Millis()).as("%s", firstSecond).isLessThan(350);
-}
+    assertThat(firstSecond.p99Millis()).as("%s", firstSecond).isLessThan(350);
+  }
 
-@Test
-void theBacklogOfAPauseOfAllServersIsNotShed() {
+  @Test
+  void theBacklogOfAPauseOfAllServersIsNotShed() {
     rig.offer(0.7, 3, null);
     rig.servers.forEach(SimNode::pause);
     rig.world.after(Duration.ofMillis(400), () -> rig.servers.forEach(SimNode::resume));
@@ -87,25 +87,25 @@ void theBacklogOfAPauseOfAllServersIsNotShed() {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"killed", "frozen", "cut off"})
-void norDoesTheRelaysFailure(String failure) {
-rig = new LoadRig(8);
-rig.offer(0.7, 3, null);
-SimNode relay = rig.takeBusiestRouterOutOfService();
-switch (failure) {
-case "killed" -> relay.crash(false);
-case "frozen" -> relay.pause();
-default -> rig.world.isolate(relay.self());
-}
+  @ValueSource(strings = {"killed", "frozen", "cut off"})
+  void norDoesTheRelaysFailure(String failure) {
+    rig = new LoadRig(8);
+    rig.offer(0.7, 3, null);
+    SimNode relay = rig.takeBusiestRouterOutOfService();
+    switch (failure) {
+      case "killed" -> relay.crash(false);
+      case "frozen" -> relay.pause();
+      default -> rig.world.isolate(relay.self());
+    }
 
-Outcomes firstSecond = rig.offer(0.7, 1, null);
-assertAllQuick(rig.offer(0.7, 2, null));
-assertThat(firstSecond.answered()).as("%s", firstSecond).isEqualTo(firstSecond.offered);
-assertThat(firstSecond.p99Millis()).as("%s", firstSecond).isLessThan(200);
-}
+    Outcomes firstSecond = rig.offer(0.7, 1, null);
+    assertAllQuick(rig.offer(0.7, 2, null));
+    assertThat(firstSecond.answered()).as("%s", firstSecond).isEqualTo(firstSecond.offered);
+    assertThat(firstSecond.p99Millis()).as("%s", firstSecond).isLessThan(200);
+  }
 
-@Test
-void aZoneIsLostAndReturnsAtHalfThePeakAndEverySearchIsAnswered() {
+  @Test
+  void aZoneIsLostAndReturnsAtHalfThePeakAndEverySearchIsAnswered() {
     List<SimNode> zone = List.of(0, 3, 6, 9).stream().map(rig.servers::get).toList();
     rig.offer(0.5, 3, null);
 

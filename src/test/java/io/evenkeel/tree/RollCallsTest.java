@@ -131,22 +131,22 @@ class RollCallsTest {
   }
 
   @Test
-void aRootThatHearsOnlyTheRouterHidesNobody() {
-start(WIDE, 1);
-world.filter((from, to, _) -> to.equals(servers.getFirst().self()) && !from.equals(router(0)));
+  void aRootThatHearsOnlyTheRouterHidesNobody() {
+    start(WIDE, 1);
+    world.filter((from, to, _) -> to.equals(servers.getFirst().self()) && !from.equals(router(0)));
 
-assertThat(take().absent(WIDE)).isEmpty();
-}
+    assertThat(take().absent(WIDE)).isEmpty();
+  }
 
-@Test
-void norDoAFrozenRootAndItsFrozenSuccessor() {
-start(WIDE, 1);
-servers.subList(0, 2).forEach(SimNode::pause);
+  @Test
+  void norDoAFrozenRootAndItsFrozenSuccessor() {
+    start(WIDE, 1);
+    servers.subList(0, 2).forEach(SimNode::pause);
 
-assertThat(take().absent(WIDE)).extracting(ServerInfo::id).containsExactly(0, 1);
-}
+    assertThat(take().absent(WIDE)).extracting(ServerInfo::id).containsExactly(0, 1);
+  }
 
-private RollCall take() {
+  private RollCall take() {
     var roll = routers.getFirst().take();
     assertThat(world.runUntil(roll::isDone, Duration.ofSeconds(10))).isTrue();
     return roll.join();

@@ -60,16 +60,18 @@ final class Port extends Receivers {
   private final Switch network;
   private final Address address;
   private final Scheduler scheduler;
-  private final Pool thread;
+  private final List<Pool> threads = new ArrayList<>();
   private final Pool liveness;
   private final Map<Lane, List<Sized>> unsent = new HashMap<>();
 
-  Port(Switch network, Address address, Node node) {
+  Port(Switch network, Address address, Node node, int threadCount) {
     this.network = network;
     this.address = address;
     this.node = node;
     scheduler = node.machine.scheduler;
-    thread = node.pool("network", 1);
+    while (threads.size() < threadCount) {
+      threads.add(node.pool(threads.isEmpty() ? "network" : "network-" + threads.size(), 1));
+    }
     liveness = node.pool("liveness", 1);
     network.ports.put(address, this);
   }
@@ -82,7 +84,7 @@ final class Port extends Receivers {
   @Override
   public void send(Address to, Message message) {
     if (to.equals(address)) {
-      thread.execute(() -> deliver(address, message));
+      threads.getFirst().execute(() -> deliver(address, message));
     } else {
       Sized sized = network.encode(message);
       count(sized);
@@ -95,12 +97,15 @@ final class Port extends Receivers {
     List<Sized> packet = unsent.computeIfAbsent(lane, _ -> new ArrayList<>(2));
     packet.add(message);
     if (packet.size() == 1) {
-      threadOf(message).execute(() -> write(network.ports.get(lane.peer()), unsent.remove(lane)));
+      threadOf(lane.peer(), message)
+          .execute(() -> write(network.ports.get(lane.peer()), unsent.remove(lane)));
     }
   }
 
-  private Pool threadOf(Sized sized) {
-    return Lane.Kind.of(sized.message) == Lane.Kind.LIVENESS ? liveness : thread;
+  private Pool threadOf(Address peer, Sized sized) {
+    return Lane.Kind.of(sized.message) == Lane.Kind.LIVENESS
+        ? liveness
+        : threads.get(Math.floorMod(peer.hashCode(), threads.size()));
   }
 
   private void write(Port peer, List<Sized> packet) {
@@ -137,7 +142,7 @@ final class Port extends Receivers {
 
   private void read(Address from, List<Sized> packet) {
     for (Sized each : packet) {
-      threadOf(each)
+      threadOf(from, each)
           .execute(
               () -> {
                 scheduler.charge(Cost.PACKET, 1.0 / packet.size());

@@ -142,7 +142,8 @@ final class ScaleCluster {
 
   private Booted boot(Address address, Machine machine, int cores, String mainLoop) {
     var node = new Node(machine, cores, random.split());
-    ports.add(new Port(network, address, node));
+    int threads = mainLoop.equals("router") ? RouterWiring.networkThreads(config, cores) : 1;
+    ports.add(new Port(network, address, node, threads));
     var detours = new DetourNetwork(ports.getLast());
     Loop loop = node.loop(mainLoop);
     return new Booted(node, loop, detours, new Calls(detours, loop));
