@@ -2,22 +2,28 @@ package io.evenkeel.fanout;
 
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.wire.ByteReader;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Decodes a frame's plans several at a time. A search pushes the decoder out of the processor's
  * caches, so decoding one plan between two searches is several times slower than in a loop.
  */
 final class PlanReader {
-  /** Few enough that the last plan is still in the cache when its turn comes. */
-  private static final int AT_A_TIME = 32;
+  /** Few enough that what was fetched for the last is still in the cache when its turn comes. */
+  private static final int AT_A_TIME = 8;
 
   private final byte[] frame;
   private final ByteReader jobs;
   private final Plan[] decoded = new Plan[AT_A_TIME];
+  private final Consumer<List<Plan>> coming;
   private int count;
   private int taken;
 
-  PlanReader(byte[] packedJobs) {
+  /** {@code coming} hears of each few plans before the first of them is given out. */
+  PlanReader(byte[] packedJobs, Consumer<List<Plan>> coming) {
+    this.coming = coming;
     frame = packedJobs;
     jobs = new ByteReader(packedJobs);
   }
@@ -32,6 +38,7 @@ final class PlanReader {
       for (count = 0; count < AT_A_TIME && jobs.remaining() > 0; count++) {
         decoded[count] = PackedJob.readPlan(frame, jobs);
       }
+      coming.accept(Arrays.asList(Arrays.copyOf(decoded, count)));
     }
     return decoded[taken++];
   }

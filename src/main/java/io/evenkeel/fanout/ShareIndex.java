@@ -13,6 +13,9 @@ public interface ShareIndex {
     /** The groups that were asked for and are left out. */
     List<Integer> refused();
 
+    /** Hears which plans come next, which may make them quicker. */
+    default void expect(List<Plan> plans) {}
+
     /** Writes the answer over all the shares together. What it wrote is dropped if it throws. */
     void search(Plan plan, AnswerWriter answer);
 

@@ -258,7 +258,7 @@ public final class ShareServer {
     long startCpuNanos = Platform.threadCpuNanos();
     int owners = owners(shares);
     int searches = 0;
-    for (var plans = new PlanReader(packedJobs); plans.hasNext(); searches++) {
+    for (var plans = new PlanReader(packedJobs, snapshot::expect); plans.hasNext(); searches++) {
       if (visit.deadline.leftNanos(nowNanos()) <= 0) {
         desk.count(SearchWork.DROPPED_FRAME);
         return null;

@@ -9,6 +9,7 @@ import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Glossary;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -96,6 +97,7 @@ final class Rehearsal {
     var plans = shown.isEmpty() ? null : new MadeUpPlans(shown.getFirst().segment(), random);
     for (int i = 0; i < PLANS_IN_FRAME && plans != null; i++) {
       Plan plan = PlanCodec.decode(PlanCodec.encode(plans.next()));
+      Kernel.expect(shown, Arrays.asList(plan));
       out.begin(plan);
       Kernel.search(shown, plan, out);
       out.end();

@@ -45,11 +45,20 @@ public final class View implements AutoCloseable {
    *     is damaged
    */
   public void search(Plan plan, AnswerWriter answer) {
+    read(() -> Kernel.search(scope.segments(), plan, answer));
+  }
+
+  /** As {@link Kernel#expect}. It fails as a search does. */
+  public void expect(List<Plan> plans) {
+    read(() -> Kernel.expect(scope.segments(), plans));
+  }
+
+  private void read(Runnable reading) {
     if (closed) {
       throw new IllegalStateException("the view is closed");
     }
     try {
-      Kernel.search(scope.segments(), plan, answer);
+      reading.run();
     } catch (InternalError | IndexOutOfBoundsException e) {
       // The first is how Java reports a mapped page that the disk cannot give.
       onSuspectedDamage.run();

@@ -20,6 +20,11 @@ final class ServedShares implements ShareIndex {
     }
 
     @Override
+    public void expect(List<Plan> plans) {
+      view.expect(plans);
+    }
+
+    @Override
     public void search(Plan plan, AnswerWriter answer) {
       view.search(plan, answer);
     }

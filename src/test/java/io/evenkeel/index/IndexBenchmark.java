@@ -57,6 +57,7 @@ import picocli.CommandLine.Option;
 public final class IndexBenchmark implements Callable<Integer> {
   private static final int SERVERS = 12;
   private static final int FRAME = 100;
+  private static final int AT_A_TIME = 8;
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -273,13 +274,9 @@ public final class IndexBenchmark implements Callable<Integer> {
     long bytes = 0;
     for (int from = 0; from < took.length; from += FRAME) {
       var out = new AnswerWriter(glossary);
-      for (int i = from; i < Math.min(took.length, from + FRAME); i++) {
-        long started = System.nanoTime();
-        Plan plan = PlanCodec.decode(asked.get(i).plan);
-        out.begin(plan);
-        Kernel.search(shown, plan, out);
-        out.end();
-        took[i] = System.nanoTime() - started;
+      int end = Math.min(took.length, from + FRAME);
+      for (int first = from; first < end; first += AT_A_TIME) {
+        search(shown, asked.subList(first, Math.min(end, first + AT_A_TIME)), out, took, first);
       }
       bytes += out.finish().bytes().length;
     }
@@ -296,6 +293,28 @@ public final class IndexBenchmark implements Callable<Integer> {
       if (lucene != null && i % checkEvery == 0) {
         check(shown, PlanCodec.decode(asked.get(i).plan), asked.get(i).shape);
       }
+    }
+  }
+
+  /**
+   * As a server does, it decodes a few plans and fetches their terms together. They share that
+   * time.
+   */
+  private static void search(
+      List<ShownSegment> shown, List<Asked> few, AnswerWriter out, long[] took, int first) {
+    long started = System.nanoTime();
+    var plans = new Plan[few.size()];
+    Arrays.setAll(plans, i -> PlanCodec.decode(few.get(i).plan));
+    Kernel.expect(shown, Arrays.asList(plans));
+    long now = System.nanoTime();
+    long share = (now - started) / plans.length;
+    for (int i = 0; i < plans.length; i++) {
+      started = now;
+      out.begin(plans[i]);
+      Kernel.search(shown, plans[i], out);
+      out.end();
+      now = System.nanoTime();
+      took[first + i] = now - started + share;
     }
   }
 

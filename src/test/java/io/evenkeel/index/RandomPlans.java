@@ -100,6 +100,38 @@ final class RandomPlans {
     };
   }
 
+  /** Some words over two fields, perhaps with a filter, an optional clause and functions. */
+  Node resultsPage() {
+    List<String> words = some(1 + random.nextInt(4), this::commonWord).stream().distinct().toList();
+    boolean all = words.size() < 4 && oneIn(2);
+    List<Node> fields = List.of(words("title", words, all, 3), words("body", words, all, 1));
+    Node text =
+        switch (random.nextInt(8)) {
+          case 0 -> words("tags", List.of("k0", "k1", "k5"), false, 1);
+          case 1 -> new Node.Bool(List.of(), fields, List.of(), List.of(), 1);
+          case 2, 3, 4 -> oneOf(fields);
+          default -> new Node.DisMax(fields, oneIn(4) ? 0.3f : 0);
+        };
+    List<Node> optional = some(oneIn(4) ? 1 : 0, () -> oneIn(2) ? phrase() : term());
+    List<Node> filters = some(oneIn(3) ? 1 : 0, this::filter);
+    Node query =
+        oneIn(12)
+            ? new Node.Bool(List.of(), List.of(text), List.of(filter()), List.of(), 0)
+            : new Node.Bool(List.of(text), optional, filters, List.of(), 0);
+    return oneIn(2) ? query : new Node.FunctionScore(query, rescoring());
+  }
+
+  private Node words(String field, List<String> words, boolean all, float boost) {
+    float length = averageLength();
+    List<Node> terms =
+        words.stream()
+            .<Node>map(
+                word -> new Node.Term(field, word, boost * weight() / (oneIn(6) ? 100 : 1), length))
+            .toList();
+    return new Node.Bool(
+        all ? terms : List.of(), all ? List.of() : terms, List.of(), List.of(), all ? 0 : 1);
+  }
+
   Node rescored(int depth) {
     return new Node.FunctionScore(node(depth), rescoring());
   }
@@ -117,7 +149,11 @@ final class RandomPlans {
                 Rescoring.Modifier.SQUARE,
                 random.nextInt(9000)),
             new Rescoring.Formula.NumberDecay(oneOf(Sample.NUMBERS), false, 700, curve),
-            new Rescoring.Formula.DistanceDecay(oneOf(Sample.POINTS), at[0], at[1], curve));
+            new Rescoring.Formula.DistanceDecay(
+                oneOf(Sample.POINTS),
+                at[0],
+                at[1],
+                new Rescoring.Curve(curve.shape(), 10, at[0] < 41 ? 30_000 : 900, 0.5)));
     return new Rescoring(
         some(
             1 + random.nextInt(2),

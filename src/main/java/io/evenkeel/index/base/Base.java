@@ -2,6 +2,7 @@ package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.NumberField;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Selection;
@@ -130,7 +131,7 @@ public final class Base extends Segment {
 
   @Override
   public long tieBreak(int slot) {
-    return row(slot, 0);
+    return Memory.i64(row(slot) + Rows.TIE_BREAK);
   }
 
   @Override
@@ -140,17 +141,17 @@ public final class Base extends Segment {
 
   @Override
   public long seqNo(int slot) {
-    return row(slot, 1);
+    return Memory.i64(row(slot) + Rows.SEQ_NO);
   }
 
   @Override
   public long primaryTerm(int slot) {
-    return row(slot, 2);
+    return Memory.i64(row(slot) + Rows.PRIMARY_TERM);
   }
 
   @Override
   public long stamp(int slot) {
-    return Memory.i64(rows + (long) Contents.ROW_BYTES * size + (long) Long.BYTES * slot);
+    return Memory.i64(row(size) + (long) Long.BYTES * slot);
   }
 
   @Override
@@ -160,22 +161,23 @@ public final class Base extends Segment {
 
   @Override
   public int role(int slot) {
-    return (int) row(slot, 3);
+    return Rows.role(row(slot));
   }
 
   @Override
   public BytesRef id(int slot, BytesRefBuilder buffer) {
-    return Entry.term(idEntries + (row(slot, 3) >>> 32), buffer);
+    return Rows.id(row(slot), idEntries, buffer);
   }
 
   @Override
-  public int touchId(int slot) {
-    long entry = idEntries + (row(slot, 3) >>> 32);
-    return Memory.u8(entry + Entry.TERM_LENGTH) + Memory.u8(entry + 48);
+  public void expectHits(int[] slots, int count, Prefetch prefetch) {
+    for (int i = 0; i < count; i++) {
+      prefetch.add(row(slots[i]));
+    }
   }
 
-  private long row(int slot, int column) {
-    return Memory.i64(rows + (long) Contents.ROW_BYTES * slot + 8L * column);
+  private long row(int slot) {
+    return rows + (long) Rows.BYTES * slot;
   }
 
   /** A server is asked for the same few sets of shares over and over. */

@@ -12,9 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The table at the end of a base's file. Every {@code long} in it is where a section starts, or 0
  * if there is no such section.
  *
- * @param rows for each slot, four longs: its tie-break, its sequence number, its primary term, and
- *     the place of its id's entry above its role. The stamps, which no search reads, follow the
- *     rows
+ * @param rows see {@link Rows}
  */
 record Contents(
     int size,
@@ -24,7 +22,6 @@ record Contents(
     List<Numbers> numbers,
     List<Nested> nested) {
   static final Codec<Contents> CODEC = Codec.of(Contents.class);
-  static final int ROW_BYTES = 4 * Long.BYTES;
 
   /**
    * A text or keyword field.

@@ -1,8 +1,10 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.Bm25;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
@@ -35,6 +37,9 @@ final class Entry {
 
   /** A key in more than one slot of this many has a bitmap. */
   private static final int BITMAP_FROM = 32;
+
+  /** Postings that take no more are fetched whole, before it is known which runs are wanted. */
+  private static final int SHORT_BYTES = 768;
 
   private Entry() {}
 
@@ -69,6 +74,9 @@ final class Entry {
     if (Memory.u16(entry + TERM_LENGTH) != term.length) {
       return false;
     }
+    if (term.length > 0 && term.offset + term.length >= Long.BYTES) {
+      return spellsByLongs(entry + TERM, term);
+    }
     int differs = 0;
     for (int i = 0; i < term.length; i++) {
       differs |= Memory.u8(entry + TERM + i) ^ (term.bytes[term.offset + i] & 0xFF);
@@ -76,9 +84,41 @@ final class Entry {
     return differs == 0;
   }
 
+  /** The last long ends with the term, and so may begin before it. */
+  private static boolean spellsByLongs(long spelling, BytesRef term) {
+    int last = term.length - Long.BYTES;
+    int before = Byte.SIZE * Math.max(0, -last);
+    long differs = difference(spelling, term, last);
+    differs = Memory.LITTLE_ENDIAN ? differs >>> before : differs << before;
+    for (int at = 0; at < last; at += Long.BYTES) {
+      differs |= difference(spelling, term, at);
+    }
+    return differs == 0;
+  }
+
+  private static long difference(long spelling, BytesRef term, int at) {
+    return Memory.i64(spelling + at)
+        ^ (long) BitUtil.VH_NATIVE_LONG.get(term.bytes, term.offset + at);
+  }
+
   static BasePostings postings(BaseTerms field, long entry, Postings.Buffer buffer) {
     return Memory.u8(entry + STARTS) == 0
         ? new BitmapPostings(field, entry, buffer)
         : new ListPostings(field, entry, buffer);
+  }
+
+  /**
+   * Says what matching will read of an entry in a segment of that many slots, if that is little.
+   */
+  static void expectIfShort(long entry, int slots, Prefetch prefetch) {
+    long body = body(entry);
+    int starts = Memory.u8(entry + STARTS);
+    long end =
+        starts == 0
+            ? aligned(body) + 8L * words(slots)
+            : body + 2L * starts + (long) POSTING_BYTES * Memory.i32(entry + COUNT);
+    if (end - body <= SHORT_BYTES) {
+      prefetch.addRange(entry + 128, end);
+    }
   }
 }

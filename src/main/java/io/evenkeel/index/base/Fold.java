@@ -5,7 +5,6 @@ import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.schema.LuceneLayout;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -71,20 +70,7 @@ public record Fold(Base base, Seating seating) {
       idPlaces = name.equals(LuceneLayout.ID) ? writer.placesOfSoleKeywords() : idPlaces;
     }
     Map<Role, Integer> roles = new LinkedHashMap<>();
-    long[] rows = new long[6 * seating.size()];
-    for (int slot = 0; slot < seating.size(); slot++) {
-      Segment from = seating.segment(slot);
-      int at = seating.sourceSlot(slot);
-      int role = roles.computeIfAbsent(from.roles().get(from.role(at)), _ -> roles.size());
-      rows[4 * slot] = from.tieBreak(at);
-      rows[4 * slot + 1] = from.seqNo(at);
-      rows[4 * slot + 2] = from.primaryTerm(at);
-      rows[4 * slot + 3] = (long) idPlaces[slot] << 32 | role;
-      rows[4 * seating.size() + slot] = from.stamp(at);
-      rows[5 * seating.size() + slot] = from.digest(at);
-      cancellation.check();
-    }
-    long rowsAt = out.section(MemorySegment.ofArray(rows));
+    long rowsAt = Rows.write(seating, idPlaces, roles, out, cancellation);
     List<Contents.Nested> nested =
         ChildrenWriter.write(
             seating, names(seating, segment -> segment.children().keySet()), out, cancellation);

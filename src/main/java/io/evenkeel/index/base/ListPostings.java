@@ -62,7 +62,13 @@ final class ListPostings extends BasePostings {
     }
     for (long left = in.runs & runs; left != 0; left &= left - 1) {
       int run = Slots.lowest(left);
-      spread(run, bitmap, run << 6);
+      int first = Memory.u16(startOf(run));
+      int length = endOf(run) - first;
+      if (in.hasFewer(run, length / POSTINGS_WORTH_SEARCHING)) {
+        probe(in, run, first, length, bitmap);
+      } else {
+        spread(first, length, bitmap, run << 6);
+      }
     }
   }
 
@@ -81,16 +87,26 @@ final class ListPostings extends BasePostings {
   @Override
   void spread(int run, long[] words) {
     Arrays.fill(words, 0);
-    spread(run, words, 0);
+    int first = Memory.u16(startOf(run));
+    spread(first, endOf(run) - first, words, 0);
   }
 
-  private void spread(int run, long[] words, int first) {
-    long start = startOf(run);
-    for (long at = posting(Memory.u16(start)), end = posting(endOf(run));
+  private void spread(int first, int length, long[] words, int firstWord) {
+    // With != the compiler leaves so short a loop as it is, and does not split it in three.
+    for (long at = posting(first), end = posting(first + Math.max(0, length));
         at != end;
         at += Entry.POSTING_BYTES) {
       int slot = Memory.u16(at);
-      words[first + Slots.wordOf(slot)] |= 1L << slot;
+      words[firstWord + Slots.wordOf(slot)] |= 1L << slot;
+    }
+  }
+
+  /** Spreads only the posting that is nearest to each of a set's slots in a run. */
+  private void probe(Slots in, int run, int first, int length, long[] bitmap) {
+    int[] slots = buffer.slots;
+    for (int i = 0, count = in.list(run, slots, 0); i < count; i++) {
+      int nearest = slotInRun(indexOf(slots[i] & (Slots.RUN - 1), first, length));
+      bitmap[(run << 6) + Slots.wordOf(nearest)] |= 1L << nearest;
     }
   }
 

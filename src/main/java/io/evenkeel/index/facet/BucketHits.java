@@ -9,6 +9,7 @@ import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.TermPacking;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Glossary;
@@ -66,7 +67,7 @@ final class BucketHits {
       Compiler compiler,
       Scratch scratch) {
     // The bucket's listings all match, so the query is asked again only for their scores.
-    Node scoring = plan.scored() ? plan.query() : Node.ALL;
+    Node scoring = plan.scored() ? TermPacking.packed(plan.query()) : Node.ALL;
     Node narrowing = plan.postFilter();
     Node node =
         narrowing == null

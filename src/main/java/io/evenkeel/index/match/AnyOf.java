@@ -52,6 +52,10 @@ final class AnyOf extends Clause {
       matchRemembered(in, out);
       return;
     }
+    if (minimum == 1) {
+      matchAny(in, out);
+      return;
+    }
     int mark = scratch.sets.mark();
     // Entry n has the slots that more than n choices matched.
     Slots[] tallies = take(minimum);
@@ -70,6 +74,19 @@ final class AnyOf extends Clause {
       }
     }
     out.set(minimum == 0 ? in : tallies[minimum - 1]);
+    scratch.sets.release(mark);
+  }
+
+  private void matchAny(Slots in, Slots out) {
+    int mark = scratch.sets.mark();
+    Slots union = scratch.sets.take();
+    Slots found = scratch.sets.take();
+    choices[0].matcher.match(in, choices.length == 1 ? out : union);
+    for (int i = 1; i < choices.length; i++) {
+      choices[i].matcher.match(in, found);
+      scratch.budget.spend(1 + Long.bitCount(in.runs));
+      (i == choices.length - 1 ? out : union).setOr(union, found);
+    }
     scratch.sets.release(mark);
   }
 

@@ -38,7 +38,7 @@ final class FuzzyTerms implements TermLetters.Visitor {
     }
     var near = new FuzzyTerms(node, text, scratch);
     var numbers = new IntArrayList();
-    field.letters().find(field, text, node.maxEdits(), near, numbers::add);
+    field.letters().find(field, text, node.maxEdits(), near, numbers::add, scratch.presences);
     scratch.budget.spend(field.size() / 256);
     if (numbers.isEmpty()) {
       return Clause.NONE;

@@ -99,7 +99,7 @@ final class TermScores extends Scoring {
 
   @Override
   public void score(int[] slots, int count, float[] out) {
-    if (terms.length > 1 && count <= Postings.MOST_EXPECTED) {
+    if (count <= Postings.MOST_EXPECTED) {
       fetch(slots, count);
     }
     double[] sums = scratch.termSums;

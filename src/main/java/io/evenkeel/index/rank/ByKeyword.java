@@ -106,4 +106,18 @@ final class ByKeyword extends Measure {
     int rank = Math.clamp(key.descending() ? start - step : start + step, 0, field.size() - 1);
     return SortValue.of(field.term(rank, bytes).utf8ToString());
   }
+
+  @Override
+  boolean places(int[] slots, int count, long[] out) {
+    if (field == null || !field.isColumn() || !field.isNumberedInOrder()) {
+      return false;
+    }
+    int[] column = field.keywords(slots, 0, count, scratch.tokens).ints;
+    int missing = key.missing().number() > 0 ? Integer.MAX_VALUE : 0;
+    int flip = key.descending() ? -1 : 0;
+    for (int i = 0; i < count; i++) {
+      out[i] = (column[i] == 0 ? missing : column[i]) ^ flip;
+    }
+    return true;
+  }
 }

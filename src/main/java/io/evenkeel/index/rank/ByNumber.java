@@ -100,4 +100,16 @@ final class ByNumber extends Measure {
     }
     return null;
   }
+
+  @Override
+  boolean places(int[] slots, int count, long[] out) {
+    if (bins == null) {
+      return false;
+    }
+    bins.values(slots, count, key.missing(), out);
+    for (int i = 0; i < count && key.descending(); i++) {
+      out[i] = ~out[i];
+    }
+    return true;
+  }
 }

@@ -61,4 +61,12 @@ abstract class Measure {
   @Nullable SortValue guess(float part, @Nullable SortValue after) {
     return null;
   }
+
+  /**
+   * If it can do so quickly, writes for each slot a number that is less if the slot sorts earlier
+   * in this segment, and equal if it ties, and says so.
+   */
+  boolean places(int[] slots, int count, long[] out) {
+    return false;
+  }
 }

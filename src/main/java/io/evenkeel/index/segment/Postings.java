@@ -20,6 +20,7 @@ public abstract class Postings {
   /** Working memory, which all the postings of one thread share. */
   public static final class Buffer {
     public final long[] words = new long[Slots.WORDS];
+    public final int[] slots = new int[Slots.RUN + Slots.LIST_SPARE];
     public final char[] bySlot = new char[Slots.RUN];
     public final TokenBuffer tokens = new TokenBuffer();
 
@@ -70,10 +71,7 @@ public abstract class Postings {
   /** No listing's saturation is higher, at the field's own average length. */
   public abstract float peak();
 
-  /**
-   * Adds its slots to a bitmap, at least in the words that a set uses. What it does to other words
-   * is not defined.
-   */
+  /** Adds to a bitmap those of a set's slots that it has. Slots outside the set may get rubbish. */
   public void addTo(long[] bitmap, Slots in) {
     long[] words = new long[Slots.WORDS];
     for (long left = in.runs & runs(); left != 0; left &= left - 1) {

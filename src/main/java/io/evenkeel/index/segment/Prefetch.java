@@ -51,6 +51,13 @@ public final class Prefetch {
     count = 0;
   }
 
+  /** Runs it if much more would overfill it. */
+  public void runIfLong() {
+    if (count > MOST / 2) {
+      run();
+    }
+  }
+
   public void run() {
     int read = 0;
     for (int i = 0, end = Math.min(count, MOST); i < end; i++) {

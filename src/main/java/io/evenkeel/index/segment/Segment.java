@@ -42,10 +42,8 @@ public abstract class Segment {
   /** Returns the listing's id, which is valid until the buffer is used again. */
   public abstract BytesRef id(int slot, BytesRefBuilder buffer);
 
-  /** Brings a listing's id into the cache. Its result means nothing. */
-  public int touchId(int slot) {
-    return 0;
-  }
+  /** Says what it reads to show those slots as hits. */
+  public void expectHits(int[] slots, int count, Prefetch prefetch) {}
 
   public abstract long seqNo(int slot);
 

@@ -10,7 +10,9 @@ import static jdk.incubator.vector.VectorOperators.XOR;
 
 import java.lang.foreign.MemorySegment;
 import java.util.stream.IntStream;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -28,7 +30,36 @@ final class SlotVectors {
   /** Where a vector holds only two longs, Java imitates masks and bit counts, very slowly. */
   private static final boolean WIDE = LANES > 2;
 
+  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+  private static final int[] INDEXES = IntStream.range(0, Long.SIZE).toArray();
+
+  /** Only the widest vectors are compressed by one instruction. */
+  static final boolean COMPRESSES = INTS.length() == 16;
+
   private SlotVectors() {}
+
+  /** As {@link Slots#list}, for the words from {@code first} that have a bit in {@code wanted}. */
+  static int list(long[] words, int first, long wanted, int[] out, int from) {
+    var indexes = IntVector.fromArray(INTS, INDEXES, 0);
+    int end = from;
+    for (long rest = wanted; rest != 0; rest &= rest - 1) {
+      int word = first + Slots.lowest(rest);
+      long slots = words[word];
+      var low = indexes.add(word << 6);
+      low.compress(VectorMask.fromLong(INTS, slots)).intoArray(out, end);
+      low.add(16)
+          .compress(VectorMask.fromLong(INTS, slots >>> 16))
+          .intoArray(out, end + Long.bitCount(slots << 48));
+      low.add(32)
+          .compress(VectorMask.fromLong(INTS, slots >>> 32))
+          .intoArray(out, end + Long.bitCount(slots << 32));
+      low.add(48)
+          .compress(VectorMask.fromLong(INTS, slots >>> 48))
+          .intoArray(out, end + Long.bitCount(slots << 16));
+      end += Long.bitCount(slots);
+    }
+    return end;
+  }
 
   /** The summary of the 64 words from {@code at}. */
   static long summary(long[] words, int at) {

@@ -18,7 +18,7 @@ public final class Slots {
   public static final int RUN = 1 << RUN_SHIFT;
 
   /** How many entries past its result {@link #list} may overwrite. */
-  public static final int LIST_SPARE = 4;
+  public static final int LIST_SPARE = 16;
 
   public final long[] words;
   public final long[] summaries;
@@ -126,6 +126,11 @@ public final class Slots {
     return runs == 0 ? 0 : SlotVectors.count(words, runs);
   }
 
+  /** Whether a run that is in use has fewer slots than that. */
+  public boolean hasFewer(int run, int limit) {
+    return Long.bitCount(summaries[run]) < limit && SlotVectors.count(words, 1L << run) < limit;
+  }
+
   public void set(Slots other) {
     copyRuns(other, other.runs);
     runs = other.runs;
@@ -215,6 +220,9 @@ public final class Slots {
 
   /** The same for only the words that have a bit in {@code wanted}. */
   public int list(int run, long wanted, int[] out, int from) {
+    if (SlotVectors.COMPRESSES) {
+      return SlotVectors.list(words, run << 6, summaries[run] & wanted, out, from);
+    }
     int end = from;
     for (long rest = summaries[run] & wanted; rest != 0; rest &= rest - 1) {
       int word = (run << 6) + lowest(rest);

@@ -7,14 +7,15 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /**
- * Four bytes for each term of a field, which rule most terms out of a fuzzy search unread. They are
- * worked out at the field's first such search, and all views of a delta share them. Thread-safe.
+ * Eight bytes for each term of a field, which rule most terms out of a fuzzy search unread. They
+ * are worked out at the field's first such search, and all views of a delta share them.
+ * Thread-safe.
  */
 public final class TermLetters {
   /** A larger vocabulary would take too much of the heap. */
   public static final int MOST_TERMS = 1 << 21;
 
-  private static final int AT_ONCE = 4096;
+  private static final int AT_ONCE = Batch.CAPACITY / 2 & -Long.SIZE;
 
   /** Hears of a term that may be near. */
   public interface Visitor {
@@ -22,10 +23,22 @@ public final class TermLetters {
     boolean wants(int[] codePoints, int length);
   }
 
+  /** A term's <em>head</em> has a class for each of its first code points. */
+  private static final int HEAD_LENGTH = 6;
+
+  private static final int CLASS_BITS = 5;
+
+  /** The class of what lies past a term's end. */
+  private static final int END = (1 << CLASS_BITS) - 1;
+
+  /** For each term, its {@linkplain LetterVectors letters} and its head. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Table(int[] letters, int[] heads) {}
+
   private final boolean byRank;
 
   // Guarded by this. An entry never changes once it is known.
-  private int[] letters = {};
+  private Table table = new Table(new int[0], new int[0]);
   private int known;
 
   /** Terms go by number, or in byte order if the field never grows, which is quicker to read. */
@@ -33,16 +46,23 @@ public final class TermLetters {
     this.byRank = byRank;
   }
 
-  /** Shows the visitor at least the terms within so many edits, and passes on those it wants. */
-  public void find(TermField field, int[] sought, int edits, Visitor visitor, IntConsumer numbers) {
-    int[] all = of(field);
+  /**
+   * Shows the visitor at least the terms within so many edits, and passes on those it wants. {@code
+   * near} is working memory for a {@link Batch}.
+   */
+  public void find(
+      TermField field, int[] sought, int edits, Visitor visitor, IntConsumer numbers, int[] near) {
+    Table all = of(field);
+    int[] strangers = strangers(sought, edits);
     int own = LetterVectors.letters(sought, sought.length);
-    int[] near = new int[Math.min(AT_ONCE, field.size())];
+
     var bytes = new BytesRefBuilder();
     var codePoints = new IntsRefBuilder();
     for (int from = 0; from < field.size(); from += AT_ONCE) {
       int count =
-          LetterVectors.near(all, from, Math.min(field.size(), from + AT_ONCE), own, edits, near);
+          LetterVectors.near(
+              all.letters, from, Math.min(field.size(), from + AT_ONCE), own, edits, near);
+      count = keepByHeads(all.heads, strangers, edits, near, count);
       for (int i = 0; i < count; i++) {
         codePoints.copyUTF8Bytes(term(field, near[i], bytes));
         if (visitor.wants(codePoints.ints(), codePoints.length())) {
@@ -56,16 +76,58 @@ public final class TermLetters {
     return byRank ? field.termAt(index, buffer) : field.term(index, buffer);
   }
 
-  private synchronized int[] of(TermField field) {
+  /** For each place in a head, the classes that the sought text has nowhere near it. */
+  private static int[] strangers(int[] sought, int edits) {
+    int[] strangers = new int[HEAD_LENGTH];
+    for (int place = 0; place < HEAD_LENGTH; place++) {
+      strangers[place] = ~(1 << END);
+      for (int i = Math.max(0, place - edits); i <= place + edits && i < sought.length; i++) {
+        strangers[place] &= ~(1 << (sought[i] % END));
+      }
+    }
+    return strangers;
+  }
+
+  /** Each stranger in a head takes an edit. */
+  private static int keepByHeads(
+      int[] heads, int[] strangers, int edits, int[] indexes, int count) {
+    for (int i = 0; i < count; i++) {
+      indexes[count + i] = heads[indexes[i]];
+    }
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int found = 0;
+      for (int place = 0; place < HEAD_LENGTH; place++) {
+        found += (strangers[place] >>> (indexes[count + i] >>> (CLASS_BITS * place))) & 1;
+      }
+      indexes[kept] = indexes[i];
+      kept += (found - edits - 1) >>> 31;
+    }
+    return kept;
+  }
+
+  private static int head(int[] codePoints, int length) {
+    int head = 0;
+    for (int place = 0; place < HEAD_LENGTH; place++) {
+      head |= (place < length ? codePoints[place] % END : END) << (CLASS_BITS * place);
+    }
+    return head;
+  }
+
+  private synchronized Table of(TermField field) {
     if (known < field.size()) {
-      letters = ArrayUtil.grow(letters, field.size());
+      table =
+          new Table(
+              ArrayUtil.grow(table.letters, field.size()),
+              ArrayUtil.grow(table.heads, field.size()));
       var bytes = new BytesRefBuilder();
       var codePoints = new IntsRefBuilder();
       for (; known < field.size(); known++) {
         codePoints.copyUTF8Bytes(term(field, known, bytes));
-        letters[known] = LetterVectors.letters(codePoints.ints(), codePoints.length());
+        table.letters[known] = LetterVectors.letters(codePoints.ints(), codePoints.length());
+        table.heads[known] = head(codePoints.ints(), codePoints.length());
       }
     }
-    return letters;
+    return table;
   }
 }

@@ -1,0 +1,77 @@
+package io.evenkeel.query.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.wire.MalformedException;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PlanCodecTest {
+  private static final Node NURSE = new Node.Term("title", "nurse", 2, 4);
+  private static final Node NIGHT = new Node.Term("title", "nüchtern", 3, 4);
+  private static final Node QUERY =
+      new Node.Bool(
+          List.of(new Node.DisMax(List.of(all(NURSE, NIGHT), new Node.Prefix("body", "nu")), 0.3f)),
+          List.of(
+              new Node.Phrase(
+                  "body",
+                  List.of(new Node.Phrase.Word("a", 0), new Node.Phrase.Word("b", 2)),
+                  1,
+                  5,
+                  300)),
+          List.of(new Node.Distance("place", 1, -2, 3), new Node.NumberRange("pay", -4, 5)),
+          List.of(new Node.TermSet("kind", List.of("", "x"))),
+          0);
+
+  @Test
+  void aServerReadsThePlanWithItsTermsPacked() {
+    assertThat(PlanCodec.decode(PlanCodec.encode(plan(QUERY, NURSE, "kind"))))
+        .isEqualTo(plan(TermPacking.packed(QUERY), TermPacking.packed(NURSE), "kind"));
+  }
+
+  @Test
+  void joinsOnlyDistinctTermsOfOneField() {
+    assertThat(TermPacking.packed(all(NURSE, NIGHT)))
+        .isEqualTo(
+            new Node.Words("title", true, 4, PackedTerms.of(List.of("nurse", "nüchtern"), 2, 3)));
+    assertThat(TermPacking.packed(all(NURSE, new Node.Term("title", "nurse", 1, 4))))
+        .isInstanceOf(Node.Bool.class);
+    assertThat(TermPacking.packed(all(NURSE, new Node.Term("body", "day", 1, 4))))
+        .isInstanceOf(Node.Bool.class);
+  }
+
+  @Test
+  void tellsApartMoreFieldsAndFacetsThanItRemembers() {
+    for (int i = 0; i < 10_000; i++) {
+      String field = "f" + i % 5_000;
+      Plan plan = plan(new Node.NumberRange(field, 0, i), Node.ALL, field);
+      assertThat(PlanCodec.decode(PlanCodec.encode(plan))).isEqualTo(plan);
+    }
+  }
+
+  @Test
+  void refusesAPlanThatIsCutShort() {
+    byte[] whole = PlanCodec.encode(plan(QUERY, NURSE, "kind"));
+    for (int length = 0; length < whole.length; length++) {
+      byte[] cut = Arrays.copyOf(whole, length);
+      assertThatThrownBy(() -> PlanCodec.decode(cut)).isInstanceOf(MalformedException.class);
+    }
+  }
+
+  private static Node all(Node... terms) {
+    return new Node.Bool(List.of(terms), List.of(), List.of(), List.of(), 0);
+  }
+
+  private static Plan plan(Node query, Node postFilter, String facet) {
+    return new Plan(
+        query,
+        postFilter,
+        List.of(new SortKey.Numeric("pay", true, true, 0)),
+        List.of(SortValue.of(7)),
+        3,
+        true,
+        List.of(new AggPlan.Terms(facet, false, 9, AggPlan.Order.COUNT_DESCENDING, List.of())));
+  }
+}
