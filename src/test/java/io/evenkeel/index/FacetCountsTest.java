@@ -12,6 +12,7 @@ import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.Rounding;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
@@ -83,6 +84,25 @@ class FacetCountsTest {
 
     assertThat(columns()).anyMatch(column -> column.indexOf("n5", last.ranges()) >= 0);
     check(List.of(last), LISTINGS / 2);
+  }
+
+  @Test
+  void aHistogramIgnoresANumberThatCannotBeRoundedIfNoMatchHasIt() {
+    Schema schema = Schema.parse(IndexedServer.indexInfo(1, Sample.MAPPINGS).definition());
+    List<Listing> all = new ArrayList<>();
+    for (int n = 0; n <= 3_000; n++) {
+      String json = "{\"pay\":" + (n < 3_000 ? n : Long.MAX_VALUE) + "}";
+      all.add(SmallIndex.listing(n, json.getBytes(UTF_8)));
+    }
+    var any = new AggPlan.Range(Long.MIN_VALUE, Long.MAX_VALUE);
+    var rounding = new Rounding.ByTime(Rounding.Unit.FIXED, 100, "Z", 0);
+    List<AggPlan> bars = List.of(new AggPlan.Histogram("pay", rounding, any, null, List.of()));
+    var plan =
+        new Plan(new Node.NumberRange("pay", 0, 9_999), null, List.of(), List.of(), 0, false, bars);
+
+    var answer = SmallIndex.search(SmallIndex.folded(SmallIndex.deltas(schema, all)), plan).aggs();
+
+    assertThat(((AggPartial.Terms) answer.getFirst()).counts()).hasSize(30).containsOnly(100);
   }
 
   private static long end(int values, Random random) {

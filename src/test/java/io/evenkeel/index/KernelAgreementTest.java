@@ -199,10 +199,10 @@ class KernelAgreementTest {
     agree(schema, 2_400, sources, queries, random);
   }
 
-  /** Each circle's edge passes close to a point, anywhere on Earth and at any radius. */
+  /** Each area's edge passes close to a point, anywhere on Earth and at any size. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(Seeds.SOURCE)
-  void agreesOnPointsAtTheEdgeOfACircle(long seed) {
+  void agreesOnPointsAtTheEdgeOfACircleOrBox(long seed) {
     var random = new Random(seed);
     Schema schema = Schema.parse(IndexedServer.indexInfo(1, Sample.MAPPINGS).definition());
     double[][] towns = {
@@ -225,6 +225,10 @@ class KernelAgreementTest {
               near.apply(random.nextInt(3) == 0 ? towns[random.nextInt(towns.length)] : edge);
           double meters = SloppyMath.haversinMeters(at[0], at[1], edge[0], edge[1]);
           double off = random.nextGaussian() * Math.pow(100, random.nextDouble());
+          if (random.nextInt(4) == 0) {
+            double south = Math.min(at[0], edge[0]);
+            return new Node.Box("place", south, Math.max(at[0], edge[0]), at[1], edge[1]);
+          }
           return new Node.Distance("place", at[0], at[1], 1 + Math.abs(meters + off));
         };
     IntFunction<byte[]> sources =

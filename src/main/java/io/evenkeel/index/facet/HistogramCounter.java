@@ -2,9 +2,12 @@ package io.evenkeel.index.facet;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
 import io.evenkeel.index.match.Scratch;
+import io.evenkeel.index.segment.Bins;
+import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Rounding;
+import io.evenkeel.runtime.ApiException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,9 @@ final class HistogramCounter {
     }
   }
 
+  /** Rounding the ends of every bin costs as much as counting so many matches one by one. */
+  private static final int MATCHES_WORTH_BINS = 1_000;
+
   private final AggPlan.Histogram plan;
   private final LongObjectHashMap<Bar> byKey = new LongObjectHashMap<>();
   private final Rounding.Rounder rounder;
@@ -52,6 +58,11 @@ final class HistogramCounter {
     for (Matches.Part part : matches.parts()) {
       NumberField field = part.segment().numbers(plan.field());
       scratch.budget.spend(part.size());
+      Bins bins = field == null ? null : field.bins();
+      if (bins != null && part.size() > MATCHES_WORTH_BINS) {
+        counter.addByBins(bins, part, scratch);
+        continue;
+      }
       for (int i = 0; field != null && i < part.size(); i++) {
         counter.add(field, part.slots()[i], scratch);
       }
@@ -61,6 +72,37 @@ final class HistogramCounter {
       ofMissing.count += lacking;
     }
     return List.of(counter.byKey.values().toArray(Bar.class));
+  }
+
+  /** A fine bin whose ends have one key is in that key's bucket, all of it. */
+  private void addByBins(Bins bins, Matches.Part part, Scratch scratch) {
+    Cuts fine = bins.fine();
+    var counted = new FineBins(bins);
+    for (int bin = 0; bin < fine.size(); bin++) {
+      counted.splitIf(!haveOneKey(fine.low(bin), fine.high(bin)), bin);
+    }
+    counted.add(part.slots(), part.size(), number -> add(number, 1), scratch);
+    for (int bin = 0; bin < fine.size(); bin++) {
+      if (counted.unread(bin) > 0) {
+        add(fine.low(bin), counted.unread(bin));
+        add(fine.high(bin), 0);
+      }
+    }
+  }
+
+  private boolean haveOneKey(long low, long high) {
+    try {
+      return rounder.keyOf(low) == rounder.keyOf(high);
+    } catch (ApiException _) {
+      return false; // A number that cannot be rounded fails the search only if a match has it.
+    }
+  }
+
+  private void add(long number, int matches) {
+    Bar bar = barOf(number);
+    if (bar != null) {
+      bar.count += matches;
+    }
   }
 
   private void add(NumberField field, int slot, Scratch scratch) {

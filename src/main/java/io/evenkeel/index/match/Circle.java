@@ -15,7 +15,7 @@ import org.apache.lucene.util.SloppyMath;
  * A radius. Boxes and points are measured 64 at a time in floats, by the haversine of their angle
  * from its centre. Points too close to call go to Lucene's formula.
  */
-public final class Circle {
+public final class Circle extends Area {
   // Doubt about the root of a haversine: 4 metres, and several times the error of the floats.
   private static final double DOUBT = 3e-7;
   private static final double RELATIVE_DOUBT = 4e-6;
@@ -49,36 +49,31 @@ public final class Circle {
     outer = (float) ((root + doubt) * (root + doubt));
   }
 
-  /** A bit for each of the 64 boxes from {@code at} that may have a point within. */
+  @Override
   long touched(int[] boxes, int at) {
     return ColumnVectors.nearer(boxes, at, north, east, cosine, -1, outer, outer, surely);
   }
 
-  /** A bit for each of them that is wholly within. */
+  @Override
   long surrounded(int[] boxes, int at) {
     return ColumnVectors.nearer(boxes, at, north, east, cosine, 1, inner, inner, surely);
   }
 
-  /**
-   * A bit for each of up to 64 encoded points that is within.
-   *
-   * @param angles room for a block of boxes
-   */
-  long within(long[] points, int from, int count, int[] angles) {
-    for (int i = 0; i < count; i++) {
+  @Override
+  long within(long[] points, int from, long wanted, int[] angles) {
+    for (int i = 0, end = Long.SIZE - Long.numberOfLeadingZeros(wanted); i < end; i++) {
       angles[i] = Boxes.north(points[from + i]);
       angles[i + Slots.WORDS] = Boxes.east(points[from + i]);
     }
     long within =
-        ColumnVectors.nearer(angles, 0, north, east, cosine, 0, outer, inner, surely)
-            & (-1L >>> -count);
+        ColumnVectors.nearer(angles, 0, north, east, cosine, 0, outer, inner, surely) & wanted;
     for (long doubtful = within & ~surely[0]; doubtful != 0; doubtful &= doubtful - 1) {
       within ^= contains(points[from + Slots.lowest(doubtful)]) ? 0 : Long.lowestOneBit(doubtful);
     }
     return within;
   }
 
-  /** Lets a field that has no boxes rule out what it can by the circle's own box. */
+  @Override
   void near(NumberField field, Slots in, Slots out) {
     double angle = meters / GeoUtils.EARTH_MEAN_RADIUS_METERS + 4 * DOUBT;
     double up = Math.toDegrees(angle);
@@ -92,6 +87,20 @@ public final class Circle {
         round ? Integer.MAX_VALUE : east + encodeLongitude(across),
         in,
         out);
+  }
+
+  /** No more than how many of a field's slots have a point within, going by its boxes alone. */
+  public int surelyHolds(Boxes boxes) {
+    int words = 0;
+    for (long runs = touched(boxes.runs(), 0) & (-1L >>> -boxes.complete().length);
+        runs != 0;
+        runs &= runs - 1) {
+      words +=
+          Long.bitCount(
+              surrounded(boxes.words(), Slots.lowest(runs) * Boxes.BLOCK)
+                  & boxes.complete()[Slots.lowest(runs)]);
+    }
+    return Long.SIZE * Math.max(0, words - 1);
   }
 
   /** Lucene's own test. */

@@ -147,7 +147,7 @@ final class FunctionTiers {
       double meters = curve.offset() + RINGS[ring] * curve.scale();
       // A little wider, so that rounding leaves no point outside that measures as nearer.
       var circle = new Circle(decay.latitude(), decay.longitude(), 1.001 * meters + 1);
-      CircleClause.of(field, circle, scratch).match(rest, tier);
+      AreaClause.of(field, circle, scratch).match(rest, tier);
       offerTier(function, tier, rest);
       bounds.values[function] = curve.height().applyAsDouble(meters);
     }

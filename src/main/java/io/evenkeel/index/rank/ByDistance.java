@@ -1,8 +1,9 @@
 package io.evenkeel.index.rank;
 
+import io.evenkeel.index.match.AreaClause;
 import io.evenkeel.index.match.Circle;
-import io.evenkeel.index.match.CircleClause;
 import io.evenkeel.index.match.Scratch;
+import io.evenkeel.index.segment.Boxes;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.SortKey;
@@ -14,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class ByDistance extends Measure {
   /** More than the two ways of measuring differ by. */
   private static final double SPARE_METERS = 1;
+
+  private static final double FIRST_GUESS_METERS = 2_000;
+  private static final double LAST_GUESS_METERS = 5_000_000;
+
+  /** If more of the matches are wanted, they are so few that measuring all is quicker. */
+  private static final float LARGEST_GUESSED_PART = 0.03f;
 
   private final SortKey.Distance key;
   private final @Nullable NumberField field;
@@ -38,11 +45,29 @@ final class ByDistance extends Measure {
     return NumericUtils.doubleToSortableLong(meters);
   }
 
+  /** Widens a circle until it holds the wanted part of the segment. */
+  @Override
+  @Nullable SortValue guess(float part, @Nullable SortValue after) {
+    Boxes boxes = field == null ? null : field.boxes();
+    if (boxes == null || key.descending() || after != null) {
+      return null;
+    }
+    float wanted = part * Slots.RUN * boxes.complete().length;
+    for (double meters = FIRST_GUESS_METERS;
+        meters < LAST_GUESS_METERS && part < LARGEST_GUESSED_PART;
+        meters *= 2) {
+      if (new Circle(key.latitude(), key.longitude(), meters).surelyHolds(boxes) >= wanted) {
+        return SortValue.ofDouble(meters);
+      }
+    }
+    return null;
+  }
+
   @Override
   void keepUpTo(SortValue last, Slots matches) {
     if (field != null && !key.descending() && Double.isFinite(last.asDouble())) {
       var circle = new Circle(key.latitude(), key.longitude(), last.asDouble() + SPARE_METERS);
-      CircleClause.of(field, circle, scratch).match(matches, matches);
+      AreaClause.of(field, circle, scratch).match(matches, matches);
     }
   }
 }

@@ -28,6 +28,10 @@ public record Boxes(int[] words, int[] runs, long[] complete) {
     return (int) point;
   }
 
+  public static float reach(int span) {
+    return Float.intBitsToFloat(LEAST_REACH + ((span & REACH_MASK) << REACH_SHIFT));
+  }
+
   /** A span that has both angles, with room for the rounding of floats. */
   public static int span(int least, int most) {
     float reach = 1.001f * (((long) most - least) / 2f + REACH_MASK + 2);

@@ -32,6 +32,9 @@ public final class AnswerWriter implements AutoCloseable {
   /** A facet's key also goes with the replies to other frames that share the glossary. */
   private static final int KEY_WEIGHT = 4;
 
+  private static final int NOTES_AT_ONCE = 64;
+
+  private final long[] fetched = new long[NOTES_AT_ONCE];
   private final Glossary glossary;
   private final AnswerRoom room;
   private final ByteWriter answers = new ByteWriter(4096);
@@ -175,8 +178,13 @@ public final class AnswerWriter implements AutoCloseable {
       IntFunction<FacetValue> values,
       AtomicLongArray notes) {
     for (int i = 0; i < buckets; i++) {
-      boolean noted = Integer.compareUnsigned(keys[i], notes.length()) < 0;
-      long note = noted ? notes.getAcquire(keys[i]) : 0;
+      if (i % NOTES_AT_ONCE == 0) { // A loop that only reads waits for many cache misses at once.
+        for (int next = 0; next < Math.min(NOTES_AT_ONCE, buckets - i); next++) {
+          int key = keys[i + next];
+          fetched[next] = key >= 0 && key < notes.length() ? notes.getAcquire(key) : 0;
+        }
+      }
+      long note = fetched[i % NOTES_AT_ONCE];
       if (glossary.wrote(note)) {
         keyBytes += KEY_WEIGHT * Glossary.lengthIn(note);
         results.writeUnsigned(Glossary.numberIn(note));
@@ -184,7 +192,7 @@ public final class AnswerWriter implements AutoCloseable {
       } else {
         FacetValue value = values.apply(keys[i]);
         term(value, counts[i]);
-        if (noted) {
+        if (keys[i] >= 0 && keys[i] < notes.length()) {
           notes.setRelease(keys[i], glossary.noteOn(value));
         }
       }
