@@ -92,7 +92,7 @@ final class Indexer implements AutoCloseable {
     this.backlog = backlog;
     this.clock = parts.clock();
     this.lag = lag;
-    this.rests = new Rests(parts.self(), parts.headroom(), clock.nowNanos());
+    this.rests = new Rests(parts.self(), edition.indexId(), parts.headroom(), clock.nowNanos());
     this.publisher = publisher;
     retryAtNanos = clock.nowNanos();
     patrol = new Patrol(published, retryAtNanos);

@@ -1,13 +1,20 @@
 package io.evenkeel.runtime;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.DoubleSupplier;
 
 /**
- * The part of its full pace at which work that can wait should run on this machine.
+ * A server's one budget for copies, moves and scrubs, as a part of one core. Thread-safe.
  *
- * <p>A timer that fires late has waited for a core, as searches, writes and heartbeats then do too,
- * whichever process is using it. So the part falls with each late timer and creeps up with each
- * punctual one, and comes to rest where one in six is late. One thread reports, and any may read.
+ * <p>A timer that fires late on a busy machine has waited for a core, as searches then do too,
+ * whichever process is using it. So the part falls with each such timer and creeps up with every
+ * other, and comes to rest where one in six is late. The servers of one machine see the same
+ * signal, and so share what it has to spare.
+ *
+ * <p>The jobs that are under way divide the part equally, so more groups never take more. While any
+ * restores a lost copy, those that can wait nearly stop.
  */
 public final class Headroom {
   /** The part never falls below this, so all work ends. */
@@ -21,15 +28,130 @@ public final class Headroom {
   private static final float FALL = 0.9f;
   private static final float RISE = 1.02f;
 
-  private volatile float part = 1;
+  /** With so much of the machine idle, a late timer met a burst, such as the compiler's. */
+  private static final double AMPLY_IDLE = 0.35;
 
-  /** Notes how long after its time a timer ran. The steps suit about twenty calls a second. */
-  public void timerRan(long lateNanos) {
-    part = Math.clamp(part * (lateNanos > LATE_NANOS ? FALL : RISE), LEAST, 1);
+  private static final long IDLE_READ_EVERY_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** What is left of the share of a job that can wait, while any other is under way. */
+  private static final float GIVING_WAY = 1 / 16f;
+
+  /** Less than the second after which a piece of a copy is sent again. */
+  private static final long LONGEST_REST_NANOS = Duration.ofMillis(800).toNanos();
+
+  /** A job that has not asked for its share in this time has ended. */
+  private static final long JOB_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /**
+   * However busy the machine, the part for lost copies rises to a whole core in this time. It goes
+   * with the cube of the time, so only a repair that is about to be late takes much.
+   */
+  private static final long FULL_PACE_AFTER_NANOS = Duration.ofMinutes(3).toNanos();
+
+  /** The next lost copy that comes within this time belongs to the same repair. */
+  private static final long SAME_REPAIR_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** How badly a job is needed. */
+  public enum Need {
+    /** Writes or searches wait for it, so it does not yield. */
+    URGENT,
+    /** It restores a lost copy. */
+    REPAIR,
+    /** It can wait. */
+    ELECTIVE;
+
+    /** That of a new copy of a group, which has so many and should have so many. */
+    public static Need ofCopy(int copies, int wanted) {
+      return copies < 2 ? URGENT : copies < wanted ? REPAIR : ELECTIVE;
+    }
   }
 
-  /** From {@link #LEAST} to 1. */
+  /** What a job does. */
+  public enum Work {
+    SENDING,
+    RECEIVING,
+    INDEXING,
+    MOVING
+  }
+
+  private record Job(Work work, long subject) {}
+
+  private record Asked(Need need, long atNanos) {}
+
+  private final DoubleSupplier idlePart;
+  private final Map<Job, Asked> jobs = new HashMap<>();
+  private volatile float part = 1;
+  private boolean amplyIdle;
+  private long idleReadNanos;
+  private boolean repairing;
+  private long repairBeganNanos;
+  private long repairSeenNanos;
+
+  /** For a machine whose idle time is unknown. */
+  public Headroom() {
+    this(() -> 0);
+  }
+
+  /** {@code idlePart} tells how much of the machine has been idle since it was last asked. */
+  public Headroom(DoubleSupplier idlePart) {
+    this.idlePart = idlePart;
+  }
+
+  /** Notes how long after its time a timer ran. The steps suit about twenty calls a second. */
+  public synchronized void timerRan(long lateNanos, long nowNanos) {
+    jobs.values().removeIf(asked -> nowNanos - asked.atNanos >= JOB_NANOS);
+    boolean crowded = lateNanos > LATE_NANOS && !isAmplyIdle(nowNanos);
+    part = Math.clamp(part * (crowded ? FALL : RISE), LEAST, 1);
+  }
+
+  private boolean isAmplyIdle(long nowNanos) {
+    if (Math.abs(nowNanos - idleReadNanos) >= IDLE_READ_EVERY_NANOS) {
+      idleReadNanos = nowNanos;
+      amplyIdle = idlePart.getAsDouble() >= AMPLY_IDLE;
+    }
+    return amplyIdle;
+  }
+
+  /** The whole budget, from {@link #LEAST} to 1. */
   public float part() {
     return part;
+  }
+
+  /**
+   * Notes that a job is under way, and returns the part of a core that it may use now.
+   *
+   * @param subject tells jobs of one kind apart, as a group's number does
+   */
+  public synchronized float share(Work work, long subject, Need need, long nowNanos) {
+    jobs.put(new Job(work, subject), new Asked(need, nowNanos));
+    return switch (need) {
+      case URGENT -> 1;
+      case REPAIR -> Math.max(part, repairFloor(nowNanos)) / count(Need.REPAIR);
+      case ELECTIVE -> offer();
+    };
+  }
+
+  /** The share of a job that can wait. */
+  public synchronized float offer() {
+    return (count(Need.ELECTIVE) < jobs.size() ? GIVING_WAY : 1) * part / Math.max(1, jobs.size());
+  }
+
+  /** How long a job with that share must rest after so much work. */
+  public static long restNanos(long workedNanos, float share) {
+    return Math.min(LONGEST_REST_NANOS, (long) (workedNanos * (1.0 / share - 1)));
+  }
+
+  private int count(Need need) {
+    return (int) jobs.values().stream().filter(asked -> asked.need == need).count();
+  }
+
+  private float repairFloor(long nowNanos) {
+    if (!repairing || nowNanos - repairSeenNanos >= SAME_REPAIR_NANOS) {
+      repairing = true;
+      repairBeganNanos = nowNanos;
+    }
+    repairSeenNanos = nowNanos;
+    double age = (double) (nowNanos - repairBeganNanos) / FULL_PACE_AFTER_NANOS;
+    return (float) Math.min(1, age * age * age);
   }
 }

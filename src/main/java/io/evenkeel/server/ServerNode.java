@@ -17,6 +17,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Headroom;
+import io.evenkeel.runtime.IdleTime;
 import io.evenkeel.runtime.SystemThreads;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.store.KeptMap;
@@ -136,7 +137,8 @@ public final class ServerNode implements AutoCloseable {
             maps,
             coordinators,
             store,
-            new Headroom(),
+            new Headroom(
+                new IdleTime(Path.of("/proc"), Runtime.getRuntime().availableProcessors())),
             ReplicationParts.Limits.DEFAULT,
             node.data());
     var parts =

@@ -16,7 +16,7 @@ class RestsTest {
   private static final int SELF = 0;
 
   private final Headroom headroom = new Headroom();
-  private final Rests rests = new Rests(SELF, headroom, 0);
+  private final Rests rests = new Rests(SELF, 1, headroom, 0);
   private long now;
 
   @Test
@@ -52,7 +52,7 @@ class RestsTest {
   }
 
   private void starve() {
-    IntStream.range(0, 100).forEach(_ -> headroom.timerRan(SLICE_NANOS));
+    IntStream.range(0, 100).forEach(_ -> headroom.timerRan(SLICE_NANOS, now));
   }
 
   /** The part of that time spent reconciling a group that is in sync on those servers. */

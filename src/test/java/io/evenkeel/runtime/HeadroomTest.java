@@ -2,15 +2,82 @@ package io.evenkeel.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.runtime.Headroom.Need;
+import io.evenkeel.runtime.Headroom.Work;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class HeadroomTest {
   private static final int TICKS_A_SECOND = 20;
   private static final long LATE = Duration.ofMillis(5).toNanos();
 
-  private final Headroom headroom = new Headroom();
+  private double idle;
+  private long now;
+  private final Headroom headroom = new Headroom(() -> idle);
+
+  @Test
+  void twelveGroupsTakeNoMoreThanOneAndAJobThatEndsGivesItsShareBack() {
+    IntStream.range(0, 12).forEach(this::moving);
+    assertThat(moving(0)).isEqualTo(1 / 12f);
+
+    tick(4 * TICKS_A_SECOND, 0);
+    assertThat(moving(0)).isEqualTo(1);
+  }
+
+  @Test
+  void movesGiveWayToLostCopiesAndALastCopyToNothing() {
+    tick(27, LATE);
+    moving(0);
+    headroom.share(Work.RECEIVING, 1, Need.REPAIR, now);
+
+    assertThat(headroom.share(Work.SENDING, 2, Need.REPAIR, now)).isEqualTo(Headroom.LEAST / 2);
+    assertThat(moving(0)).isPositive().isLessThan(Headroom.LEAST / 40);
+    assertThat(headroom.share(Work.SENDING, 3, Need.ofCopy(1, 3), now)).isEqualTo(1);
+  }
+
+  @Test
+  void lateTimersCostNothingWhileMuchOfTheMachineIsIdle() {
+    idle = 0.6;
+    tick(10 * TICKS_A_SECOND, LATE);
+    assertThat(headroom.part()).isEqualTo(1);
+
+    idle = 0.2;
+    tick(2 * TICKS_A_SECOND, LATE);
+    assertThat(headroom.part()).isEqualTo(Headroom.LEAST);
+  }
+
+  @Test
+  void idleTimeIsThatOfTheAllowedCoresAndNoneUnderAQuota(@TempDir Path proc) throws IOException {
+    var time = new IdleTime(proc, 2);
+    assertThat(time.getAsDouble()).as("with no such files").isZero();
+    Files.writeString(
+        Files.createDirectory(proc.resolve("self")).resolve("status"),
+        "Name:\tjava\nCpus_allowed_list:\t1-2\n");
+    String stat =
+        """
+    cpu  9 9 9 9 9 9 9 9 9 9
+    cpu0 0 0 0 900 0 0 0 0 0 0
+    cpu1 %d 0 10 30 10 0 0 0 7 0
+    cpu2 60 20 10 10 0 0 0 0 0 0
+    intr 1 2
+    """;
+
+    Files.writeString(proc.resolve("stat"), stat.formatted(50));
+    assertThat(time.getAsDouble()).isEqualTo(0.25);
+    assertThat(new IdleTime(proc, 1).getAsDouble()).isZero();
+    Files.writeString(proc.resolve("stat"), stat.formatted(150));
+    assertThat(time.getAsDouble()).isZero();
+  }
+
+  private float moving(int group) {
+    return headroom.share(Work.MOVING, group, Need.ELECTIVE, now);
+  }
 
   @Test
   void itFallsToItsFloorIn27TicksAndIsBackInEightSeconds() {
@@ -36,7 +103,7 @@ class HeadroomTest {
     double work = 0;
     for (int i = 0; i < ticks; i++) {
       boolean isLate = random.nextDouble() < 2 * (headroom.part() - 0.4);
-      headroom.timerRan(isLate ? LATE : 0);
+      headroom.timerRan(isLate ? LATE : 0, now);
       late += isLate ? 1 : 0;
       work += headroom.part();
     }
@@ -47,7 +114,8 @@ class HeadroomTest {
 
   private void tick(int times, long lateNanos) {
     for (int i = 0; i < times; i++) {
-      headroom.timerRan(lateNanos);
+      now += Duration.ofSeconds(1).toNanos() / TICKS_A_SECOND;
+      headroom.timerRan(lateNanos, now);
     }
   }
 }

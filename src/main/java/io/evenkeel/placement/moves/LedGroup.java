@@ -9,19 +9,17 @@ import io.evenkeel.placement.moves.Planner.Planned;
 import io.evenkeel.placement.moves.StoredListings.Stop;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.wire.Hashes;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -31,11 +29,6 @@ import org.slf4j.LoggerFactory;
 final class LedGroup {
   private static final Logger LOG = LoggerFactory.getLogger(LedGroup.class);
 
-  /**
-   * After this long a learning gives what it has, and lets the index's other groups have a turn.
-   */
-  private static final long LONGEST_TURN_NANOS = Duration.ofMillis(250).toNanos();
-
   final KnownListings known;
   final Holds holds;
   final Planner<Known> planner;
@@ -44,8 +37,8 @@ final class LedGroup {
   private final MoveDriver.Tools tools;
   private final Turns turns;
   private final Runnable onLearnt;
-  private final Map<Long, Pass> levelling = new HashMap<>();
-  private final Map<Long, StoredListings> evacuation = new HashMap<>();
+  private final Map<Long, Pass> levelling = new ConcurrentHashMap<>();
+  private final Map<Long, StoredListings> evacuation = new ConcurrentHashMap<>();
 
   /** The indexes that the evacuation has been through in its present round. */
   private final Set<Long> swept = new HashSet<>();
@@ -70,11 +63,10 @@ final class LedGroup {
 
     List<Integer> leaving = group.leavingOwners();
     evacuation.keySet().removeIf(index -> leaving.isEmpty() || map.hasDeleted(index));
-    boolean lost = leaving.stream().anyMatch(server -> !map.serves(server, group));
-    boolean evacuates = Planner.evacuates(lost, candidates.length, group.members().size());
+    boolean evacuates = !leaving.isEmpty() && candidates.length >= awaitedMembers(map, group);
     var situation =
         new Planner.Situation(
-            group.generation() + 1, candidates, evacuates ? leaving : List.of(), lost, headroom);
+            group.generation() + 1, candidates, evacuates ? leaving : List.of(), headroom);
     long now = tools.loop().nowNanos();
     var batch = new ArrayList<Planned<Known>>();
     if (tools.steers()) {
@@ -91,11 +83,24 @@ final class LedGroup {
   }
 
   /**
-   * Reads and analyses these stored listings, as far as there is time, and room to remember them.
+   * How many members must be candidates before a leaving server's listings move. The copy comes
+   * first, and they then move only once. A lost server's do not wait for a member that is down.
    */
-  List<Known> learn(List<String> ids, IndexInfo index, long mostNanos) {
+  private static long awaitedMembers(ClusterMap map, Group group) {
+    boolean lost = group.leavingOwners().stream().anyMatch(server -> !map.serves(server, group));
+    return group.members().stream().filter(member -> !lost || map.server(member).live()).count();
+  }
+
+  /** Follows committed changes. Any thread may call it. */
+  void follow(List<Change> changes) {
+    levelling.values().forEach(pass -> pass.stored.follow(changes));
+    evacuation.values().forEach(stored -> stored.follow(changes));
+    known.follow(changes);
+  }
+
+  /** Reads and analyses these stored listings, as far as there is room to remember them. */
+  List<Known> learn(List<String> ids, IndexInfo index) {
     var learnt = new ArrayList<Known>();
-    long start = tools.loop().nowNanos();
     long room = known.room();
     for (String each : ids) {
       Listing listing = tools.records().get(id, index.id(), Hashes.of(each), each);
@@ -105,7 +110,7 @@ final class LedGroup {
         learnt.add(learn(listing, index));
         room -= learnt.getLast().words().length;
       }
-      if (room <= 0 || tools.loop().nowNanos() - start >= mostNanos) {
+      if (room <= 0) {
         break;
       }
     }
@@ -113,33 +118,50 @@ final class LedGroup {
   }
 
   Known learn(Listing listing, IndexInfo index) {
+    Known learnt = Known.of(listing, wordsOf(listing, index));
+    known.add(learnt);
+    return learnt;
+  }
+
+  private long[] wordsOf(Listing listing, IndexInfo index) {
     byte[] source = Objects.requireNonNull(listing.source());
     long[] words = known.wordsOf(listing);
     if (words == null) {
       Schema schema = Schema.parse(index.definition());
       words = Words.inTurn(listing, () -> schema.wordHashes(source, listing.mappingVersion()));
     }
-    Known learnt = Known.of(listing, words);
-    known.add(learnt);
-    return learnt;
+    return words;
   }
 
-  /** Gives the first of them, and never fails. */
-  private CompletableFuture<Optional<Known>> learnElsewhere(List<String> ids, IndexInfo index) {
-    CompletableFuture<Optional<Known>> learnt =
-        turns
-            .take(index.id(), () -> learn(ids, index, LONGEST_TURN_NANOS).stream().findFirst())
-            .exceptionally(
-                failure -> {
-                  LOG.warn("Could not learn the words of listings to move; trying again", failure);
-                  return Optional.empty();
-                });
-    var _ = learnt.thenRunAsync(onLearnt, tools.loop());
-    return learnt;
+  /** Offers the wanted listings that have been read, and has the next ones read elsewhere. */
+  private Stop offer(
+      StoredListings stored, IndexInfo index, Predicate<Listing> wanted, Predicate<Known> visitor) {
+    Stop stop = stored.offer(visitor);
+    if (stop != Stop.END && stored.beginRead()) {
+      var _ =
+          turns
+              .take(
+                  index.id(),
+                  () -> {
+                    stored.read(wanted, listing -> wordsOf(listing, index));
+                    return stored;
+                  })
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    if (failure == null) {
+
+                      onLearnt.run();
+                    } else {
+                      LOG.warn("Could not read listings to move; trying again", failure);
+                    }
+                  },
+                  tools.loop());
+    }
+    return stop;
   }
 
   private StoredListings stored(long indexId) {
-    return new StoredListings(tools.records(), id, indexId, known);
+    return new StoredListings(tools, id, indexId, known);
   }
 
   /** How far the search has read the stored listings of one index. */
@@ -191,10 +213,12 @@ final class LedGroup {
       }
       // Those that are known have been offered. The others are all learnt, to end the reading.
       Stop stop =
-          pass.stored.offer(
+          LedGroup.this.offer(
+              pass.stored,
+              index,
               listing -> known.wordsOf(listing) == null,
-              listing -> !isOffered(listing.placed(), wantedFrom, settled) || visitor.test(listing),
-              ids -> learnElsewhere(ids, index));
+              listing ->
+                  !isOffered(listing.placed(), wantedFrom, settled) || visitor.test(listing));
       if (stop == Stop.END) {
         pass.evictionsWhenAllKnown = pass.evictionsAtStart;
         pass.evictionsAtStart = known.evictions();
@@ -216,13 +240,13 @@ final class LedGroup {
     public void offer(IntPredicate wantedFrom, Predicate<Known> visitor) {
       for (IndexInfo index : map.indexes()) {
         if (!swept.contains(index.id())) {
+          StoredListings stored = evacuation.computeIfAbsent(index.id(), LedGroup.this::stored);
           Stop stop =
-              evacuation
-                  .computeIfAbsent(index.id(), LedGroup.this::stored)
-                  .offer(
-                      listing -> isOffered(listing.owner(), wantedFrom, settled),
-                      visitor,
-                      ids -> learnElsewhere(ids, index));
+              LedGroup.this.offer(
+                  stored,
+                  index,
+                  listing -> isOffered(listing.owner(), wantedFrom, settled),
+                  listing -> !wantedFrom.test(listing.owner()) || visitor.test(listing));
           if (stop == Stop.ENOUGH) {
             return;
           }

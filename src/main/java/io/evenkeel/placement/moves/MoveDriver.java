@@ -18,7 +18,6 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
-import io.evenkeel.store.StoreException;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,8 +30,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Has each group that this server leads plan its moves, whenever a report or a map may have given
@@ -40,7 +37,6 @@ import org.slf4j.LoggerFactory;
  * otherwise.
  */
 public final class MoveDriver {
-  private static final Logger LOG = LoggerFactory.getLogger(MoveDriver.class);
 
   /** How often groups look again while they have anything left to do. */
   private static final Duration PERIOD = Duration.ofMillis(250);
@@ -162,7 +158,7 @@ public final class MoveDriver {
         () -> {
           LedGroup ledGroup = groupOf(group);
           boolean small = ledGroup.learn(first, index).bytes() < ledGroup.known.room();
-          return ledGroup.learn(small ? following : List.of(), index, Long.MAX_VALUE);
+          return ledGroup.learn(small ? following : List.of(), index);
         });
   }
 
@@ -187,7 +183,7 @@ public final class MoveDriver {
   public void applied(int group, List<Change> changes) {
     LedGroup ledGroup = led.get(group);
     if (ledGroup != null) {
-      ledGroup.known.follow(changes);
+      ledGroup.follow(changes);
     }
   }
 
@@ -233,12 +229,7 @@ public final class MoveDriver {
     for (int id : epochs.keySet()) {
       LedGroup group = groupOf(id);
       if (!moving.contains(id)) {
-        try {
-          plan(map, id, group, started);
-        } catch (StoreException failure) {
-          LOG.warn("Could not read listings to move; trying again", failure);
-          tools.loads().abandonMoves(id);
-        }
+        plan(map, id, group, started);
       }
       unfinished |= !group.planner.isContent() || !map.group(id).leavingOwners().isEmpty();
     }

@@ -16,21 +16,19 @@ import java.util.function.Predicate;
  * @param <M> how listings are named
  */
 public final class Planner<M extends Movable> {
-  /** The moves a second that can wait, with full headroom. */
-  private static final int PACE = 600;
+  /** About how many moves one core of each member can make in a second, with their folds. */
+  private static final int MOVES_PER_CORE = 5_000;
 
-  /** Until a lost server's listings have moved, every search needs a cover for them. */
-  private static final float LEAST_HEADROOM_IF_LOST = 1 / 8f;
-
-  /**
-   * A lost server's listings go to the survivors of its groups at first. They must not pile up
-   * there faster than those can pass others on, so a group moves this part of a server's listings
-   * at most.
-   */
-  private static final float LOST_PART_A_SECOND = 0.005f;
+  /** The most paced moves that a group makes in a second, so that reports keep up with them. */
+  private static final int MOST_PACE = 600;
 
   /** A batch of any size costs a sync and a map version, so paced moves are saved up this long. */
   private static final long PACED_EVERY_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** At a slow pace they are saved until there are this many, or for this long. */
+  private static final int WORTH_A_BATCH = 100;
+
+  private static final long LONGEST_SAVED_NANOS = Duration.ofMillis(2_500).toNanos();
 
   /**
    * A batch is one log entry, and every member holds all its listings at once. So it may for each
@@ -61,11 +59,20 @@ public final class Planner<M extends Movable> {
    *
    * @param generation the one that the next batch will have
    * @param leaving the servers to empty now
-   * @param lost whether one of those no longer answers
-   * @param headroom the part of its full pace at which work that can wait should run
+   * @param headroom the part of a core that each member can give to moves that can wait
    */
   public record Situation(
-      long generation, int[] candidates, List<Integer> leaving, boolean lost, float headroom) {}
+      long generation, int[] candidates, List<Integer> leaving, float headroom) {
+    public Situation(
+        long generation, int[] candidates, List<Integer> leaving, boolean lost, float headroom) {
+      this(generation, candidates, leaving, headroom);
+    }
+  }
+
+  /** Whether it is time to empty the servers that are leaving. */
+  public static boolean evacuates(boolean lost, int candidates, int members) {
+    return candidates >= members;
+  }
 
   /** A listing and where it should go. */
   public record Planned<M>(M listing, int target) {}
@@ -84,14 +91,6 @@ public final class Planner<M extends Movable> {
     this.group = group;
     pacedAtNanos = nowNanos - PACED_EVERY_NANOS;
     restingSinceNanos = nowNanos;
-  }
-
-  /**
-   * Whether it is time to empty the servers that are leaving. A running server's listings wait
-   * until every member is a candidate, its successor included, or they would have to move twice.
-   */
-  public static boolean evacuates(boolean lost, int candidates, int members) {
-    return lost || candidates >= members;
   }
 
   /** Whether the last look found nothing that needs relief, now or once paced moves are due. */
@@ -159,16 +158,13 @@ public final class Planner<M extends Movable> {
 
   /** How many paced moves are due. */
   private int allowance(Situation now, long nowNanos) {
-    long saved = Math.min(nowNanos - pacedAtNanos, 2 * PACED_EVERY_NANOS);
-    if (saved < PACED_EVERY_NANOS) {
+    long saved = Math.min(nowNanos - pacedAtNanos, LONGEST_SAVED_NANOS);
+    int due = (int) Math.ceil(saved / 1e9 * Math.min(MOST_PACE, MOVES_PER_CORE * now.headroom()));
+    if (saved < (due < WORTH_A_BATCH ? LONGEST_SAVED_NANOS : PACED_EVERY_NANOS)) {
       return 0;
     }
     pacedAtNanos = nowNanos;
-    float part = Math.max(now.headroom(), now.lost() ? LEAST_HEADROOM_IF_LOST : 0);
-    float most = now.lost() ? LOST_PART_A_SECOND * loads.meanListings() : PACE;
-    return (int)
-        Math.round(
-            saved / 1e9 * Math.min(PACE * part, Math.max(most, PACE * LEAST_HEADROOM_IF_LOST)));
+    return Math.min(due, MOST_PACE);
   }
 
   private static final class Batch<M extends Movable> {

@@ -1,112 +1,165 @@
 package io.evenkeel.placement.moves;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.evenkeel.placement.moves.KnownListings.Known;
+import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.ListingId;
+import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A place in the stored listings of one index in one group, which goes round them. It analyses
- * none, since that can take a second each. It stops at the first whose words are not at hand, and
- * has those ahead learnt elsewhere. For the planning thread.
+ * Goes round the stored listings of one index in one group, and reads each once a round. Finding a
+ * listing's words can take a second, so another thread reads ahead into a queue, from which the
+ * planning thread takes. Thread-safe.
  */
 final class StoredListings {
-  /** How many listings one step may read, and how many of those it may have learnt. */
-  private static final int MOST_READ = 4_000;
+  /** The queue holds about a batch. The cap on words bounds its memory. */
+  private static final int MOST_QUEUED = 600;
 
-  private static final int MOST_LEARNT = 600;
+  private static final int MOST_QUEUED_WORDS = 128_000;
 
-  /** Why a step ended. */
+  /** After this long a read lets the index's other groups have a turn. */
+  private static final long LONGEST_READ_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Why an offer ended. */
   enum Stop {
-    /** The next step begins again with the first listing. */
+    /** The next begins again with the first listing. */
     END,
-    /** The visitor, or the step, has had enough. */
+    /** The visitor has had enough. */
     ENOUGH,
-    /** The next listing is being learnt. */
-    LEARNING
+    /** The next listing has yet to be read. */
+    UNREAD
   }
 
-  private final RecordReader records;
+  private final MoveDriver.Tools tools;
   private final int group;
   private final long indexId;
   private final KnownListings known;
+  private final LinkedHashMap<ListingId, Known> queue = new LinkedHashMap<>();
+
+  /**
+   * During a read, the owners of the ids that have changed since it began. A deleted one has none.
+   */
+  private @Nullable Map<ListingId, Optional<Owner>> changed;
+
+  private long queuedWords;
   private long nextHash;
+  private boolean readToEnd;
 
-  /** The first that was learnt last time. It is at hand even if the rest have pushed it out. */
-  private CompletableFuture<Optional<Known>> learning = completedFuture(Optional.empty());
-
-  StoredListings(RecordReader records, int group, long indexId, KnownListings known) {
-    this.records = records;
+  StoredListings(MoveDriver.Tools tools, int group, long indexId, KnownListings known) {
+    this.tools = tools;
     this.group = group;
     this.indexId = indexId;
     this.known = known;
   }
 
   /**
-   * Shows the visitor the next live listings that are wanted, until it returns false. Each is in
-   * the version whose words are at hand: one that is edited often is never known as it is stored.
-   *
-   * @param learner learns the words of the listings with some ids, or of the first few, and gives
-   *     the first
+   * Shows the visitor the queued listings, in their latest known versions, until it returns false.
    */
-  Stop offer(
-      Predicate<Listing> wanted,
-      Predicate<Known> visitor,
-      Function<List<String>, CompletableFuture<Optional<Known>>> learner) {
-    if (!learning.isDone()) {
-      return Stop.LEARNING;
-    }
-    Stop stop = null;
-    var ahead = new ArrayList<String>();
-    boolean allAtHand = true;
-    try (RecordReader.Scan scan = records.scanFrom(group, indexId, nextHash)) {
-      for (int read = 0; read < MOST_READ && ahead.size() < MOST_LEARNT; read++) {
-        Listing listing = scan.next();
-        if (listing == null) {
-          if (stop == null) {
-            nextHash = 0;
-            return Stop.END;
-          }
-          break;
-        }
-        if (!listing.deleted() && wanted.test(listing)) {
-          Known version = known.from(listing.fullId(), listing.seqNo());
-          if (stop == null && version == null) {
-            version = takeLearnt(listing);
-          }
-          if (stop == null && version != null) {
-            nextHash = listing.hash() + 1;
-            stop = visitor.test(version.on(listing.owner())) ? null : Stop.ENOUGH;
-          } else {
-            stop = stop == null ? Stop.LEARNING : stop;
-            ahead.add(listing.id());
-            allAtHand &= version != null;
-          }
-        } else if (stop == null) {
-          nextHash = listing.hash() + 1;
-        }
+  Stop offer(Predicate<Known> visitor) {
+    for (Known next = take(); next != null; next = take()) {
+      Known latest = known.from(next.id(), next.seqNo());
+      if (!visitor.test(latest == null ? next : latest.on(next.placed()))) {
+        return Stop.ENOUGH;
       }
     }
-    if (!allAtHand) {
-      learning = learner.apply(ahead);
-    }
-    return stop == null ? Stop.ENOUGH : stop;
+    return beginNextRound() ? Stop.END : Stop.UNREAD;
   }
 
-  /** It may have been edited since it was learnt, so the next round learns it again. */
-  private @Nullable Known takeLearnt(Listing listing) {
-    Known first = learning.join().filter(each -> each.id().equals(listing.fullId())).orElse(null);
-    if (first != null) {
-      learning = completedFuture(Optional.empty());
+  private synchronized @Nullable Known take() {
+    return queue.isEmpty() ? null : remove(queue.firstEntry().getKey());
+  }
+
+  private @Nullable Known remove(ListingId id) {
+    Known removed = queue.remove(id);
+    queuedWords -= removed == null ? 0 : removed.words().length;
+    return removed;
+  }
+
+  private synchronized boolean beginNextRound() {
+    boolean ended = readToEnd && queue.isEmpty() && changed == null;
+    if (ended) {
+      readToEnd = false;
     }
-    return first;
+    return ended;
+  }
+
+  /** Whether the queue needs filling. If so, the caller must see that {@link #read} is called. */
+  synchronized boolean beginRead() {
+    boolean due = changed == null && !readToEnd && fullness() < 0.75;
+    changed = due ? new HashMap<>() : changed;
+    return due;
+  }
+
+  private synchronized double fullness() {
+    return Math.max((double) queue.size() / MOST_QUEUED, (double) queuedWords / MOST_QUEUED_WORDS);
+  }
+
+  /** Queues the next live listings that are wanted, and makes them known. */
+  void read(Predicate<Listing> wanted, Function<Listing, long[]> words) {
+    long start = tools.loop().nowNanos();
+    try (RecordReader.Scan scan = tools.records().scanFrom(group, indexId, nextHash)) {
+      Listing next = scan.next();
+      for (boolean more = true; more && next != null; ) {
+        if (!next.deleted() && wanted.test(next)) {
+          add(Known.of(next, words.apply(next)));
+        }
+        long hash = next.hash();
+        next = scan.next();
+        // A read can only begin at a hash, so it does not end among ids that share one.
+        more =
+            (next != null && next.hash() == hash)
+                || (fullness() < 1 && tools.loop().nowNanos() - start < LONGEST_READ_NANOS);
+      }
+      stopAt(next);
+    } finally {
+      endRead();
+    }
+  }
+
+  private synchronized void add(Known read) {
+    Optional<Owner> owner = Optional.of(read.placed());
+    (changed == null ? owner : changed.getOrDefault(read.id(), owner))
+        .map(read::on)
+        .ifPresent(
+            listing -> {
+              queue.put(listing.id(), listing);
+              queuedWords += listing.words().length;
+              known.add(listing);
+            });
+  }
+
+  private synchronized void stopAt(@Nullable Listing next) {
+    readToEnd = next == null;
+    nextHash = next == null ? 0 : next.hash();
+  }
+
+  private synchronized void endRead() {
+    changed = null;
+  }
+
+  /** Follows committed changes. It must hear of them before the known listings do. */
+  synchronized void follow(List<Change> changes) {
+    if (changed == null && queue.isEmpty()) {
+      return;
+    }
+    for (Change change : changes) {
+      Listing now = change.latest();
+      if (changed != null) {
+        changed.put(now.fullId(), now.deleted() ? Optional.empty() : Optional.of(now.owner()));
+      }
+      if (now.deleted() || change.isMove()) {
+        remove(now.fullId());
+      }
+    }
   }
 }

@@ -18,9 +18,9 @@ public final class CopyBudget {
     spentUntilNanos = clock.nowNanos();
   }
 
-  /** Takes a place among the running copies. An urgent one does not wait for its turn. */
-  boolean tryStart(boolean urgent) {
-    if (running >= AT_ONCE && !urgent) {
+  /** Takes a place among the running copies. A lost copy waits for none. */
+  boolean tryStart(boolean lost) {
+    if (running >= AT_ONCE && !lost) {
       return false;
     }
     running++;

@@ -8,13 +8,16 @@ import io.evenkeel.replication.PeerMessage.CopyTaken;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.store.GroupImage;
 import io.evenkeel.store.GroupState;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the leader's copy beside a member's own, and puts it in that one's place once whole. */
 public final class CopyReceiver {
+
   private final Member member;
+  private final CopyPace pace;
   private final Host host;
   private final Runnable onNewLog;
 
@@ -29,11 +32,15 @@ public final class CopyReceiver {
 
   private long heardNanos;
 
+  /** The sender waits for this answer, so holding it back sets the pace. */
+  private @Nullable CopyTaken withheld;
+
   /** It runs the task whenever it has given the member another log. */
   public CopyReceiver(Member member, Runnable onNewLog) {
     this.onNewLog = onNewLog;
     this.member = member;
     host = member.host;
+    pace = new CopyPace(member, Headroom.Work.RECEIVING);
   }
 
   /** Whether a copy is coming, so that the member's own log stands still. */
@@ -51,9 +58,11 @@ public final class CopyReceiver {
     }
     heardNanos = host.now();
     if (piece.number() < written) {
-      acknowledge(piece);
+      withheld = taken(piece);
+      answer();
     } else if (active && piece.number() == next && mapCovers(piece.end())) {
       next++;
+      pace.spend(piece.rows());
       write(piece);
     }
   }
@@ -75,6 +84,7 @@ public final class CopyReceiver {
     next = 0;
     written = 0;
     active = true;
+    withheld = null;
     GroupImage.clearCopy(host.store, member.id);
   }
 
@@ -101,17 +111,28 @@ public final class CopyReceiver {
       member.use(true);
       onNewLog.run();
     }
-    acknowledge(piece);
+    withheld = taken(piece);
+    if (!active || pace.hasRested()) {
+      answer();
+    }
   }
 
-  private void acknowledge(CopyPiece piece) {
-    host.send(
-        piece.from().server(),
-        new CopyTaken(member.id, piece.epoch(), host.self, piece.copy(), piece.number()));
+  private CopyTaken taken(CopyPiece piece) {
+    return new CopyTaken(member.id, piece.epoch(), host.self, piece.copy(), piece.number());
+  }
+
+  private void answer() {
+    if (withheld != null) {
+      host.send(requireNonNull(sender).server(), withheld);
+      withheld = null;
+    }
   }
 
   public void tick() {
     if (active) {
+      if (pace.hasRested()) {
+        answer();
+      }
       boolean senderLeads = requireNonNull(sender).server() == member.group().leader();
       if (!senderLeads || host.ended(sender) || host.now() - heardNanos > Timing.STALL) {
         abandon();

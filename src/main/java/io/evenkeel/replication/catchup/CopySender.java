@@ -8,6 +8,7 @@ import io.evenkeel.replication.PeerMessage.CopyTaken;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.store.Disk;
 import io.evenkeel.store.GroupImage;
 import io.evenkeel.store.GroupState;
@@ -27,8 +28,7 @@ public final class CopySender {
   private final Replica to;
   private final long copy;
 
-  /** This copy's own pace, which follows the headroom at both ends and so holds up no other. */
-  private final CopyBudget pace;
+  private final CopyPace pace;
 
   private @Nullable GroupImage image;
   private @Nullable List<Disk.Row> untaken;
@@ -46,7 +46,7 @@ public final class CopySender {
     this.member = member;
     this.to = to;
     host = member.host;
-    pace = new CopyBudget(host.loop, host.parts.limits().copyBytesPerSecond());
+    pace = new CopyPace(member, Headroom.Work.SENDING);
     // Later copies from one leader have higher numbers, so a late piece cannot restart an old one.
     copy = host.now();
   }
@@ -59,7 +59,7 @@ public final class CopySender {
   /** Says whether the copy is still worth going on with. */
   public boolean tick() {
     if (image == null) {
-      if (!copies.tryStart(isUrgent())) {
+      if (!copies.tryStart(pace.need() != Headroom.Need.ELECTIVE)) {
         return true;
       }
       LOG.info("Copying group {} to {}", member.id, host.name(to.server()));
@@ -88,12 +88,8 @@ public final class CopySender {
     return false;
   }
 
-  private boolean isUrgent() {
-    return member.group().inSync().size() < 2;
-  }
-
   private void sendNext() {
-    if (!reading && copies.allows() && pace.allows()) {
+    if (!reading && pace.hasRested() && copies.allows()) {
       reading = true;
       GroupImage source = requireNonNull(image);
       long bytes = host.parts.limits().copyPieceBytes();
@@ -108,9 +104,8 @@ public final class CopySender {
       return;
     }
     untaken = rows;
-    long bytes = rows.stream().mapToLong(row -> row.value().length).sum();
-    copies.spend(bytes);
-    pace.spend(isUrgent() ? 0 : (long) (bytes / host.neighbours.leastHeadroom(List.of(to))));
+    copies.spend(CopyPace.bytes(rows));
+    pace.spend(rows);
     takenNanos = host.now();
     send(rows);
   }

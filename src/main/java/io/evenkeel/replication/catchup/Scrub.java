@@ -38,6 +38,10 @@ public final class Scrub {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
   private static final int LISTINGS_IN_A_SLICE = 128;
+
+  /** About what that takes. A group passes its turn while a member has less headroom to offer. */
+  private static final float PART_OF_A_CORE = 1 / 250f;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final Host host;
@@ -67,7 +71,10 @@ public final class Scrub {
     }
     Member member = turns.isEmpty() ? null : members.get(turns.remove());
 
-    if (member != null && member.shouldLead() && member.hasAppliedThisEpoch()) {
+    if (member != null
+        && member.shouldLead()
+        && member.hasAppliedThisEpoch()
+        && host.neighbours.leastHeadroom(member.group().inSync()) >= PART_OF_A_CORE) {
       compare(member);
     }
   }

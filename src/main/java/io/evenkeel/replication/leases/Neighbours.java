@@ -147,7 +147,7 @@ public final class Neighbours {
             grant,
             lacks,
             health,
-            headroom.part(),
+            headroom.offer(),
             space.get()));
   }
 
@@ -273,7 +273,7 @@ public final class Neighbours {
 
   /** The least headroom here and at those peers, as they last reported it. */
   public float leastHeadroom(List<Replica> replicas) {
-    float least = headroom.part();
+    float least = headroom.offer();
     for (Replica replica : replicas) {
       Neighbour peer = peers.get(replica);
       least = peer == null ? least : Math.min(least, peer.headroom);

@@ -274,7 +274,7 @@ public final class Replication implements ShareGuard, Mover {
     loop.schedule(
         pause,
         () -> {
-          parts.headroom().timerRan(loop.nowNanos() - dueNanos);
+          parts.headroom().timerRan(loop.nowNanos() - dueNanos, loop.nowNanos());
           tick();
         });
   }

@@ -22,6 +22,7 @@ import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.Resignation;
 import io.evenkeel.replication.member.StallWatch;
+import io.evenkeel.replication.moves.MoveMeter;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.store.GroupLog;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ final class Roles {
   private final Resignation resignation;
   private final CopyReceiver copy;
   private final Discard discard;
+  private final MoveMeter moves;
   private final StallWatch syncs;
   private final Runnable advance = this::advance;
   private volatile @Nullable Leader leader;
@@ -64,6 +66,7 @@ final class Roles {
     recovery = new Recovery(member, unpooled);
     resignation = new Resignation(member, this::resign);
     discard = new Discard(member);
+    moves = new MoveMeter(member);
     follower = new Follower(member);
     copy = new CopyReceiver(member, this::copied);
   }
@@ -178,6 +181,7 @@ final class Roles {
 
   void tick() {
     copy.tick();
+    moves.tick();
     if (copy.active()) {
       return;
     }

@@ -233,6 +233,8 @@ class MoveDriverTest {
     driver.known(0).add(new Known(stored.fullId(), 7, stored.owner(), new long[] {1}, 1));
     driver.moveWith(leader);
     world.runFor(Duration.ofMillis(100));
+    runAnalyses();
+    world.runFor(Duration.ofMillis(500));
     return driver;
   }
 

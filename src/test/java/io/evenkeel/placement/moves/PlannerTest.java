@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class PlannerTest {
   private static final long SECOND = 1_000_000_000;
-  private static final Situation CALM = new Situation(1, SERVERS, List.of(), false, 1);
+  private static final Situation CALM = new Situation(1, SERVERS, List.of(), 1);
 
   private record Listing(int owner, long[] words, int bytes) implements Movable {}
 
@@ -120,22 +120,21 @@ class PlannerTest {
     stock(0, 5_000);
 
     assertThat(filledInTenSeconds(1)).isEqualTo(6_000);
-    assertThat(filledInTenSeconds(1 / 8f)).isEqualTo(760);
+    assertThat(filledInTenSeconds(1 / 250f)).isBetween(190, 210);
   }
 
   @Test
-  void onlyTheLeavingServersListingsAreEvacuatedAndALostOnesYieldLess() {
+  void onlyTheLeavingServersListingsAreEvacuated() {
     stock(0, 500);
     stock(7, 500);
 
-    assertThat(evacuated(false)).hasSize(19).allMatch(move -> move.listing().owner() == 7);
-    assertThat(evacuated(true)).hasSize(38);
+    assertThat(evacuated()).hasSize(157).allMatch(move -> move.listing().owner() == 7);
   }
 
   @Test
   void aBatchHasFewLargeListingsAndAlwaysOne() {
     stock.addAll(Collections.nCopies(500, new Listing(7, new long[0], 300_000)));
-    assertThat(evacuated(true)).hasSize(3);
+    assertThat(evacuated()).hasSize(3);
 
     stock.clear();
     stock.addAll(Collections.nCopies(500, new Listing(0, new long[] {1}, 2_000_000)));
@@ -149,16 +148,14 @@ class PlannerTest {
     int moved = 0;
     for (long now = 0; now < 10 * SECOND; now += SECOND / 10) {
       moved +=
-          planner
-              .level(new Situation(1, SERVERS, List.of(), false, headroom), this::offer, now)
-              .size();
+          planner.level(new Situation(1, SERVERS, List.of(), headroom), this::offer, now).size();
     }
     return moved;
   }
 
-  private List<Planned<Listing>> evacuated(boolean lost) {
+  private List<Planned<Listing>> evacuated() {
     Planner<Listing> planner = planner(new Leaders(counts(90_000), counts(90_000), counts(90_000)));
-    var situation = new Situation(1, SERVERS, List.of(7), lost, 1 / 16f);
+    var situation = new Situation(1, SERVERS, List.of(7), 1 / 16f);
     return planner.evacuate(situation, this::offer, planner.byRule(situation), 0);
   }
 

@@ -2,6 +2,7 @@ package io.evenkeel.sim.scale;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -21,7 +22,9 @@ final class Machine {
 
   private final RandomGenerator random;
   private final List<Pool.Worker> waiting = new ArrayList<>();
+  private final int cores;
   private int freeCores;
+  private long busyNanos;
   private long stalledUntilNanos;
   private long fairNanos;
 
@@ -29,6 +32,7 @@ final class Machine {
     this.scheduler = scheduler;
     this.name = name;
     this.zone = zone;
+    this.cores = cores;
     this.random = random;
     // No thread runs while the cluster is still being put together.
     scheduler.after(
@@ -42,6 +46,23 @@ final class Machine {
             / (1 - scheduler.nanos(Cost.STOLEN) / 1e9);
     tunnel = new Pool(this, 1, Pool.USUAL);
     stallLater();
+  }
+
+  /** A meter of the part of the cores' time that has been idle since it was last read. */
+  DoubleSupplier idlePart() {
+    return new DoubleSupplier() {
+      private long readNanos = scheduler.nowNanos();
+      private long busyThenNanos = busyNanos;
+
+      @Override
+      public double getAsDouble() {
+        double all = Math.max(1, cores * (scheduler.nowNanos() - readNanos));
+        double busy = busyNanos - busyThenNanos;
+        readNanos = scheduler.nowNanos();
+        busyThenNanos = busyNanos;
+        return Math.max(0, 1 - busy / all);
+      }
+    };
   }
 
   private void stallLater() {
@@ -70,7 +91,9 @@ final class Machine {
       Pool.Worker thread = waiting.remove(next);
       freeCores--;
       fairNanos = Math.max(fairNanos, thread.fairNanos);
-      scheduler.after(thread.beginSlice(scheduler.nanos(Cost.TIME_SLICE)), () -> endSlice(thread));
+      long sliceNanos = thread.beginSlice(scheduler.nanos(Cost.TIME_SLICE));
+      busyNanos += sliceNanos;
+      scheduler.after(sliceNanos, () -> endSlice(thread));
     }
   }
 

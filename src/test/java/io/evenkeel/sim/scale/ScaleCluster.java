@@ -7,6 +7,7 @@ import io.evenkeel.coordinator.Coordinator;
 import io.evenkeel.coordinator.Tuning;
 import io.evenkeel.corpus.Corpus;
 import io.evenkeel.index.Edition;
+import io.evenkeel.index.Rests;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.SmallIndex;
 import io.evenkeel.map.ClusterMap;
@@ -210,8 +211,9 @@ final class ScaleCluster {
     List<Integer> groups = map().groupsOf(run.server()).stream().map(Group::id).toList();
     var disk = new PreloadedDisk(scheduler, own.node.loop("disk"), preload, groups);
     var store = new RecordStore(disk, config.clusterId());
-    var headroom = new Headroom();
-    var index = new StandInIndex(own.node, preload, disk, store, headroom, groups);
+    var headroom = new Headroom(own.node.machine.idlePart());
+    var rests = new Rests(run.server(), preload.index.id(), headroom, own.loop.nowNanos());
+    var index = new StandInIndex(own.node, preload, disk, store, rests, maps, groups);
     indexes.add(index);
     new ServerWiring(
             config,

@@ -1,12 +1,13 @@
 package io.evenkeel.sim.scale;
 
 import io.evenkeel.index.HeldListings;
+import io.evenkeel.index.Rests;
+import io.evenkeel.map.MapSource;
 import io.evenkeel.placement.counts.GroupTally;
 import io.evenkeel.placement.counts.Scratch;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.placement.counts.StandInTally;
 import io.evenkeel.placement.counts.WordCounts;
-import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
@@ -47,7 +48,8 @@ final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.
   private final Preload preload;
   private final PreloadedDisk disk;
   private final RecordReader store;
-  private final Headroom headroom;
+  private final Rests rests;
+  private final MapSource maps;
   private final Map<Integer, Group> groups = new TreeMap<>();
   private final List<Runnable> watchers = new ArrayList<>();
   private final List<Integer> indexedBefore;
@@ -60,12 +62,14 @@ final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.
       Preload preload,
       PreloadedDisk disk,
       RecordReader store,
-      Headroom headroom,
+      Rests rests,
+      MapSource maps,
       List<Integer> indexedBefore) {
     this.preload = preload;
     this.disk = disk;
     this.store = store;
-    this.headroom = headroom;
+    this.rests = rests;
+    this.maps = maps;
     this.indexedBefore = new ArrayList<>(indexedBefore);
     scheduler = node.machine.scheduler;
     indexer = node.loop("indexer");
@@ -129,8 +133,11 @@ final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.
       index(listings, false);
       group.toReconcile -= listings;
       show(group);
-      double restNanos = (indexer.nowNanos() - startNanos) * (1.0 / headroom.part() - 1);
-      indexer.schedule(Duration.ofNanos((long) restNanos), this::reconcile);
+      rests.worked(startNanos, indexer.nowNanos());
+      List<Integer> waiting =
+          groups.keySet().stream().filter(id -> groups.get(id).toReconcile > 0).toList();
+      long restNanos = rests.untilDueNanos(waiting, maps.current(), indexer.nowNanos());
+      indexer.schedule(Duration.ofNanos(Math.max(0, restNanos)), this::reconcile);
     }
   }
 
