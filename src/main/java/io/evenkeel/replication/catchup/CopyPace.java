@@ -1,6 +1,7 @@
 package io.evenkeel.replication.catchup;
 
 import io.evenkeel.map.Group;
+import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Headroom.Need;
@@ -9,18 +10,15 @@ import java.util.List;
 
 /** Keeps one end of a copy to its share of that server's {@link Headroom}. */
 final class CopyPace {
-  /** About what reading and sending cost one end, and what storing and flushing cost the other. */
-  private static final long NANOS_PER_BYTE = 10;
 
   private final Member member;
   private final Headroom.Work work;
-  private long costNanos;
-  private long spentAtNanos;
+  private long restingUntilNanos;
 
   CopyPace(Member member, Headroom.Work work) {
     this.member = member;
     this.work = work;
-    spentAtNanos = member.host.now();
+    restingUntilNanos = member.host.now();
   }
 
   static long bytes(List<Disk.Row> rows) {
@@ -32,15 +30,22 @@ final class CopyPace {
     return Need.ofCopy(group.inSync().size(), group.members().size());
   }
 
+  /**
+   * A whole core is taken to copy at the server's top rate, which is about right for a receiver.
+   */
   void spend(List<Disk.Row> piece) {
-    costNanos = NANOS_PER_BYTE * bytes(piece);
-    spentAtNanos = member.host.now();
+    long cost = bytes(piece) * Timing.SECOND / member.host.parts.limits().copyBytesPerSecond();
+    long now = member.host.now();
+    restingUntilNanos =
+        now + Math.max(0, restingUntilNanos - now) + Headroom.restNanos(cost, share());
   }
 
-  /** Whether the last piece has been paid for. Asking keeps the copy's share. */
+  /** The rests run a tick ahead, so that ticks do not limit the pace. */
   boolean hasRested() {
-    long now = member.host.now();
-    float share = member.host.parts.headroom().share(work, member.id, need(), now);
-    return now - spentAtNanos >= Headroom.restNanos(costNanos, share);
+    return restingUntilNanos - member.host.now() <= Timing.TICK.toNanos();
+  }
+
+  private float share() {
+    return member.host.parts.headroom().share(work, member.id, need(), member.host.now());
   }
 }
