@@ -34,7 +34,7 @@ record Procedure(RunOptions options, Driver driver, Report report) {
               + measured.size() * (Math.round(options.seconds) + RunOptions.GAP_SECONDS);
       Waits.pause(Duration.between(Instant.now(), Instant.ofEpochSecond(at)));
       report.line("measuring from %s", Instant.now());
-      Step step = run(workload, new Pace.Open(rate, options.seconds, false));
+      Step step = run(workload, new Pace.Open(rate, options.seconds, options.giveUp));
       report.timeline(step);
       measured.add(new Measurement(workload, step, measured.isEmpty() ? warmUp : List.of()));
     }

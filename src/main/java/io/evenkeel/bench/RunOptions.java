@@ -59,6 +59,9 @@ final class RunOptions {
       description = "Stop after the warm-up, and report its last round: the rate at any latency.")
   boolean flatOut;
 
+  @Option(names = "--give-up", description = "End a step at a given --rate once it cannot hold.")
+  boolean giveUp;
+
   @Option(
       names = "--guess",
       split = ",",
