@@ -1,4 +1,4 @@
-# One budget for a router's memory
+# One budget for a node's memory
 
 ## The problem
 
@@ -18,3 +18,19 @@ its own: it holds one reply for each reading thread.
 | When does a read wait? | Only if other reads' ending would make room | Always. The waiting requests can themselves fill the budget, and would all time out. |
 | What if the guess is far too low? | The read asks in rounds, each charged first | Asking for everything at once: 1,000 listings of 1 MiB would all be on their way before the first was weighed. |
 | How do large reads leave room for small ones on a server? | They run one at a time | Taking turns of 16 ids, which kept many replies half built and needed the server's own limit |
+
+## A server's budget
+
+A server had fifteen limits, each a fraction of the heap or a constant, and they came to about twice a heap of 512 MiB.
+
+| Option | Verdict |
+|---|---|
+| Smaller fixed parts that add up | Folds and deltas would have half their room all the time, for the sake of analyzers and large answers that few clusters have. |
+| Shrink everything when the heap is full after a collection | G1 counts old garbage as used, so a load would be slowed with the heap mostly free. |
+| **Each use reports what it holds, and those that can shrink get what is left** | Chosen. `HeapShare` is the table. |
+
+A first draft let the changes that wait for the index shrink to 5 MiB. But those that do not fit make their group be read again from the store, so a large fold would have set that off in
+the middle of a load. One index's backlog now keeps its room.
+
+The budget is not a hard bound. A fold takes its room at once, and the others shrink after that. Term statistics, a search's working memory and the network's queues have limits of their own, outside it.
+It is checked by arithmetic in `HeapBudgetTest`, and has not been driven to its limit on a real server.

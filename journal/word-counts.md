@@ -54,3 +54,19 @@ servers moved 8,200 listings in a minute instead of 22,400.
   words was good enough to stay. A unit test found it.
 - **Pooling rounds hid risers.** Rounds of the sketch are pooled when writes are few, and one large
   older round could drown the new ones. Pooling now stops at 1,000 writes.
+
+## What counting costs
+
+Counting took 305 µs of a loaded listing's 1,573, and 1.1 ms for each write under churn. Most of the second figure was not counting. Each look for the commonest words outside the list
+hashed every common word, to see whether the list had it.
+
+One thread counted 100,000 listings of 284 words, 223 of them among 9,000 steered ones, in 36 groups. The machine was busy, so read the figures against each other. Each is the mean of two runs, in µs.
+
+| Build | A listing | The list's counts | Highest count outside it | Words that should join it |
+|---|--:|--:|--:|--:|
+| Before | 80 | 56 | 3,000 | 8,700 |
+| Steered totals in an array by slot; a histogram and block maxima of the others; reads by address | 53 | 4 | 1 | 117 |
+| A listing's three dependent reads are each made for all its words at once | 37 | 4 | 1 | 109 |
+
+We had taken 8 µs as the roofline, from a sketch that counted only hot words. The 61 rare words of a listing miss the caches three times each, and a miss takes [up to 450 ns](reading-mapped-memory.md#huge-pages) here.
+Overlapping those misses is the last row. Counting rare words only in a sketch would remove two of the three, but then a word could not join the list with exact counts.

@@ -145,3 +145,33 @@ words placed, claimed and counted at 40 ns each time. We are at 4.7 times that, 
 
 What is left, by the profile: profiles from an ahead-of-time cache (up to 200 µs), a first level of bases that is not inverted (about 100), claims and counts by word number instead of by hash
 (about 80), and no LZ4 nor second pass through RocksDB's log (about 50). All four together would just reach the target.
+
+## A second round
+
+Two clusters of three servers ran side by side on three cores of a busy machine, with `--placement hash`, 30,000 listings, and 20 writes a second for each server. Seven writes in ten are edits or deletes.
+Figures are % of a core, with wake-ups a second, as the mean of two windows of 20 s. They leave out the compilers, and include `bench`'s searches for its own writes.
+
+| Threads | `c274654a` | `17081bec` | What changed |
+|---|---|---|---|
+| Word counts and analysis | 1.89 (57) | 1.00 (53) | [Counting in arrays, and no scans](word-counts.md#what-counting-costs) |
+| Network and loop | 3.10 (257) | 2.64 (237) | An edit takes 12 messages, not 16. A follower no longer answers the notice that it is cleared, and reports it once, as applied and released. |
+| Store and reads | 3.28 (204) | 3.18 (204) | One look at the disk's free space for a batch, not three |
+| Collector | 0.66 | Under 0.1 | A larger young generation |
+| Indexer and folds | 2.26 | 3.14 | The index's new layout, which is for searches |
+| **All** | **12.9 (694)** | **11.5 (634)** | |
+
+The target of 4% is still missed. By where the samples end, the kernel has 31%, RocksDB and the JVM 28%, and Java code 41%. At ten times the rate a write costs 1.6 ms, against 4.9,
+so two thirds of its cost is cold caches and waking. Even at that warm cost, 20 writes and idling would take 5%.
+
+| Not built | Would save, by the profile | Why not |
+|---|---|---|
+| A beat of 50 ms on which a server does all its replication | Up to half | An edit would be under way for three beats. An owner [asks a peer](../docs/replication.md#reads) before any search once an edit is 50 ms old, so most searches would. |
+| Sending the replaced listing to the followers, which now read it | 4% | A member would no longer notice that its own copy lacks the listing. |
+| Carrying the notice that an edit is cleared on the next entry | 3% | If two members then failed, the third could not show an acknowledged edit. |
+| Writing to sockets from the store's and the indexer's threads | 3% | TLS ties a connection to its thread. |
+| Buffering RocksDB's log until the next sync | 2% | A killed server's index would often be ahead of its store. |
+
+We had expected to find RocksDB spinning. With one writer it never does.
+
+A bulk load of three such servers, after an earlier one had warmed them, cost 1,014 µs a listing without the compilers, at `af2ad91c`: 389 in the index, 198 in RocksDB, 127 in the router, 114 in the network,
+the loop and reads, and 87 in the word counts. The collector's part had fallen from about 160 to 8 with the larger young generation. Turning off G1's concurrent refinement then gained nothing.
