@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import java.lang.invoke.VarHandle;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.Vectors;
@@ -13,10 +14,19 @@ abstract sealed class BasePostings extends Postings permits BitmapPostings, List
   final BaseTerms field;
   private final long entry;
 
+  // These grow in a delta, and a search must not see them change.
+  private final int count;
+  private final long runs;
+  private final int peak;
+
   BasePostings(BaseTerms field, long entry, Buffer buffer) {
     this.field = field;
     this.entry = entry;
     this.buffer = buffer;
+    count = Memory.i32(entry + Entry.COUNT);
+    runs = Memory.i64(entry + Entry.RUNS);
+    peak = Memory.u8(entry + Entry.PEAK);
+    VarHandle.loadLoadFence();
   }
 
   /** Writes the details of some slots, which are in order, or {@link #ABSENT}. */
@@ -47,17 +57,17 @@ abstract sealed class BasePostings extends Postings permits BitmapPostings, List
 
   @Override
   public final int count() {
-    return Memory.i32(entry + Entry.COUNT);
+    return count;
   }
 
   @Override
   public final long runs() {
-    return Memory.i64(entry + Entry.RUNS);
+    return runs;
   }
 
   @Override
   public final float peak() {
-    return Memory.u8(entry + Entry.PEAK) / Entry.PEAK_STEPS;
+    return peak / Entry.PEAK_STEPS;
   }
 
   @Override

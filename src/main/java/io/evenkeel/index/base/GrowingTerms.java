@@ -39,7 +39,7 @@ public final class GrowingTerms {
 
     // By a term's index among the given ones. A tally is as Detail.ofTerm takes it.
     private int[] indexes = {};
-    private int[] cells = {};
+    private int[] places = {};
     private int[] numbers = {};
     private int[] tallies = {};
 
@@ -55,7 +55,7 @@ public final class GrowingTerms {
       if (indexes.length < field.terms()) {
         indexes = ArrayUtil.growNoCopy(indexes, field.terms());
         Arrays.setAll(indexes, i -> i);
-        cells = new int[indexes.length];
+        places = new int[indexes.length];
         numbers = new int[indexes.length];
         tallies = new int[indexes.length];
       }
@@ -63,6 +63,12 @@ public final class GrowingTerms {
       pairs = ArrayUtil.growNoCopy(pairs, Math.min(field.size(), paired * paired) + 1);
       lines = ArrayUtil.growNoCopy(lines, 3 * Math.max(field.terms(), pairs.length));
       pairTallies = ArrayUtil.growNoCopy(pairTallies, paired * paired + 1);
+    }
+
+    private BytesRef term(int index) {
+      term.offset = given.start(index);
+      term.length = given.end(index) - term.offset;
+      return term;
     }
 
     public long heapBytes() {
@@ -175,6 +181,7 @@ public final class GrowingTerms {
 
     int pairCount = tally(slot, field.terms(), length);
     addTerms(slot, field.terms());
+    buffer.term.bytes = BytesRef.EMPTY_BYTES;
     addPairs(slot, pairCount);
     addOther(keys.present(), slot, Detail.HINTS);
     if (stacked > 0) {
@@ -182,10 +189,11 @@ public final class GrowingTerms {
     }
   }
 
-  /** Finds each term's cell and number. */
+  /** Finds each term's entry and number. */
   private void number(FieldTokens field) {
     DistinctTerms given = buffer.given;
     given.read(field);
+    buffer.term.bytes = field.spellings();
     int count = field.terms();
     dictionary.reserve(count);
     long[] lines = buffer.lines;
@@ -199,16 +207,16 @@ public final class GrowingTerms {
     }
     fetch(lines, count);
 
-    BytesRef term = buffer.term;
-    term.bytes = field.spellings();
+    long start = region.start();
     for (int i = 0; i < count; i++) {
-      term.offset = given.start(i);
-      term.length = given.end(i) - term.offset;
-      int cell = dictionary.cellOf(term, given.hash(i));
-      buffer.cells[i] = cell;
-      buffer.numbers[i] = Memory.i32(region.start() + dictionary.placeIn(cell) + Entry.NUMBER);
+      BytesRef term = buffer.term(i);
+      long place = lines[i] - start;
+      if (place == 0 || !Entry.spells(lines[i], term)) {
+        place = dictionary.placeIn(dictionary.cellOf(term, given.hash(i)));
+      }
+      buffer.places[i] = (int) place;
+      buffer.numbers[i] = Memory.i32(region.start() + place + Entry.NUMBER);
     }
-    term.bytes = BytesRef.EMPTY_BYTES;
   }
 
   /** See {@link Fetch}. */
@@ -277,19 +285,19 @@ public final class GrowingTerms {
   }
 
   private void addTerms(int slot, int count) {
-    int[] cells = buffer.cells;
+    int[] places = buffer.places;
     int lines = 0;
     for (int i = 0; i < count; i++) {
-      long entry = region.start() + dictionary.placeIn(cells[i]);
+      long entry = region.start() + places[i];
       lines = EntryAppender.listLines(entry, slot, buffer.lines, lines);
     }
     fetch(buffer.lines, lines);
 
     for (int i = 0; i < count; i++) {
-      long place = dictionary.placeIn(cells[i]);
+      long place = places[i];
       if (EntryAppender.isFull(region.start() + place)) {
         place = EntryAppender.enlarge(region, place, slots);
-        dictionary.follow(cells[i], place);
+        dictionary.follow(dictionary.cellOf(buffer.term(i), buffer.given.hash(i)), place);
       }
       post(place, slot, buffer.tallies[i]);
     }
