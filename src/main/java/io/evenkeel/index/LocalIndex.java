@@ -223,6 +223,11 @@ final class LocalIndex implements AutoCloseable {
     standby.forEach(shelf -> changed |= shelf.removeIf(doomed));
   }
 
+  /** Says whether the server has been searched lately. If not, a bulk load is cheaper. */
+  void setSearched(boolean lately) {
+    shelves().forEach(shelf -> shelf.setSearched(lately));
+  }
+
   /** Takes in finished folds, and starts those that are due. */
   void maintain() throws IOException {
     for (Shelf shelf : shelves().toList()) {

@@ -1,5 +1,7 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.segment.Uninverted;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.delta.Delta;
@@ -37,7 +39,7 @@ class DeltaViewsTest {
         List<LiveSegment> view = view(delta);
         List<LiveSegment> base = SmallIndex.folded(view);
 
-        var adding = CompletableFuture.runAsync(() -> add(delta, shown, Delta.MAX_SLOTS));
+        var adding = CompletableFuture.runAsync(() -> fillUp(delta));
         try {
           assertSameAnswers(view, base, plans);
         } finally {
@@ -49,6 +51,35 @@ class DeltaViewsTest {
           assertThat(counts(view, field)).as(field).isEqualTo(counts(base, field));
         }
       }
+    }
+  }
+
+  @Test
+  void aDeltaIsFoldedUninvertedAndASearchInvertsItWhileItFillsUp() {
+    var plans = new RandomPlans(new Random(1)).withEveryKindOfQuery();
+    try (var eager = new Delta(); var delta = new Delta()) {
+      add(eager, 0, 3000);
+      add(delta, 0, 3000);
+      delta.invertSome(1000);
+      List<LiveSegment> stored = List.of(LiveSegment.of(delta.storedView()));
+      assertThat(stored.getFirst().segment()).isInstanceOf(Uninverted.class);
+      assertThat(counts(stored, "body")).isEqualTo(counts(view(eager), "body"));
+      assertSameAnswers(SmallIndex.folded(stored), view(eager), plans);
+
+      add(delta, 3000, 5000);
+      var adding = CompletableFuture.runAsync(() -> add(delta, 5000, Delta.MAX_SLOTS));
+      try {
+        assertSameAnswers(stored, view(eager), plans);
+      } finally {
+        adding.join();
+      }
+    }
+  }
+
+  private static void fillUp(Delta delta) {
+    for (int slot = delta.size(); slot < Delta.MAX_SLOTS; slot++) {
+      add(delta, slot, slot + 1);
+      var _ = delta.view();
     }
   }
 

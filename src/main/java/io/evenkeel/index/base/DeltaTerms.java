@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * {@link GrowingTerms} as they were at one moment. They are read as a base's field is, except that
  * they have no {@link Contents.Dictionary}.
  */
-final class DeltaTerms extends BaseTerms {
+sealed class DeltaTerms extends BaseTerms permits UninvertedTerms {
   private static final int TOUCHED_AT_ONCE = 128;
 
   private final TermOrder order;

@@ -13,7 +13,11 @@ import org.apache.lucene.util.BytesRef;
  */
 final class EntryAppender {
   private static final int LINE = 64;
-  private static final int ROOM = -Long.BYTES;
+
+  // These two come before an entry, and only the writer uses them.
+  private static final int ROOM = -8;
+  private static final int TALLY = -4;
+
   private static final int FIRST_ROOM = 4;
   private static final int STARTS = Slots.runsOf(GrowingTerms.CAPACITY) + 1;
   private static final int WORDS = Entry.words(GrowingTerms.CAPACITY);
@@ -62,6 +66,21 @@ final class EntryAppender {
     lines[from + 1] = words + 8L * (slot >>> 6);
     lines[from + 2] = words + MARKS + 4L * (slot >>> 6);
     return from + 1 + (2 & isBitmap);
+  }
+
+  /** Counts a sighting of an entry's key in the slot at hand, and returns 1 if it is the first. */
+  static int tally(long entry, int hint) {
+    int before = Memory.i32(entry + TALLY);
+    int isFirst = (before - 1) >> 31;
+    Memory.put32(entry + TALLY, before + Detail.HINTS + (hint & isFirst));
+    return -isFirst;
+  }
+
+  /** Returns the tally as {@link Detail#ofTerm} takes it, and starts another. */
+  static int takeTally(long entry) {
+    int tally = Memory.i32(entry + TALLY);
+    Memory.put32(entry + TALLY, 0);
+    return tally;
   }
 
   static boolean isFull(long entry) {

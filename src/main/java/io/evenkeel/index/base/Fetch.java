@@ -23,6 +23,15 @@ final class Fetch {
     }
   }
 
+  /** Fetches the lines at the first of some places, which count from {@code start}. */
+  static void each(long start, long[] places, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += Memory.u8(start + places[i]);
+    }
+    keep(sum);
+  }
+
   static void range(long from, long to) {
     int sum = 0;
     long first = from & -LINE;

@@ -1,5 +1,7 @@
 package io.evenkeel.index.base;
 
+import org.apache.lucene.util.BytesRefBuilder;
+import io.evenkeel.wire.Hashes;
 import java.lang.invoke.VarHandle;
 import org.apache.lucene.util.BytesRef;
 
@@ -12,6 +14,14 @@ final class GrowingDictionary {
   static final int LIKELY_CELLS = 4;
   private static final long PLACE = 0xFFFF_FFFFL;
 
+  /** Its other keys are numbered from here, since terms are still to come. */
+  private static final int MOST_TERMS = 1 << 25;
+
+  final Keys keys;
+
+  /** Where the places of the keys that are not terms begin. */
+  final long otherPlaces;
+
   private final Region region;
   private final Region.Array places;
 
@@ -23,7 +33,10 @@ final class GrowingDictionary {
   private int size;
   private long termBytes;
 
-  GrowingDictionary(Region region) {
+  /** Its {@link Keys} pair that many terms. */
+  GrowingDictionary(Region region, int paired) {
+    keys = new Keys(MOST_TERMS, paired);
+    otherPlaces = region.take(4L * (keys.size() - MOST_TERMS), Integer.BYTES);
     this.region = region;
     places = region.new Array();
   }
@@ -126,11 +139,32 @@ final class GrowingDictionary {
     return cell(at) & PLACE;
   }
 
-  /** Has a cell follow its entry to a copy. */
-  void follow(int at, long place) {
+  /** The place of a key's entry. One that is no term gets its entry now, if it has none. */
+  long placeOf(int key) {
+    long place = Memory.u32(addressOfPlace(key));
+    if (place == 0) {
+      place = EntryAppender.create(region, key, new BytesRef());
+      follow(place);
+    }
+    return place;
+  }
+
+  private long addressOfPlace(int key) {
+    long isTerm = ((long) key - MOST_TERMS) >> 63;
+    long array = (places.place() & isTerm) | (otherPlaces & ~isTerm);
+    return region.start() + array + 4L * (key & (MOST_TERMS - 1));
+  }
+
+  /** Leads readers to a new entry of its key. */
+  void follow(long place) {
     VarHandle.storeStoreFence();
-    Memory.put64(region.start() + cells + 8L * at, (cell(at) & ~PLACE) | place);
-    int number = Memory.i32(region.start() + place + Entry.NUMBER);
-    Memory.put32(places.address() + 4L * number, (int) place);
+    long entry = region.start() + place;
+    int key = Memory.i32(entry + Entry.NUMBER);
+    Memory.put32(addressOfPlace(key), (int) place);
+    if (key < MOST_TERMS) {
+      BytesRef term = Entry.term(entry, new BytesRefBuilder());
+      int at = cellOf(term, Hashes.of(term.bytes, term.offset, term.length));
+      Memory.put64(region.start() + cells + 8L * at, (cell(at) & ~PLACE) | place);
+    }
   }
 }

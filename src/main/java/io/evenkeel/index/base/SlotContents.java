@@ -77,7 +77,7 @@ public final class SlotContents {
     for (int i = 0; i < entries.length; i++) {
       entries[i] = field.entryIfAny(numbers[i]);
     }
-    GrowingTerms.fetch(entries, entries.length);
+    Fetch.each(0, entries, entries.length);
     var spellings = new ByteWriter(Long.BYTES * entries.length);
     for (long entry : entries) {
       BytesRef term = Entry.term(entry, termBuffer);

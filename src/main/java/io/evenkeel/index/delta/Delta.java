@@ -1,5 +1,8 @@
 package io.evenkeel.index.delta;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import io.evenkeel.index.segment.Uninverted;
 import io.evenkeel.index.base.GrowingTerms;
 import io.evenkeel.index.base.Region;
 import io.evenkeel.index.segment.Children;
@@ -26,6 +29,9 @@ import org.apache.lucene.util.IntsRef;
 /**
  * A segment that takes listings one at a time. One thread adds. Its memory is freed once it is
  * closed and each retained {@link #view} is released.
+ *
+ * <p>Adding only stores a listing's terms. They are <em>inverted</em>, into postings, when a view
+ * needs that, on any thread. So a delta that is folded unsearched is spared it.
  */
 public final class Delta implements AutoCloseable {
   public static final int MAX_SLOTS = GrowingTerms.CAPACITY;
@@ -44,6 +50,7 @@ public final class Delta implements AutoCloseable {
   /** Its objects and maps, and those of a view. */
   private static final int BYTES_PER_DELTA = 1024;
 
+  private static final int BYTES_TO_INVERT_TOKEN = 6;
   private static final int BYTES_PER_ROLE = 96;
   private static final int TIE_BREAK = 0;
   private static final int SEQ_NO = 1;
@@ -60,6 +67,9 @@ public final class Delta implements AutoCloseable {
   private Role[] roles = {};
   private long[] rows = {};
   private int size;
+  private int invertedSlots;
+  private long uninvertedTokens;
+  private @Nullable Segment searchable;
 
   private final Commons commons;
 
@@ -80,7 +90,7 @@ public final class Delta implements AutoCloseable {
   }
 
   /** Puts a listing, which must not be a tombstone, in the next slot. */
-  public void add(int group, Listing listing, AnalysedListing values) {
+  public synchronized void add(int group, Listing listing, AnalysedListing values) {
     int slot = size++;
     int rowsBefore = rows.length;
     rows = ArrayUtil.grow(rows, ROW * size);
@@ -118,6 +128,7 @@ public final class Delta implements AutoCloseable {
     }
     int before = field.size();
     field.add(slot, tokens);
+    uninvertedTokens += tokens.size();
     commons.terms += field.size() - before;
   }
 
@@ -138,19 +149,19 @@ public final class Delta implements AutoCloseable {
   }
 
   /** The memory that it takes, in bytes of the heap. */
-  public long weight() {
+  public synchronized long weight() {
     return size == 0 ? 0 : commons.heapBytes() + commons.region.usedBytes() / OFF_HEAP_DISCOUNT;
   }
 
   /** Whether some slot has the id, whose hash is given. */
-  public boolean hasId(BytesRef id, long hash) {
+  public synchronized boolean hasId(BytesRef id, long hash) {
     GrowingTerms ids = terms.get(LuceneLayout.ID);
     return ids != null && ids.view(size).find(id, hash) != TermField.NO_TERM;
   }
 
   /** How full it is, from 0 up. At 1 it must take no more. */
-  public double fullness() {
-    long bytes = commons.region.usedBytes() + 2 * commons.heapBytes();
+  public synchronized double fullness() {
+    long bytes = commons.region.usedBytes() + BYTES_TO_INVERT_TOKEN * uninvertedTokens + 2 * commons.heapBytes();
     long most = Math.max(bytes, 2L * BYTES_TO_FOLD_TERM * commons.terms);
     return Math.max((double) size / MAX_SLOTS, (double) most / MAX_BYTES);
   }
@@ -162,7 +173,32 @@ public final class Delta implements AutoCloseable {
   }
 
   /** The listings added so far. Any thread may read it while more are added. */
-  public Segment view() {
+  public synchronized Segment view() {
+    if (searchable == null || searchable.size() < size) {
+      invertSome(size);
+      searchable = new View(parts());
+    }
+    return searchable;
+  }
+
+  /** The same, but it may be {@link Uninverted}. Its ids have their postings. */
+  public synchronized Segment storedView() {
+    if (invertedSlots == size) {
+      return view();
+    }
+    requireNonNull(terms.get(LuceneLayout.ID)).invertBelow(size);
+    return new StoredView(parts());
+  }
+
+  /** Inverts that many more slots, and returns whether there are none left. */
+  public synchronized boolean invertSome(int more) {
+    invertedSlots = Math.min(size, invertedSlots + more);
+    terms.values().forEach(field -> field.invertBelow(invertedSlots));
+    uninvertedTokens = invertedSlots == size ? 0 : uninvertedTokens;
+    return invertedSlots == size;
+  }
+
+  private Parts parts() {
     Map<String, TermField> termViews = HashMap.newHashMap(terms.size());
     terms.forEach((name, field) -> termViews.put(name, field.view(size)));
     Map<String, NumberField> numberViews = HashMap.newHashMap(numbers.size());
@@ -170,11 +206,32 @@ public final class Delta implements AutoCloseable {
     List<Role> known = Arrays.asList(roles).subList(0, rolePlaces.size());
     Map<String, List<Children>> childViews = HashMap.newHashMap(children.size());
     children.forEach((path, objects) -> childViews.put(path, objects.view()));
-    return new View(
+    return new Parts(
         commons.region, size, weight(), termViews, numberViews, childViews, known, rows);
   }
 
-  private static final class View extends Segment {
+  private record Parts(
+        Region region,
+        int size,
+        long bytes,
+        Map<String, TermField> terms,
+        Map<String, NumberField> numbers,
+        Map<String, List<Children>> children,
+        List<Role> roles,
+        long[] rows) {}
+
+  private final class StoredView extends View implements Uninverted {
+    StoredView(Parts parts) {
+      super(parts);
+    }
+
+    @Override
+    public Segment inverted() {
+      return view();
+    }
+  }
+
+  private static class View extends Segment {
     private final Region region;
     private final int size;
     private final long bytes;
@@ -184,23 +241,15 @@ public final class Delta implements AutoCloseable {
     private final List<Role> roles;
     private final long[] rows;
 
-    View(
-        Region region,
-        int size,
-        long bytes,
-        Map<String, TermField> terms,
-        Map<String, NumberField> numbers,
-        Map<String, List<Children>> children,
-        List<Role> roles,
-        long[] rows) {
-      this.children = children;
-      this.region = region;
-      this.size = size;
-      this.bytes = bytes;
-      this.terms = terms;
-      this.numbers = numbers;
-      this.roles = roles;
-      this.rows = rows;
+    View(Parts parts) {
+      children = parts.children;
+      region = parts.region;
+      size = parts.size;
+      bytes = parts.bytes;
+      terms = parts.terms;
+      numbers = parts.numbers;
+      roles = parts.roles;
+      rows = parts.rows;
     }
 
     @Override

@@ -21,7 +21,12 @@ public record ShownSegment(Segment segment, Slots slots, int[] owners) {
         slots = new Slots(seen.isEmpty() ? 0 : live.segment().size());
         slots.setAnd(live.slots(), seen);
       }
-      if (!slots.isEmpty()) {
+      if (!slots.isEmpty() && live.segment() instanceof Uninverted delta) {
+        Segment later = delta.inverted();
+        var same = new Slots(later.size());
+        same.set(slots);
+        shown.add(new ShownSegment(later, same, sight.owners()));
+      } else if (!slots.isEmpty()) {
         shown.add(new ShownSegment(live.segment(), slots, sight.owners()));
       }
     }

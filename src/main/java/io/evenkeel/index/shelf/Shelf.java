@@ -1,5 +1,6 @@
 package io.evenkeel.index.shelf;
 
+import io.evenkeel.index.segment.Uninverted;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
@@ -46,6 +47,9 @@ public final class Shelf implements AutoCloseable {
   /** With this many sealed deltas, the next waits. */
   private static final int MOST_SEALED = 2;
 
+  /** Catching up on so many listings holds up new ones for about 60 ms. */
+  private static final int INVERTED_AT_ONCE = 2048;
+
   private final BaseFolder folder;
   private final FoldPolicy policy;
   private final Runnable wake;
@@ -67,6 +71,11 @@ public final class Shelf implements AutoCloseable {
 
   /** Whether the last delta was sealed because it was full, as when writes pour in. */
   private boolean pouring;
+
+  private boolean searched;
+
+  /** Whether the delta is left uninverted, because listings pour in and nobody searches. */
+  private boolean deferring;
 
   /**
    * Opens the bases in a folder, with every slot live.
@@ -149,8 +158,8 @@ public final class Shelf implements AutoCloseable {
   }
 
   private Held open() {
-    if (open.segment().size() < delta.size()) {
-      open.grow(delta.view());
+    if (open.segment().size() < delta.size() || (!deferring && open.segment() instanceof Uninverted)) {
+      open.grow(deferring ? delta.storedView() : delta.view());
     }
     return open;
   }
@@ -227,6 +236,11 @@ public final class Shelf implements AutoCloseable {
     return killed > 0;
   }
 
+  /** Says whether the server has been searched lately. */
+  public void setSearched(boolean lately) {
+    searched = lately;
+  }
+
   /** Takes in finished folds, and starts those that are due. Returns whether segments changed. */
   public boolean maintain(long nowNanos) throws IOException {
     double seconds = (nowNanos - rateAtNanos) / 1e9;
@@ -234,6 +248,7 @@ public final class Shelf implements AutoCloseable {
     changesPerSecond = (changesPerSecond * halfDecay + changesSinceRate / RATE_SECONDS) * halfDecay;
     changesSinceRate = 0;
     rateAtNanos = nowNanos;
+    deferring = (!searched && changesPerSecond >= POURING_RATE) || (deferring && !delta.invertSome(INVERTED_AT_ONCE));
     List<FoldJob> done = folds.stream().filter(FoldJob::isDone).toList();
     for (FoldJob fold : done) {
       finish(fold);

@@ -16,7 +16,7 @@ class GrowingDictionaryTest {
   void termsThatDifferInOneBitOrInLengthHaveDifferentNumbersEvenIfAllHashesCollide() {
     var random = new SplittableRandom(1);
     var region = new Region();
-    var dictionary = new GrowingDictionary(region);
+    var dictionary = new GrowingDictionary(region, 0);
     Map<String, Integer> expected = new HashMap<>();
     for (int i = 0; i < 5000; i++) {
       var text = new StringBuilder(random.nextInt(3) == 0 ? "`".repeat(18) : "a".repeat(18));
