@@ -91,7 +91,7 @@ final class Rehearsal {
             .filter(live -> live.liveCount() > 0)
             .map(
                 live ->
-                    new ShownSegment(
+                    ShownSegment.searchable(
                         live.segment(), live.slots(), new int[live.segment().roles().size()]))
             .toList();
     var plans = shown.isEmpty() ? null : new MadeUpPlans(shown.getFirst().segment(), random);

@@ -1,5 +1,6 @@
 package io.evenkeel.index.delta;
 
+import io.evenkeel.index.segment.TieLeaders;
 import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 import io.evenkeel.index.segment.Uninverted;
@@ -176,7 +177,9 @@ public final class Delta implements AutoCloseable {
   public synchronized Segment view() {
     if (searchable == null || searchable.size() < size) {
       invertSome(size);
-      searchable = new View(parts());
+      var view = new View(parts());
+      view.tieLeaders = (searchable == null ? TieLeaders.NONE : searchable.tieLeaders()).grownTo(view);
+      searchable = view;
     }
     return searchable;
   }
@@ -240,6 +243,7 @@ public final class Delta implements AutoCloseable {
     private final Map<String, List<Children>> children;
     private final List<Role> roles;
     private final long[] rows;
+    private TieLeaders tieLeaders = TieLeaders.NONE;
 
     View(Parts parts) {
       children = parts.children;
@@ -285,6 +289,11 @@ public final class Delta implements AutoCloseable {
     @Override
     public long tieBreak(int slot) {
       return rows[ROW * slot + TIE_BREAK];
+    }
+
+    @Override
+    public TieLeaders tieLeaders() {
+      return tieLeaders;
     }
 
     @Override

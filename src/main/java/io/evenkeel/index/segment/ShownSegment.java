@@ -21,16 +21,22 @@ public record ShownSegment(Segment segment, Slots slots, int[] owners) {
         slots = new Slots(seen.isEmpty() ? 0 : live.segment().size());
         slots.setAnd(live.slots(), seen);
       }
-      if (!slots.isEmpty() && live.segment() instanceof Uninverted delta) {
-        Segment later = delta.inverted();
-        var same = new Slots(later.size());
-        same.set(slots);
-        shown.add(new ShownSegment(later, same, sight.owners()));
-      } else if (!slots.isEmpty()) {
-        shown.add(new ShownSegment(live.segment(), slots, sight.owners()));
+      if (!slots.isEmpty()) {
+        shown.add(searchable(live.segment(), slots, sight.owners()));
       }
     }
     return shown;
+  }
+
+  /** Some slots of a segment, which is inverted first if it has to be. */
+  public static ShownSegment searchable(Segment segment, Slots slots, int[] owners) {
+    if (!(segment instanceof Uninverted delta)) {
+      return new ShownSegment(segment, slots, owners);
+    }
+    Segment later = delta.inverted();
+    var same = new Slots(later.size());
+    same.set(slots);
+    return new ShownSegment(later, same, owners);
   }
 
   public int owner(int slot) {

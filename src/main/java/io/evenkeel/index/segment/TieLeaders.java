@@ -7,28 +7,38 @@ import java.util.stream.Stream;
  * quarter of those, and so on. Of many matches with one score, the hits are among them.
  */
 public final class TieLeaders {
-  public static final TieLeaders NONE = new TieLeaders(new Slots[0]);
+  public static final TieLeaders NONE = new TieLeaders(new Slots[0], 0);
 
   private static final int LEVELS = 6;
   private static final int BITS_PER_LEVEL = 2;
 
   private final Slots[] levels;
+  private final int size;
 
-  private TieLeaders(Slots[] levels) {
+  private TieLeaders(Slots[] levels, int size) {
+    this.size = size;
     this.levels = levels;
   }
 
   public static TieLeaders of(Segment segment) {
-    var levels =
+    return NONE.grownTo(segment);
+  }
+
+  /** Those of a later view of the same delta. */
+  public TieLeaders grownTo(Segment segment) {
+    var grown =
         Stream.generate(() -> new Slots(segment.size())).limit(LEVELS).toArray(Slots[]::new);
-    for (int slot = 0; slot < segment.size(); slot++) {
+    for (int level = 0; level < levels.length; level++) {
+ grown[level].set(levels[level]);
+}
+    for (int slot = size; slot < segment.size(); slot++) {
       int depth =
           Long.numberOfLeadingZeros(segment.tieBreak(slot) - Long.MIN_VALUE) / BITS_PER_LEVEL;
       for (int level = 0; level < Math.min(LEVELS, depth); level++) {
-        levels[level].add(slot >>> 6, 1L << slot);
+        grown[level].add(slot >>> 6, 1L << slot);
       }
     }
-    return new TieLeaders(levels);
+    return new TieLeaders(grown, segment.size());
   }
 
   /**
