@@ -33,6 +33,7 @@ final class Indexer implements AutoCloseable {
   private static final long MAINTAIN_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final long SETTLE_NANOS = MapSource.KEPT.plusSeconds(1).toNanos();
+  private static final long UNSEARCHED_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long FORGIVE_NANOS = Duration.ofMinutes(1).toNanos();
   private static final int FAILURES_BEFORE_EMPTYING = 3;
 
@@ -237,6 +238,7 @@ final class Indexer implements AutoCloseable {
     if (foldEnded || now - maintainAtNanos >= 0) {
       foldEnded = false;
       maintainAtNanos = now + MAINTAIN_NANOS;
+      current.index().setSearched(now - parts.searchedAtNanos().get() < UNSEARCHED_NANOS);
       current.index().maintain();
     }
     lag.foldsBehind(current.index().isBehind());

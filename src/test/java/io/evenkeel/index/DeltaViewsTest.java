@@ -1,12 +1,11 @@
 package io.evenkeel.index;
 
-import io.evenkeel.index.segment.Uninverted;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.MergedTerms;
+import io.evenkeel.index.segment.Uninverted;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.Schema;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,7 +57,8 @@ class DeltaViewsTest {
   @Test
   void aDeltaIsFoldedUninvertedAndASearchInvertsItWhileItFillsUp() {
     var plans = new RandomPlans(new Random(1)).withEveryKindOfQuery();
-    try (var eager = new Delta(); var delta = new Delta()) {
+    try (var eager = new Delta();
+        var delta = new Delta()) {
       add(eager, 0, 3000);
       add(delta, 0, 3000);
       delta.invertSome(1000);

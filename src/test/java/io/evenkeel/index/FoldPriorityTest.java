@@ -3,7 +3,7 @@ package io.evenkeel.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.index.segment.Slots;
+import io.evenkeel.index.delta.Delta;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
@@ -31,7 +31,7 @@ class FoldPriorityTest {
       index.maintain();
       assertThat(foldedOn.take()).isEqualTo("fold");
 
-      add(Slots.RUN, store, index);
+      add(Delta.MAX_SLOTS, store, index);
       assertThat(foldedOn.take()).isEqualTo("fold-urgent");
     }
   }

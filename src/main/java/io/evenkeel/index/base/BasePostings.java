@@ -1,9 +1,9 @@
 package io.evenkeel.index.base;
 
-import java.lang.invoke.VarHandle;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.Vectors;
+import java.lang.invoke.VarHandle;
 
 /** What the two forms of an {@link Entry} have in common. */
 abstract sealed class BasePostings extends Postings permits BitmapPostings, ListPostings {

@@ -1,9 +1,9 @@
 package io.evenkeel.index.base;
 
-import org.apache.lucene.util.BytesRefBuilder;
 import io.evenkeel.wire.Hashes;
 import java.lang.invoke.VarHandle;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * The cells and places of a delta's field, as in {@link Contents.Terms}. Terms are numbered in

@@ -7,7 +7,6 @@ import io.evenkeel.index.segment.TermLetters;
 import io.evenkeel.schema.DistinctTerms;
 import io.evenkeel.schema.FieldTokens;
 import io.evenkeel.wire.Hashes;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
@@ -123,7 +122,8 @@ public final class GrowingTerms {
     tokenCount += field.size();
     number(field);
 
-    int[] tokens = buffer.tokens = ArrayUtil.growNoCopy(buffer.tokens, 2 * field.size() + 1);
+    buffer.tokens = ArrayUtil.growNoCopy(buffer.tokens, 2 * field.size() + 1);
+    int[] tokens = buffer.tokens;
     int length = field.size();
     if (text) {
       length = field.writeTokens(buffer.numbers, tokens, 0);
@@ -147,7 +147,8 @@ public final class GrowingTerms {
     int count = field.terms();
     dictionary.reserve(count);
     buffer.numbers = ArrayUtil.growNoCopy(buffer.numbers, count);
- long[] lines = buffer.lines = ArrayUtil.growNoCopy(buffer.lines, 2 * count);
+    buffer.lines = ArrayUtil.growNoCopy(buffer.lines, 2 * count);
+    long[] lines = buffer.lines;
     for (int i = 0; i < count; i++) {
       lines[i] = dictionary.firstCell(given.hash(i));
       lines[count + i] = lines[i] + 8L * (GrowingDictionary.LIKELY_CELLS - 1);
@@ -208,24 +209,26 @@ public final class GrowingTerms {
   }
 
   private BaseTerms newView() {
-      var contents =
-          new Contents.Terms(
-              "",
-              text,
-dictionary.keys,
-              new TermField.Totals(listings, tokenCount),
-              0,
-              dictionary.places(),
-              dictionary.cells(),
-              dictionary.cellCount(),
-              UNSORTED,
-              norms.place(),
-              texts.contents(),
-              null);
-      var growth =
-          new BaseTerms.Growth(size(), CAPACITY, dictionary.otherPlaces, averageLength, notes, letters);
+    var contents =
+        new Contents.Terms(
+            "",
+            text,
+            dictionary.keys,
+            new TermField.Totals(listings, tokenCount),
+            0,
+            dictionary.places(),
+            dictionary.cells(),
+            dictionary.cellCount(),
+            UNSORTED,
+            norms.place(),
+            texts.contents(),
+            null);
+    var growth =
+        new BaseTerms.Growth(
+            size(), CAPACITY, dictionary.otherPlaces, averageLength, notes, letters);
     long termBytes = dictionary.termBytes();
-    return isInverted() ? new DeltaTerms(contents, region.start(), slots, growth, order, termBytes)
-     : new UninvertedTerms(contents, region.start(), slots, growth, order, termBytes);
+    return isInverted()
+        ? new DeltaTerms(contents, region.start(), slots, growth, order, termBytes)
+        : new UninvertedTerms(contents, region.start(), slots, growth, order, termBytes);
   }
 }

@@ -8,7 +8,12 @@ import org.apache.lucene.util.IntsRef;
 /** A delta's field that can be read from a listing to its terms, but not yet the other way. */
 final class UninvertedTerms extends DeltaTerms {
   UninvertedTerms(
-      Contents.Terms field, long region, int slots, Growth growth, TermOrder order, long termBytes) {
+      Contents.Terms field,
+      long region,
+      int slots,
+      Growth growth,
+      TermOrder order,
+      long termBytes) {
     super(field, region, slots, growth, order, termBytes);
   }
 

@@ -1,9 +1,7 @@
 package io.evenkeel.index.delta;
 
-import io.evenkeel.index.segment.TieLeaders;
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import io.evenkeel.index.segment.Uninverted;
+
 import io.evenkeel.index.base.GrowingTerms;
 import io.evenkeel.index.base.Region;
 import io.evenkeel.index.segment.Children;
@@ -12,7 +10,9 @@ import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.segment.TieLeaders;
 import io.evenkeel.index.segment.TokenBuffer;
+import io.evenkeel.index.segment.Uninverted;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.FieldTokens;
 import io.evenkeel.schema.LuceneLayout;
@@ -26,6 +26,7 @@ import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A segment that takes listings one at a time. One thread adds. Its memory is freed once it is
@@ -107,9 +108,10 @@ public final class Delta implements AutoCloseable {
       add(slot, tokens);
     }
     for (AnalysedListing.Numbers field : values.numbers()) {
-      numbers
-          .computeIfAbsent(field.field(), _ -> new GrowingNumbers(field.points()))
-          .add(slot, field.values(), commons);
+      if (!numbers.containsKey(field.field())) {
+        numbers.put(field.field().intern(), new GrowingNumbers(field.points()));
+      }
+      requireNonNull(numbers.get(field.field())).add(slot, field.values(), commons);
     }
     values
         .children()
@@ -124,7 +126,7 @@ public final class Delta implements AutoCloseable {
     GrowingTerms field = terms.get(tokens.field());
     if (field == null) {
       field = commons.newField(tokens);
-      terms.put(tokens.field(), field);
+      terms.put(tokens.field().intern(), field);
       commons.takeHeap(BYTES_PER_FIELD);
     }
     int before = field.size();
@@ -162,7 +164,10 @@ public final class Delta implements AutoCloseable {
 
   /** How full it is, from 0 up. At 1 it must take no more. */
   public synchronized double fullness() {
-    long bytes = commons.region.usedBytes() + BYTES_TO_INVERT_TOKEN * uninvertedTokens + 2 * commons.heapBytes();
+    long bytes =
+        commons.region.usedBytes()
+            + BYTES_TO_INVERT_TOKEN * uninvertedTokens
+            + 2 * commons.heapBytes();
     long most = Math.max(bytes, 2L * BYTES_TO_FOLD_TERM * commons.terms);
     return Math.max((double) size / MAX_SLOTS, (double) most / MAX_BYTES);
   }
@@ -178,7 +183,8 @@ public final class Delta implements AutoCloseable {
     if (searchable == null || searchable.size() < size) {
       invertSome(size);
       var view = new View(parts());
-      view.tieLeaders = (searchable == null ? TieLeaders.NONE : searchable.tieLeaders()).grownTo(view);
+      view.tieLeaders =
+          (searchable == null ? TieLeaders.NONE : searchable.tieLeaders()).grownTo(view);
       searchable = view;
     }
     return searchable;
@@ -214,14 +220,14 @@ public final class Delta implements AutoCloseable {
   }
 
   private record Parts(
-        Region region,
-        int size,
-        long bytes,
-        Map<String, TermField> terms,
-        Map<String, NumberField> numbers,
-        Map<String, List<Children>> children,
-        List<Role> roles,
-        long[] rows) {}
+      Region region,
+      int size,
+      long bytes,
+      Map<String, TermField> terms,
+      Map<String, NumberField> numbers,
+      Map<String, List<Children>> children,
+      List<Role> roles,
+      long[] rows) {}
 
   private final class StoredView extends View implements Uninverted {
     StoredView(Parts parts) {

@@ -1,8 +1,9 @@
 /**
- * The segment on the heap that takes new listings.
+ * The segment that takes new listings.
  *
- * <p>It is quick to add to and slow to search, so it is kept small. One thread adds, and any may
- * read a <em>view</em>, which shares its arrays and ignores whatever was added later.
+ * <p>Its terms and bins are off the heap, laid out as a base's are and read by the same code. One
+ * thread adds, and any may read a <em>view</em>, which shares its memory and ignores whatever was
+ * added later.
  */
 @NullMarked
 package io.evenkeel.index.delta;

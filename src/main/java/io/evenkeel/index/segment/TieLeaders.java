@@ -29,8 +29,8 @@ public final class TieLeaders {
     var grown =
         Stream.generate(() -> new Slots(segment.size())).limit(LEVELS).toArray(Slots[]::new);
     for (int level = 0; level < levels.length; level++) {
- grown[level].set(levels[level]);
-}
+      grown[level].set(levels[level]);
+    }
     for (int slot = size; slot < segment.size(); slot++) {
       int depth =
           Long.numberOfLeadingZeros(segment.tieBreak(slot) - Long.MIN_VALUE) / BITS_PER_LEVEL;

@@ -1,11 +1,11 @@
 package io.evenkeel.index.shelf;
 
-import io.evenkeel.index.segment.Uninverted;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.Uninverted;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
@@ -158,7 +158,8 @@ public final class Shelf implements AutoCloseable {
   }
 
   private Held open() {
-    if (open.segment().size() < delta.size() || (!deferring && open.segment() instanceof Uninverted)) {
+    if (open.segment().size() < delta.size()
+        || (!deferring && open.segment() instanceof Uninverted)) {
       open.grow(deferring ? delta.storedView() : delta.view());
     }
     return open;
@@ -248,7 +249,9 @@ public final class Shelf implements AutoCloseable {
     changesPerSecond = (changesPerSecond * halfDecay + changesSinceRate / RATE_SECONDS) * halfDecay;
     changesSinceRate = 0;
     rateAtNanos = nowNanos;
-    deferring = (!searched && changesPerSecond >= POURING_RATE) || (deferring && !delta.invertSome(INVERTED_AT_ONCE));
+    deferring =
+        (!searched && changesPerSecond >= POURING_RATE)
+            || (deferring && !delta.invertSome(INVERTED_AT_ONCE));
     List<FoldJob> done = folds.stream().filter(FoldJob::isDone).toList();
     for (FoldJob fold : done) {
       finish(fold);
