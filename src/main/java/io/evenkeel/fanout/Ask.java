@@ -119,8 +119,7 @@ final class Ask {
    */
   private boolean isAffordable(double weight, boolean stuck, double allowancesTaken) {
     RetryBudget budget = peers.budget;
-    if (peers.credit.grant(peers.loop.nowNanos()).isSaturated()
-        && !peers.lateness.isSilent(address)) {
+    if (peers.areSaturated() && !peers.lateness.isSilent(address)) {
       return budget.hasEarned(weight);
     }
     return stuck ? budget.allowsForStuck() : budget.allows(allowancesTaken);

@@ -130,7 +130,7 @@ final class Attempt {
     Set<Integer> covered = new HashSet<>();
     Set<Integer> covering = new HashSet<>();
     for (Share share : displaced) {
-      int server = choose(share, map, covering);
+      int server = choose(share, map, quickest(share, byServer.keySet(), covering));
       if (server == NOBODY) {
         postponeOrGiveUp(share);
         continue;
@@ -154,7 +154,7 @@ final class Attempt {
    * Prefers a server that is not late, then one that should be able to answer, and then the
    * quickest. So a slow machine's work goes to those with time to spare.
    */
-  private int choose(Share share, ClusterMap map, Set<Integer> covering) {
+  private int choose(Share share, ClusterMap map, Comparator<Integer> quickest) {
     int best = NOBODY;
     int bestRank = Integer.MAX_VALUE;
     Group group = map.group(share.group());
@@ -163,9 +163,7 @@ final class Attempt {
       int rank =
           (peers.lateness.isLate(address) || isRelieved(server) ? 2 : 0)
               + (map.serves(server, group) ? 0 : 1);
-      boolean better =
-          rank < bestRank
-              || (rank == bestRank && quickest(share, covering).compare(server, best) < 0);
+      boolean better = rank < bestRank || (rank == bestRank && quickest.compare(server, best) < 0);
       if (better && mayAsk(server, share) && !peers.lateness.isLost(address)) {
         best = server;
         bestRank = rank;
@@ -182,9 +180,11 @@ final class Attempt {
   }
 
   /** The owner first. Among equals, neighbours in one zone need the fewest covers between them. */
-  private Comparator<Integer> quickest(Share share, Set<Integer> covering) {
+  private Comparator<Integer> quickest(Share share, Set<Integer> asked, Set<Integer> covering) {
     return comparing((Integer server) -> server != share.owner())
-        .thenComparingInt(server -> peers.get(server).usualMillis(covering.contains(server)))
+        .thenComparingInt(
+            server ->
+                peers.get(server).usualMillis(asked.contains(server), covering.contains(server)))
         .thenComparing(server -> peers.map().server(server).zone());
   }
 

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -88,10 +89,11 @@ final class Backlog {
       for (int i = 0; i < own.length; i++) {
         PackedJob job = ticket.jobs.get(i);
         own[i] = placeOf.computeIfAbsent(job, _ -> distinct.size());
+        Long id = relayed == null ? null : relayed.jobIds()[i];
         if (own[i] == distinct.size()) {
           distinct.add(job);
-          ids.add(relayed == null ? null : relayed.jobIds()[i]);
-        } else {
+          ids.add(id);
+        } else if (!Objects.equals(id, ids.get(own[i]))) {
           ids.set(own[i], null);
         }
       }

@@ -148,12 +148,16 @@ public final class FanOut {
 
   /** A frame that is not full waits for its time, or at least for the loop's other tasks. */
   private void sendSoon() {
-    while (backlog.size() >= lane.jobs && pace.hasRoom(loop.nowNanos())) {
+    while (backlog.size() >= lane.jobs && hasRoom()) {
       sendFrame();
     }
-    if (nextSend == null && backlog.size() > 0 && pace.hasRoom(loop.nowNanos())) {
+    if (nextSend == null && backlog.size() > 0 && hasRoom()) {
       nextSend = loop.schedule(Duration.ofNanos(waitNanos()), this::sendWhatWaits);
     }
+  }
+
+  private boolean hasRoom() {
+    return pace.hasRoom(loop.nowNanos(), lastTiers);
   }
 
   private long waitNanos() {
@@ -171,7 +175,7 @@ public final class FanOut {
       nextSend.cancel();
       nextSend = null;
     }
-    for (int kinds = backlog.kinds(); kinds > 0 && pace.hasRoom(loop.nowNanos()); kinds--) {
+    for (int kinds = backlog.kinds(); kinds > 0 && hasRoom(); kinds--) {
       sendFrame();
     }
     sendSoon();
@@ -199,7 +203,7 @@ public final class FanOut {
 
   private void check() {
     List.copyOf(out).forEach(Gather::check);
-    peers.updateCredit();
+    peers.updateCredit(lastTiers > 0);
     sendSoon();
     out.removeIf(gather -> gather.done);
     if (!out.isEmpty()) {

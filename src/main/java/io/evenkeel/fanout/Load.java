@@ -16,6 +16,8 @@ import java.util.List;
 record Load(float capacity, float busyThreads, Demand others) {
   static final Load UNKNOWN = new Load(Float.POSITIVE_INFINITY, 0, Demand.NONE);
 
+  private static final int RELAYS_PER_STALLED = 12;
+
   Load plus(Demand demand) {
     return new Load(capacity, busyThreads, others.plus(demand));
   }
@@ -26,9 +28,10 @@ record Load(float capacity, float busyThreads, Demand others) {
 
   /**
    * The load of the slowest server that has to answer for itself. The few that are slower still can
-   * be covered, so one server's stall costs no credit.
+   * be covered, so one server's stall costs no credit. Relays have allowed for that, but among
+   * many, some range has always just stalled.
    */
-  static Load ofBottleneck(List<Load> servers) {
+  static Load ofBottleneck(List<Load> servers, boolean fromRelays) {
     int count = servers.size();
     if (count == 0) {
       return UNKNOWN;
@@ -37,7 +40,9 @@ record Load(float capacity, float busyThreads, Demand others) {
     List<Demand> demands =
         servers.stream().map(Load::others).sorted(comparingLong(Demand::perSecond)).toList();
     int median = (count - 1) / 2;
-    Load slowest = slowestFirst.get(Math.min(median, Peers.mostRelieved(count)));
+    Load slowest =
+        slowestFirst.get(
+            Math.min(median, fromRelays ? count / RELAYS_PER_STALLED : Peers.mostRelieved(count)));
     return new Load(slowest.capacity, slowest.busyThreads, demands.get(median));
   }
 }

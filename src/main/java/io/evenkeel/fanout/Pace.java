@@ -104,8 +104,9 @@ final class Pace {
     return Math.ceilDiv(sharedNanos + LEAD_NANOS[tiers], TICK_NANOS);
   }
 
-  boolean hasRoom(long nowNanos) {
-    return sent - passed < lane.window || nowNanos - sentAtNanos >= STALLED_NANOS;
+  /** Each root or relay on the way holds some of the frames that are out. */
+  boolean hasRoom(long nowNanos, int tiers) {
+    return sent - passed < lane.window * (1L + tiers) || nowNanos - sentAtNanos >= STALLED_NANOS;
   }
 
   /** Whether searches have lately overlapped, counting one that waits now. */

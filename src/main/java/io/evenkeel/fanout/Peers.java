@@ -70,9 +70,12 @@ final class Peers {
     /** How many of its last answers all did, which shows a lasting change sooner. */
     private int behindInARow;
 
-    /** Its first cover in a frame costs it the most, so with one it counts as a third quicker. */
-    int usualMillis(boolean isCovering) {
-      return (int) (usualNanos / (isCovering ? 1.5e6 : 1e6));
+    /**
+     * A cover costs a server less if it has a request of this frame already, and less again if that
+     * has a cover. For each, it counts as a third quicker.
+     */
+    int usualMillis(boolean isAsked, boolean isCovering) {
+      return (int) (usualNanos / 1e6 / (isAsked ? 1.5 : 1) / (isCovering ? 1.5 : 1));
     }
 
     /** Any server stalls now and then, and resting one that is mostly quick would gain nothing. */
@@ -119,7 +122,7 @@ final class Peers {
 
   /** How many of that many owners may be covered just for being slow. */
   static int mostRelieved(int owners) {
-    return Math.ceilDiv(owners, OWNERS_PER_RELIEVED);
+    return Math.max(1, owners / OWNERS_PER_RELIEVED);
   }
 
   /** Names a job or a request. Counting from a random start, no two fan-outs' numbers meet. */
@@ -142,7 +145,7 @@ final class Peers {
   }
 
   /** Passes on what the servers have lately said of their load. */
-  void updateCredit() {
+  void updateCredit(boolean fromRelays) {
     long now = loop.nowNanos();
     if (hasNewLoads) {
       hasNewLoads = false;
@@ -152,8 +155,13 @@ final class Peers {
               links.values().stream()
                   .filter(link -> link.load.isKnown() && now - link.loadAtNanos < loadLastsNanos)
                   .map(link -> link.load)
-                  .toList()));
+                  .toList(),
+              fromRelays));
     }
+  }
+
+  boolean areSaturated() {
+    return credit.grant(loop.nowNanos()).isSaturated();
   }
 
   Peer get(int server) {

@@ -73,15 +73,13 @@ final class RangeAsk {
     }
   }
 
-  /** Few frames are out with a silent relay, since later ones avoid it. So those need no budget. */
+  /**
+   * Few frames are out with a silent relay, since later ones avoid it, so those need no budget.
+   * While the servers have no time to spare, a relay that answers pings is late only for their
+   * queues.
+   */
   private boolean shouldReplace(Exchange exchange) {
-    if (exchange.quietNanos() >= 2 * Pace.TICK_NANOS && !exchange.to.equals(peers.calls.self())) {
-      if (gather.frame.costly()) {
-        peers.lateness.doubt(exchange.to);
-      } else {
-        peers.lateness.pingNow(exchange.to);
-      }
-    }
+    pingIfQuiet(exchange);
     if (peers.lateness.isSilent(exchange.to)) {
       return true;
     }
@@ -89,16 +87,26 @@ final class RangeAsk {
     boolean stuck = gather.isStuck(exchange.ageNanos());
     double allowances =
         gather.allowancesTaken(exchange.ageNanos(), 1 + gather.cut.tiers(), stalled);
-    boolean overdue =
-        stalled ? allowances >= 1 : tried.size() == 1 && allowances >= (stuck ? 1 : LEEWAY);
-    if (overdue && stalled) {
+    if (allowances < (stalled || stuck ? 1 : LEEWAY)) {
+      return false;
+    } else if (stalled) {
       exchange.holdAgainstReceiver();
-    }
-    if (!overdue || !(stuck ? peers.budget.allowsForStuck() : peers.budget.allows(allowances))) {
+    } else if (tried.size() > 1 || peers.areSaturated()) {
       return false;
     }
-    peers.budget.spend(1);
-    return true;
+    boolean affordable = stuck ? peers.budget.allowsForStuck() : peers.budget.allows(allowances);
+    peers.budget.spend(affordable ? 1 : 0);
+    return affordable;
+  }
+
+  private void pingIfQuiet(Exchange exchange) {
+    if (exchange.quietNanos() < 2 * Pace.TICK_NANOS || exchange.to.equals(peers.calls.self())) {
+      return;
+    } else if (gather.frame.costly()) {
+      peers.lateness.doubt(exchange.to);
+    } else {
+      peers.lateness.pingNow(exchange.to);
+    }
   }
 
   private void ended(Exchange exchange, @Nullable Reply got) {

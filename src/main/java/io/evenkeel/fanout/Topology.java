@@ -38,10 +38,11 @@ public final class Topology {
 
   private static final int ROUTERS_PER_ROOT = 16;
 
-  /** With fewer ranges or routers than these, a root would save too few messages for its hop. */
-  private static final int RANGES_FOR_ROOTS = 4;
-
-  private static final int ROUTERS_FOR_ROOTS = 12;
+  /**
+   * Roots cost a hop, so there are none until routers would send the relays this many frames a
+   * tick.
+   */
+  private static final int FRAMES_FOR_ROOTS = 32;
 
   /** One router in this many is left without a range, to be a root or a spare. */
   private static final int ROUTERS_PER_FREE = 5;
@@ -98,13 +99,10 @@ public final class Topology {
     if (count <= DIRECT_ROUTERS && owners <= directOwners) {
       return new Assignment(routers, owners, List.of(), List.of());
     }
-    // A root's load is mostly messages and a relay's mostly bytes, and this many ranges level them.
-    int wanted =
-        Math.min(
-            owners / Math.clamp(directOwners, 1, LEAST_RANGE), (int) (1.5 * Math.sqrt(owners)) + 1);
+    int wanted = owners / Math.clamp(directOwners, 1, LEAST_RANGE);
     int ranges = Math.clamp(wanted, 1, count - count / ROUTERS_PER_FREE);
     int roots =
-        ranges < RANGES_FOR_ROOTS || count < ROUTERS_FOR_ROOTS
+        count * ranges < FRAMES_FOR_ROOTS || count <= 2 * DIRECT_ROUTERS
             ? 0
             : Math.ceilDiv(count, ROUTERS_PER_ROOT);
 
