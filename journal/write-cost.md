@@ -175,3 +175,10 @@ We had expected to find RocksDB spinning. With one writer it never does.
 
 A bulk load of three such servers, after an earlier one had warmed them, cost 1,014 µs a listing without the compilers, at `af2ad91c`: 389 in the index, 198 in RocksDB, 127 in the router, 114 in the network,
 the loop and reads, and 87 in the word counts. The collector's part had fallen from about 160 to 8 with the larger young generation. Turning off G1's concurrent refinement then gained nothing.
+
+At `fc36c889`, three servers and three OpenSearch 3.5 nodes (three shards, three copies, heaps of 1 GB) took turns on the same three cores, which the client shared. Each loaded 100,000 listings twice, with one run each.
+
+| Load | OpenSearch, listings/s | `--placement hash` | Its µs a listing; of which compilers |
+|---|--:|--:|--:|
+| First | 1,038 | 1,229 | 2,289; 781 |
+| Second | 1,247 | 3,180 | 953; 157 |
