@@ -44,6 +44,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Making the kernel the index](kernel-as-index.md), and [the kernel as a cache](search-kernel.md) before it
 - [Vectors in the kernel](vectors.md)
 - [Finding phrases](phrases.md)
+- [Facets, places and ranges in the kernel](columns.md)
 - [Reading mapped memory](reading-mapped-memory.md)
 - [Lucene over the base](lucene-over-the-base.md)
 - [Weighing cached filters and plans](weighing-caches.md)

@@ -1,6 +1,8 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.Batch;
 import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.plan.Bm25;
 
@@ -8,6 +10,9 @@ import io.evenkeel.query.plan.Bm25;
 final class Bm25Clause extends Scoring {
   /** Far more than rounding can add to a saturation. */
   private static final float ROUNDING = 1e-5f;
+
+  /** So many matches are offered before the bar is looked at again, and then four times as many. */
+  private static final int FIRST_STEP = 32;
 
   private final Occurrences occurrences;
 
@@ -46,6 +51,33 @@ final class Bm25Clause extends Scoring {
       out[i] = scoreOf(weight, presences[i], byNorm);
     }
     scratch.ints.release(mark);
+  }
+
+  /**
+   * Its own score is far cheaper than the whole query's, so it offers only what reaches the bar.
+   */
+  @Override
+  void offerBestOfMany(Slots candidates, int count, Collector collector) {
+    var mark = scratch.mark();
+    Batch batch = scratch.batches.take();
+    float[] scores = scratch.floats.take();
+    int[] reaching = scratch.ints.take();
+    int step = FIRST_STEP;
+    for (long runs = candidates.runs; runs != 0 && !(collector.bar() > ceiling); ) {
+      runs = batch.fill(candidates, runs);
+      scratch.budget.spend(batch.count / 8);
+      score(batch.slots, batch.count, scores);
+      for (int i = 0; i < batch.count; step = Math.min(Slots.RUN, 4 * step)) {
+        float bar = collector.bar();
+        int found = 0;
+        for (int end = Math.min(batch.count, i + step); i < end; i++) {
+          reaching[found] = batch.slots[i];
+          found += scores[i] < bar ? 0 : 1;
+        }
+        collector.offer(reaching, found);
+      }
+    }
+    scratch.release(mark);
   }
 
   /** No score is higher where the saturation, at the segment's average length, is at most that. */
