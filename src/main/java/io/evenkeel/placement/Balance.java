@@ -1,6 +1,6 @@
 package io.evenkeel.placement;
 
-import io.evenkeel.placement.census.History;
+import io.evenkeel.placement.report.History;
 import java.util.List;
 
 /**

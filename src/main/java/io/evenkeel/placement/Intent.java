@@ -1,6 +1,6 @@
 package io.evenkeel.placement;
 
-import io.evenkeel.placement.limits.Claim;
+import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.rule.Charge;
 import io.evenkeel.placement.rule.WordChange;
 import io.evenkeel.replication.Placer;

@@ -1,8 +1,8 @@
 package io.evenkeel.placement;
 
-import io.evenkeel.placement.claims.Protocol.Subject;
-import io.evenkeel.placement.claims.Tickets;
-import io.evenkeel.placement.claims.Tickets.Ticket;
+import io.evenkeel.placement.gate.Protocol.Subject;
+import io.evenkeel.placement.gate.Tickets;
+import io.evenkeel.placement.gate.Tickets.Ticket;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.replication.Placer.Step;
 import io.evenkeel.replication.Placer.Waiter;

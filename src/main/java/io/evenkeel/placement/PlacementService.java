@@ -5,24 +5,29 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.OwnGroups;
+import io.evenkeel.map.Publications;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
-import io.evenkeel.placement.census.Answers;
-import io.evenkeel.placement.census.CensusRequests;
-import io.evenkeel.placement.census.CensusTaker;
-import io.evenkeel.placement.claims.Desk;
-import io.evenkeel.placement.claims.Protocol.Room;
-import io.evenkeel.placement.claims.Shortages;
-import io.evenkeel.placement.claims.Tickets;
+import io.evenkeel.placement.bank.BankMessage;
+import io.evenkeel.placement.bank.Orders;
+import io.evenkeel.placement.bank.Teller;
 import io.evenkeel.placement.counts.Inflow;
 import io.evenkeel.placement.counts.Reporter;
 import io.evenkeel.placement.counts.Scratch;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.placement.counts.WriteQueue;
+import io.evenkeel.placement.gate.Desk;
+import io.evenkeel.placement.gate.Protocol.Room;
+import io.evenkeel.placement.gate.Shortages;
+import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.moves.MoveDriver;
+import io.evenkeel.placement.report.Answers;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Watch;
 import io.evenkeel.placement.steering.Aim;
+import io.evenkeel.placement.steering.Means;
+import io.evenkeel.placement.steering.News;
+import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.replication.Mover;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.runtime.Calls;
@@ -42,11 +47,12 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongToIntFunction;
 
 /**
- * A server's part in placement, on two threads: one counts words and answers the census, and one
- * takes reports and plans moves. Replication takes it as its placer and as a listener, and is then
- * handed to {@link #moveWith}. Thread-safe. Close it before the record store.
+ * A server's part in placement, on three threads: one counts words and answers claims, one takes
+ * reports and plans moves, and one is the bank's. Replication takes it as its placer and as a
+ * listener, and is then handed to {@link #moveWith}. Thread-safe. Close it before the record store.
  */
 public final class PlacementService implements Placer, ChangeListener, AutoCloseable {
   private static final Duration WAITS_LOGGED_EVERY = Duration.ofSeconds(10);
@@ -80,11 +86,13 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final WriteQueue writes;
   private final Inflow inflow;
   private final Shortages shortages;
-  private final CensusRequests requests;
+
   private final Reporter reporter;
   private final Watcher watcher;
   private final MoveDriver moves;
-  private final CensusTaker census;
+  private final Banking banking;
+  private final Teller teller;
+  private final Answers answers;
   private final Waits waits;
   private final Admitter admitter;
 
@@ -121,33 +129,33 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
             host.holdings(),
             scratch,
             () -> loads.means().words());
+    writes = new WriteQueue(counting);
     shortages = new Shortages(planning);
-    requests = new CensusRequests(counting, host.tree(), host.maps(), host.network());
+    banking = new Banking(host, counting, steers);
+    teller = new Teller(counting, banking.post(), counter.ledger(), new TellersHost());
     var tickets =
         new Tickets(
             host.calls(), host.network(), host.maps(), shortages, planning.random().nextLong());
     reporter = new Reporter(host.server(), counting, host.network(), counter, loads::means);
-    watcher = new Watcher(planning, loads, this::promised);
-    waits = new Waits(counting, requests::ask);
+    watcher = new Watcher(planning, loads, () -> writes.executeInTurn(teller::hurry));
+    waits = new Waits(counting, () -> counting.execute(teller::hurry));
     moves =
         new MoveDriver(
             host.maps(),
             new MoveDriver.Tools(
                 planning, analysts, host.records(), loads, tickets, waits::stuck, steers));
-    census =
-        new CensusTaker(
-            counting, host.tree(), host.maps(), host.coordinators(), host.network(), steers);
     desk =
         new Desk(
             host.server(),
             counting,
             host.network(),
             counter.ledger(),
-            () -> counter.exact().isDone(),
-            requests::ask);
-    writes = new WriteQueue(counting);
+            () -> counter.exact().isDone());
+
     inflow = new Inflow(counter, desk::landed);
-    var placing = new Placing(loads, desk, shortages, waits);
+    var leading = new Answers.Leading(moves::moved, waits::count);
+    answers = new Answers(host.server(), counting, writes, host.maps(), loads, counter, leading);
+    var placing = new Placing(loads, counter.ledger(), shortages, waits);
     var intents = new Intents(planning, tickets, loads, waits, placing);
     admitter = new Admitter(planning, host.maps(), loads, moves, placing, intents);
   }
@@ -159,21 +167,12 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   private void begin() {
-    var leading = new Answers.Leading(moves::moved, waits::count, waits::take, requests);
-    new Answers(
-            host.server(),
-            counting,
-            writes,
-            host.maps(),
-            loads,
-            counter,
-            desk,
-            leading,
-            this::steered)
-        .registerWith(host.tree());
-    census.start();
+    answers.registerWith(host.tree());
+    counter.onChange(this::countsChanged);
+    counter.onSpaceCleared(teller::clearSpace);
+    banking.start(this::toTeller);
     if (steers) {
-      reporter.start();
+
       host.network().listen(Reporter.Update.class, Runnable::run, (_, update) -> reported(update));
       host.network()
           .listen(
@@ -215,7 +214,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     }
   }
 
-  /** A census that missed a move would count its listing on both servers. */
+  /** A statement that missed a move would leave its listing in the bank twice. */
   private Executor executorFor(List<Change> served) {
     if (served.stream().anyMatch(Change::isMove)) {
       return writes::executeInTurn;
@@ -229,18 +228,30 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     writes.executeInTurn(() -> counter.recount(group));
   }
 
-  private void promised() {
-    writes.executeInTurn(desk::startAfresh);
-  }
-
   private void reported(Reporter.Update update) {
     unread.put(update.server(), update);
     reconsider();
   }
 
-  private void steered(boolean newList) {
+  private void countsChanged() {
+    teller.countsChanged();
     if (steers) {
-      reporter.steered(newList);
+      reporter.countsChanged();
+    }
+  }
+
+  private void toTeller(BankMessage message) {
+    if (message instanceof BankMessage.Open) {
+      counter.mapChanged(host.maps().current()); // No deleted index's words may enter the term.
+    }
+    teller.receive(message);
+  }
+
+  private void steered(Means means) {
+    boolean newList = means.words().id() != loads.means().words().id();
+    loads.steer(means);
+    if (steers && newList) {
+      reporter.sendSoon();
     }
     planning.execute(
         () -> {
@@ -288,6 +299,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     }
     lastMap = map;
     counter.mapChanged(map);
+    counting.schedule(
+        Publications.namedWithin(map.servers().size()),
+        () -> teller.pass(map.version(), ShareCounter.generationsIn(map)));
     List<Group> own = ownGroups.in(map);
     Watch watch = Watch.of(map, host.server(), own, up, filling);
 
@@ -306,5 +320,54 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     writes.executeInTurn(counter::close);
     host.threads().close();
     scratch.close();
+  }
+
+  private final class TellersHost implements Teller.Host {
+    @Override
+    public boolean isExact() {
+      return counter.exact().isDone();
+    }
+
+    @Override
+    public boolean isInMeans() {
+      return host.maps().current().server(host.server()).state() != ServerInfo.State.DRAINING;
+    }
+
+    @Override
+    public long changes() {
+      return counter.changes();
+    }
+
+    @Override
+    public long departedBy() {
+      return counter.departedBy();
+    }
+
+    @Override
+    public long moved() {
+      return moves.moved();
+    }
+
+    @Override
+    public List<Long> unlisted(SteeredWords list, LongToIntFunction fromCount) {
+      return counter.counts().unsteered(list, fromCount);
+    }
+
+    @Override
+    public News takeNews(boolean withSketch) {
+      News news = withSketch ? counter.takeNews() : News.NONE;
+      return new News(news.writes(), news.written(), waits.takeStuck());
+    }
+
+    @Override
+    public void steer(Means means, Orders orders) {
+      answers.told(orders);
+      steered(means);
+    }
+
+    @Override
+    public void roomMade() {
+      desk.roomMade();
+    }
   }
 }

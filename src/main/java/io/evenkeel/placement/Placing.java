@@ -1,9 +1,9 @@
 package io.evenkeel.placement;
 
 import io.evenkeel.placement.Intent.Unplaced;
-import io.evenkeel.placement.claims.Desk;
-import io.evenkeel.placement.claims.Shortages;
-import io.evenkeel.placement.limits.Claim;
+import io.evenkeel.placement.bank.Claim;
+import io.evenkeel.placement.bank.Ledger;
+import io.evenkeel.placement.gate.Shortages;
 import io.evenkeel.placement.rule.Choice;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.replication.Placer.Waiter;
@@ -23,13 +23,13 @@ final class Placing {
 
   private final Loads loads;
   private final Choice choice;
-  private final Desk desk;
+  private final Ledger ledger;
   private final Shortages shortages;
   private final Waits waits;
 
-  Placing(Loads loads, Desk desk, Shortages shortages, Waits waits) {
+  Placing(Loads loads, Ledger ledger, Shortages shortages, Waits waits) {
     this.loads = loads;
-    this.desk = desk;
+    this.ledger = ledger;
     this.shortages = shortages;
     this.waits = waits;
     choice = new Choice(loads);
@@ -96,7 +96,7 @@ final class Placing {
   private Map<Integer, Claim> claimsOn(int server, Unplaced write) {
     Owner owner = write.step().ownerOn(server);
     Map<Integer, Claim> claims =
-        write.change().claims(owner, desk.hasPassed(write.group(), owner.generation()));
+        write.change().claims(owner, ledger.hasPassed(write.group(), owner.generation()));
     claims.keySet().removeIf(each -> !loads.binds(each));
     return claims;
   }

@@ -4,18 +4,17 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
-import io.evenkeel.placement.census.CensusTaker;
-import io.evenkeel.placement.census.Questions.Count;
-import io.evenkeel.placement.census.Questions.CountEach;
-import io.evenkeel.placement.census.Questions.Counted;
-import io.evenkeel.placement.census.Questions.CountsBy;
-import io.evenkeel.placement.census.Questions.Describe;
-import io.evenkeel.placement.census.Questions.Description;
-import io.evenkeel.placement.census.Questions.Name;
-import io.evenkeel.placement.census.Questions.NameUnlevelable;
-import io.evenkeel.placement.census.Questions.Revision;
+import io.evenkeel.placement.report.Questions.Count;
+import io.evenkeel.placement.report.Questions.CountEach;
+import io.evenkeel.placement.report.Questions.Counted;
+import io.evenkeel.placement.report.Questions.CountsBy;
+import io.evenkeel.placement.report.Questions.Describe;
+import io.evenkeel.placement.report.Questions.Description;
+import io.evenkeel.placement.report.Questions.Name;
+import io.evenkeel.placement.report.Questions.NameUnlevelable;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steward.Steward;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.WordKeys;
@@ -87,7 +86,7 @@ public final class TreeBalanceClient implements BalanceClient {
         words,
         survey.about().history(),
         namesOf(survey.missing()),
-        namesOf(List.copyOf(survey.counted().filling().keySet())));
+        namesOf(survey.counted().filling()));
   }
 
   @Override
@@ -167,7 +166,7 @@ public final class TreeBalanceClient implements BalanceClient {
         .thenCompose(this::withOverlooked);
   }
 
-  /** The list trails the counts by a census, and for longer while a server does not answer that. */
+  /** The list trails the counts a little, and for longer while a server is late. */
   private CompletableFuture<Survey> withOverlooked(Survey first) {
     long[] more = first.counted().overlooked().stream().mapToLong(Long::longValue).toArray();
     return more.length == 0
@@ -181,15 +180,13 @@ public final class TreeBalanceClient implements BalanceClient {
   /** Counts these words. {@code unheard} are the servers that had no say in which they are. */
   private CompletableFuture<Survey> survey(
       Description about, SteeredWords words, List<Integer> unheard) {
-    var count =
-        new Count(Revision.between(SteeredWords.NONE, words), maps.current().version(), null);
+    var count = new Count(words.hashes(), maps.current().version());
     return tree.gather(count, TIMEOUT)
         .thenApply(
             gathered -> {
               Counted counted = answerOf(gathered);
               int[] tracked =
-                  Arrays.stream(
-                          counted.tracked(words.hashes(), CensusTaker.pinnedIn(maps.current())))
+                  Arrays.stream(counted.tracked(words.hashes(), Steward.pinnedIn(maps.current())))
                       .boxed()
                       .sorted(Comparator.comparingDouble(i -> -counted.tally().ratio(i)))
                       .mapToInt(Integer::intValue)

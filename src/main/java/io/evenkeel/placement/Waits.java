@@ -1,7 +1,6 @@
 package io.evenkeel.placement;
 
-import io.evenkeel.placement.census.Questions.Waiting;
-import io.evenkeel.placement.limits.Needs;
+import io.evenkeel.placement.bank.Needs;
 import io.evenkeel.runtime.Clock;
 import java.time.Duration;
 import java.util.HashSet;
@@ -17,7 +16,7 @@ import org.slf4j.LoggerFactory;
 final class Waits {
   private static final Logger LOG = LoggerFactory.getLogger(Waits.class);
 
-  /** Moves usually make room well within this time. Past it, the census asks whether they can. */
+  /** Moves usually make room well within this time. Past it, the steward asks whether they can. */
   private static final long STUCK_NANOS = Duration.ofMillis(400).toNanos();
 
   /** A waiting write is tried again well within this time, unless its router has given up. */
@@ -31,14 +30,14 @@ final class Waits {
   // By the id's hash, in order of the last attempt.
   private final LinkedHashMap<Long, Wait> waiting = new LinkedHashMap<>();
   private final Set<Long> stuckWords = new HashSet<>();
-  private long progressNanos;
+
   private long count;
   private long countLogged;
   private long longestNanos;
 
   private Set<Long> lastObstacles = Set.of();
 
-  /** It runs {@code hurry} whenever a write begins to wait. */
+  /** It runs {@code hurry} whenever a word is found stuck. */
   Waits(Clock clock, Runnable hurry) {
     this.clock = clock;
     this.hurry = hurry;
@@ -63,12 +62,10 @@ final class Waits {
     longestNanos = Math.max(longestNanos, now - first);
     lastObstacles = needs;
     if (stuck) {
-      wordsOf(needs).forEach(stuckWords::add);
+      stuck(needs);
     }
     if (earlier == null) {
       count++;
-      progressNanos = now;
-      hurry.run();
     }
   }
 
@@ -90,8 +87,8 @@ final class Waits {
   }
 
   synchronized void admitted(long idHash) {
-    if (!waiting.isEmpty() && waiting.remove(idHash) != null) {
-      progressNanos = clock.nowNanos();
+    if (!waiting.isEmpty()) {
+      waiting.remove(idHash);
     }
   }
 
@@ -100,16 +97,11 @@ final class Waits {
     return count;
   }
 
-  /** What waits here, with the words that have held a write for long since the last call. */
-  synchronized Waiting take() {
-    long now = clock.nowNanos();
-    forgetAbandoned(now);
-    var found =
-        new Waiting(
-            waiting.isEmpty() ? Waiting.NONE.stillNanos() : now - progressNanos,
-            List.copyOf(stuckWords));
+  /** The words that have held a write for long since the last call. */
+  synchronized List<Long> takeStuck() {
+    List<Long> taken = List.copyOf(stuckWords);
     stuckWords.clear();
-    return found;
+    return taken;
   }
 
   /** Logs the waits since the last call, if there were any. */

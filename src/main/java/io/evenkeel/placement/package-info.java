@@ -8,9 +8,9 @@
  *
  * <p>Each server keeps its {@code counts} and reports them to the leaders of its groups. A leader
  * applies the {@code rule} to them: it places new listings, and plans {@code moves}. Before it logs
- * a change, it {@code claims} the room for it within the server's {@code limits}, which keep the
- * promise. The {@code census} sums the counts over the cluster and deals out those limits, and
- * {@code steering} turns the sums into the list and its means.
+ * a change, it claims the room for it at the server's {@code gate}. The {@code bank} gives out that
+ * room and so keeps the promise, and its {@code steward} has stuck words levelled or named. {@code
+ * steering} has the list and its means, and {@code report} takes exact counts on demand.
  *
  * <p>This package wires those parts into a server, and gives routers the balance report. Unless a
  * class says otherwise, it is confined to one thread.

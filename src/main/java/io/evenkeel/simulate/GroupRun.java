@@ -3,8 +3,7 @@ package io.evenkeel.simulate;
 import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.IntLongHashMap;
 import com.carrotsearch.hppc.IntObjectHashMap;
-import io.evenkeel.placement.limits.Claim;
-import io.evenkeel.placement.limits.Ledger;
+import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.moves.Movable;
 import io.evenkeel.placement.moves.Planner;
 import io.evenkeel.placement.rule.Report;
@@ -31,7 +30,7 @@ final class GroupRun implements Planner.Stock<GroupRun.Entry> {
   /** A listing on the shelf, as the planner sees it. */
   record Entry(int at, int owner, long[] words) implements Movable {}
 
-  private record Effect(int server, int[] ranks, int amount) {}
+  private record Effect(int server, int[] ranks, int amount, long generation) {}
 
   final int id;
   final Shelf shelf;
@@ -43,7 +42,7 @@ final class GroupRun implements Planner.Stock<GroupRun.Entry> {
 
   private final World world;
   private final List<Effect> inFlight = new ArrayList<>();
-  private final List<Ledger> ledgers;
+  private final Servers servers;
   private final List<Runnable> onLanding = new ArrayList<>();
   private final IntIntHashMap leavingFrom = new IntIntHashMap();
 
@@ -62,8 +61,8 @@ final class GroupRun implements Planner.Stock<GroupRun.Entry> {
   private long nowNanos;
   private int cursor;
 
-  GroupRun(World world, List<Ledger> ledgers, int id) {
-    this.ledgers = ledgers;
+  GroupRun(World world, Servers servers, int id) {
+    this.servers = servers;
     this.world = world;
     this.id = id;
     shelf = world.shelves().get(id);
@@ -119,13 +118,18 @@ final class GroupRun implements Planner.Stock<GroupRun.Entry> {
     return leavingFrom.getOrDefault(at, shelf.owner(at));
   }
 
-  void log(int server, int[] ranks, int amount) {
+  /** {@code movedIn} is the generation of the listing's last move. */
+  void log(int server, int[] ranks, int amount, long movedIn) {
     logged++;
-    inFlight.add(new Effect(server, ranks, amount));
+    inFlight.add(new Effect(server, ranks, amount, movedIn));
   }
 
   void landWrites() {
-    inFlight.forEach(effect -> world.counts().add(effect.server, effect.ranks, effect.amount));
+    for (Effect effect : inFlight) {
+      world.counts().add(effect.server, effect.ranks, effect.amount);
+      toTell.add(
+          () -> servers.written(effect.server, effect.ranks, effect.amount, id, effect.generation));
+    }
     inFlight.clear();
     landed = logged;
     toTell.addAll(onLanding);
@@ -168,9 +172,7 @@ final class GroupRun implements Planner.Stock<GroupRun.Entry> {
 
   private void tellOfMove(int server, Claim counted) {
     long next = nextGeneration();
-    if (!ledgers.isEmpty()) {
-      toTell.add(() -> ledgers.get(server).moved(counted, id, next));
-    }
+    toTell.add(() -> servers.moved(server, counted, id, next));
   }
 
   @Override

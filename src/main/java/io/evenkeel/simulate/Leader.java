@@ -1,9 +1,9 @@
 package io.evenkeel.simulate;
 
 import com.carrotsearch.hppc.LongArrayList;
-import io.evenkeel.placement.limits.Claim;
-import io.evenkeel.placement.limits.Ledger;
-import io.evenkeel.placement.limits.Needs;
+import io.evenkeel.placement.bank.Claim;
+import io.evenkeel.placement.bank.Ledger;
+import io.evenkeel.placement.bank.Needs;
 import io.evenkeel.placement.moves.Planner;
 import io.evenkeel.placement.rule.Choice;
 import io.evenkeel.placement.rule.Loads;
@@ -41,16 +41,11 @@ final class Leader {
   record Briefing(
       long nowNanos,
       long publicationNanos,
-      Census census,
+      Means means,
       Report[] reports,
       int mostWrites,
       boolean pressed,
       boolean sketches) {}
-
-  /** The last census, and the servers' reports of that instant. */
-  record Census(long atNanos, Means means, Report[] reports) {
-    static final Census NONE = new Census(-1, Means.NONE, new Report[0]);
-  }
 
   /** A group that it leads. */
   record Duty(GroupRun group, Roster roster) {}
@@ -81,8 +76,6 @@ final class Leader {
   private List<Long> unmet = List.of();
 
   private long writesSinceNews;
-  private long writtenAtNews;
-  private long censusAtNanos = Census.NONE.atNanos;
 
   Leader(int id, World world, List<Ledger> ledgers, Method method, SplittableRandom random) {
     this.world = world;
@@ -111,20 +104,18 @@ final class Leader {
     return servers;
   }
 
-  /** Takes what the next census will hear from these leaders, as if they were one subtree. */
+  /** Takes what the root will hear from these leaders, as if they were one subtree. */
   static News takeNews(List<Leader> subtree) {
     FrequentLongsSketch written = Sketch.open();
     long writes = 0;
-    long changes = 0;
+
     for (Leader leader : subtree) {
       Arrays.stream(leader.unsteeredWritten.toArray()).forEach(written::update);
       writes += leader.writesSinceNews;
       leader.unsteeredWritten.elementsCount = 0;
       leader.writesSinceNews = 0;
-      changes += leader.written - leader.writtenAtNews;
-      leader.writtenAtNews = leader.written;
     }
-    return new News(changes, writes, Sketch.of(written), List.of());
+    return new News(writes, Sketch.of(written), List.of());
   }
 
   /** Decides a round's writes. Leaders must take turns at this. */
@@ -167,19 +158,10 @@ final class Leader {
     planned.clear();
   }
 
-  /** Takes the last census if it is new to this leader, and the round's reports. */
+  /** Takes the round's means and reports. */
   void listen(Briefing briefing) {
-    Census census = briefing.census;
-    if (census.atNanos > censusAtNanos) {
-      censusAtNanos = census.atNanos;
-      loads.steer(census.means);
-      watched.forEach(server -> loads.take(census.reports[server]));
-      loads.censusTaken();
-      loads.steer(census.means);
-    }
-    if (briefing.nowNanos > census.atNanos) {
-      watched.forEach(server -> loads.take(briefing.reports[server]));
-    }
+    loads.steer(briefing.means);
+    watched.forEach(server -> loads.take(briefing.reports[server]));
   }
 
   private List<Planner.Planned<GroupRun.Entry>> plan(
@@ -266,7 +248,7 @@ final class Leader {
       loads.abandoning(group.id).run();
     }
     shelf.add(owner, kind);
-    group.log(owner, ranks, 1);
+    group.log(owner, ranks, 1, 0);
     sketch(ranks, briefing);
     return true;
   }
@@ -278,7 +260,7 @@ final class Leader {
       if (!admit(group, group.ownerOf(at), WordChange.editing(Texts.hashesOf(added), NO_WORDS))) {
         return false;
       }
-      group.log(group.serverOf(at), added, 1);
+      group.log(group.serverOf(at), added, 1, group.ownerOf(at).generation());
       group.shelf.edit(at, Texts.RISING);
       sketch(added, briefing);
     }
@@ -290,7 +272,7 @@ final class Leader {
     if (!admit(group, group.ownerOf(at), WordChange.removing(Texts.hashesOf(ranks)))) {
       return false;
     }
-    group.log(group.serverOf(at), ranks, -1);
+    group.log(group.serverOf(at), ranks, -1, group.ownerOf(at).generation());
     group.shelf.delete(at);
     return true;
   }
@@ -352,7 +334,7 @@ final class Leader {
   private void sketch(int[] ranks, Briefing briefing) {
     for (int i = 0; briefing.sketches() && i < ranks.length; i++) {
       long word = Texts.hashOf(ranks[i]);
-      if (briefing.census.means.words().slotOf(word) < 0) {
+      if (briefing.means.words().slotOf(word) < 0) {
         unsteeredWritten.add(word);
       }
     }

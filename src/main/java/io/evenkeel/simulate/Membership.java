@@ -7,7 +7,7 @@ import io.evenkeel.map.Layout;
 import io.evenkeel.map.MemberChooser;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ServerInfo.State;
-import io.evenkeel.placement.census.Fills;
+import io.evenkeel.placement.steward.Fills;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

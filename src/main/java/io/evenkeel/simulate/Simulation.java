@@ -3,7 +3,7 @@ package io.evenkeel.simulate;
 import static java.util.stream.Collectors.joining;
 
 import io.evenkeel.map.Publications;
-import io.evenkeel.placement.limits.Ledger;
+import io.evenkeel.placement.bank.Ledger;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.rule.Watch;
 import io.evenkeel.placement.steering.Tally;
@@ -40,11 +40,11 @@ final class Simulation {
   private static final long[] ALL_WORDS =
       IntStream.range(0, Texts.COUNTED).mapToLong(Texts::hashOf).sorted().toArray();
 
-  /** The census hears of risers from this many sketches. */
+  /** The root hears of risers from this many sketches. */
   private static final int SUBTREES = 24;
 
-  /** In a large cluster, a round takes as long as a census does. */
-  private static final long CENSUS_NANOS = Duration.ofMillis(200).toNanos();
+  /** In a large cluster, rounds are longer, to save time. */
+  private static final long LARGE_ROUND_NANOS = Duration.ofMillis(200).toNanos();
 
   private static final long SMALL_ROUND_NANOS = Duration.ofMillis(25).toNanos();
   private static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
@@ -69,10 +69,10 @@ final class Simulation {
   private final long roundNanos;
   private List<List<Integer>> leadersOf = List.of();
   private Tally truth;
-  private Leader.Census census = Leader.Census.NONE;
+
   private int tick;
   private int rounds;
-  private boolean writesWait;
+
   private Turns turns = new Turns(List.of());
   private long busyUntilNanos;
   private int tracked;
@@ -92,9 +92,9 @@ final class Simulation {
     ledgers = method == Method.EVENKEEL ? servers.ledgers : List.of();
     groups =
         IntStream.range(0, world.shelves().size())
-            .mapToObj(id -> new GroupRun(world, ledgers, id))
+            .mapToObj(id -> new GroupRun(world, servers, id))
             .toList();
-    roundNanos = isSmall() ? SMALL_ROUND_NANOS : CENSUS_NANOS;
+    roundNanos = isSmall() ? SMALL_ROUND_NANOS : LARGE_ROUND_NANOS;
     truth = world.counts().tally(membership.up());
     ratios.add(0.0);
     observe();
@@ -135,6 +135,7 @@ final class Simulation {
   private void run(Traffic traffic, boolean sketches) {
     membership.step(tick, group -> groups.get(group).isMoving());
     world.counts().growTo(membership.servers());
+    servers.update();
     while (leaders.size() < membership.servers()) {
       leaders.add(new Leader(leaders.size(), world, ledgers, method, random.split()));
     }
@@ -151,8 +152,7 @@ final class Simulation {
       work(brief(now, pressed, sketches));
       now += roundNanos;
       busyUntilNanos = now;
-      writesWait = anyWaiting();
-      now = writesWait ? now : end;
+      now = anyWaiting() ? now : end;
       for (GroupRun group : groups) {
         if ((now == end && !anyLeft(group)) || random.nextBoolean()) {
           group.landWrites();
@@ -251,13 +251,12 @@ final class Simulation {
     if (method != Method.HASHING) {
       long searchedNanos = nowNanos - Publications.namedWithin(membership.servers()).toNanos();
       long[] passed = groups.stream().mapToLong(group -> group.pass(searchedNanos)).toArray();
-      boolean counted = servers.answerUntil(nowNanos, writesWait, passed);
+      servers.runUntil(nowNanos, passed);
       var included = new HashMap<Integer, Report.Progress>();
       groups.forEach(group -> included.put(group.id, group.included()));
       reports = servers.reports(leadersOf, included);
-      census = counted ? new Leader.Census(nowNanos, servers.means(), reports) : census;
       if (risingSteeredAt < 0
-          && census.means().words().slotOf(Texts.hashOf(Texts.RISING_WORD)) >= 0) {
+          && servers.means().words().slotOf(Texts.hashOf(Texts.RISING_WORD)) >= 0) {
         risingSteeredAt = (int) Math.ceilDiv(nowNanos, TICK_NANOS);
       }
     }
@@ -265,7 +264,7 @@ final class Simulation {
     return new Leader.Briefing(
         nowNanos,
         roundNanos + Publications.gap(membership.servers()).toNanos(),
-        census,
+        servers.means(),
         reports,
         (int) perGroup,
         pressed,

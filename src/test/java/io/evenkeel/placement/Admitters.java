@@ -1,8 +1,8 @@
 package io.evenkeel.placement;
 
 import io.evenkeel.map.MapSource;
-import io.evenkeel.placement.claims.Desk;
-import io.evenkeel.placement.claims.Shortages;
+import io.evenkeel.placement.bank.Ledger;
+import io.evenkeel.placement.gate.Shortages;
 import io.evenkeel.placement.moves.MoveDriver;
 import io.evenkeel.replication.Placer;
 
@@ -10,9 +10,10 @@ import io.evenkeel.replication.Placer;
 public final class Admitters {
   private Admitters() {}
 
-  public static Placer beside(MoveDriver moves, MoveDriver.Tools tools, MapSource maps, Desk desk) {
+  public static Placer beside(
+      MoveDriver moves, MoveDriver.Tools tools, MapSource maps, Ledger ledger) {
     var waits = new Waits(tools.loop(), () -> {});
-    var placing = new Placing(tools.loads(), desk, new Shortages(tools.loop()), waits);
+    var placing = new Placing(tools.loads(), ledger, new Shortages(tools.loop()), waits);
     var intents = new Intents(tools.loop(), tools.tickets(), tools.loads(), waits, placing);
     return new Admitter(tools.loop(), maps, tools.loads(), moves, placing, intents);
   }

@@ -5,33 +5,23 @@ import io.evenkeel.placement.steering.Sketch;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import org.apache.datasketches.frequencies.FrequentLongsSketch;
 
-/** Finds the words that are not steered and may need to be, for the root's polls. */
+/**
+ * Samples the words that writes add and that are not steered, among which the root finds risers.
+ */
 final class Newcomers {
-  private static final int LOOKED_AGAIN_ONE_IN = 2000;
-  private static final int MOST_POLLS_BETWEEN_LOOKS = 10;
 
-  /** So many writes between two polls are sample enough to spot risers by. */
+  /** So many writes a second are sample enough to spot risers by. */
   private static final int MOST_SKETCHED = 200;
 
-  private final WordCounts counts;
   private final Supplier<SteeredWords> steered;
-  private long changesAtNews;
-
-  // The unsteered words that were common at the last look.
-  private List<Long> common = List.of();
-  private long changesAtLook;
-  private long listAtLook;
-  private int pollsSinceLook;
-
   private long sketched;
   private FrequentLongsSketch written = Sketch.open();
 
-  Newcomers(WordCounts counts, Supplier<SteeredWords> steered) {
-    this.counts = counts;
+  Newcomers(Supplier<SteeredWords> steered) {
+
     this.steered = steered;
   }
 
@@ -44,21 +34,12 @@ final class Newcomers {
     }
   }
 
-  /** Takes what has happened since the last call, given how often the counts have ever changed. */
-  News take(long changes, LongToIntFunction commonFrom) {
-    // Looking at every word takes milliseconds, and a few changes bring none far past the mark.
-    long few = counts.count(SteeredWords.EVERY_LISTING) / LOOKED_AGAIN_ONE_IN;
-    long listId = steered.get().id();
-    if (changes - changesAtLook >= few
-        || listId != listAtLook
-        || ++pollsSinceLook >= MOST_POLLS_BETWEEN_LOOKS) {
-      common = counts.unsteered(steered.get(), commonFrom);
-      changesAtLook = changes;
-      listAtLook = listId;
-      pollsSinceLook = 0;
+  /** Takes what has happened since the last call. */
+  News take() {
+    if (sketched == 0) {
+      return News.NONE;
     }
-    var news = new News(changes - changesAtNews, sketched, Sketch.of(written), common);
-    changesAtNews = changes;
+    var news = new News(sketched, Sketch.of(written), List.of());
     sketched = 0;
     written = Sketch.open();
     return news;

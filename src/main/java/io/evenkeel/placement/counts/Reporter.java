@@ -1,6 +1,7 @@
 package io.evenkeel.placement.counts;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.placement.bank.Beat;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.rule.Watch;
 import io.evenkeel.placement.steering.Means;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reports this server's counts to the leaders that watch it, as often as they change enough to
- * matter. Smaller changes go out after each census.
+ * matter.
  */
 public final class Reporter {
   /** A report goes out once one listing in this many has changed. */
@@ -27,7 +28,6 @@ public final class Reporter {
 
   private static final long LEAST_GAP_NANOS = Duration.ofMillis(10).toNanos();
   private static final long USUAL_GAP_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long CENSUS_GAP_NANOS = Duration.ofMillis(40).toNanos();
 
   /** So a server sends at most 100 reports a second, however many watch it. */
   private static final long NANOS_PER_WATCHER = Duration.ofMillis(10).toNanos();
@@ -53,36 +53,27 @@ public final class Reporter {
   }
 
   private final int self;
-  private final Loop loop;
+  private final Beat reports;
   private final Network network;
   private final ShareCounter counter;
   private final Supplier<Means> means;
 
   private List<Integer> leaders = List.of();
   private List<Address> watchers = List.of();
-  private long sentAtNanos;
 
   private long changesSent;
   private boolean sentCounts;
   private volatile boolean canWait;
 
-  private Loop.@Nullable Timer timer;
-  private long dueNanos;
-
   public Reporter(
       int self, Loop loop, Network network, ShareCounter counter, Supplier<Means> means) {
 
     this.self = self;
-    this.loop = loop;
+
     this.network = network;
     this.counter = counter;
     this.means = means;
-    sentAtNanos = loop.nowNanos() - USUAL_GAP_NANOS;
-  }
-
-  public void start() {
-
-    counter.onChange(this::countsChanged);
+    reports = new Beat(loop, PERIOD.toNanos(), this::send);
   }
 
   public void mapChanged(ClusterMap map, Watch watch) {
@@ -95,15 +86,8 @@ public final class Reporter {
   }
 
   /** Sends a report as soon as it may. */
-  private void sendSoon() {
-    sendAfter(LEAST_GAP_NANOS);
-  }
-
-  /** Follows a census with a report, if that has a new list or anything has changed. */
-  public void steered(boolean newList) {
-    if (newList || counter.changes() != changesSent) {
-      sendAfter(spaced(CENSUS_GAP_NANOS));
-    }
+  public void sendSoon() {
+    reports.after(LEAST_GAP_NANOS);
   }
 
   private long spaced(long gapNanos) {
@@ -115,7 +99,7 @@ public final class Reporter {
     return canWait;
   }
 
-  private void countsChanged() {
+  public void countsChanged() {
     long enough = counter.counts().count(SteeredWords.EVERY_LISTING) / CHANGED_ONE_IN;
     canWait = counter.changes() - changesSent + FEW_CHANGES < enough;
     if (!counter.exact().isDone()) {
@@ -124,36 +108,20 @@ public final class Reporter {
     if (!sentCounts) {
       sendSoon();
     } else if (counter.changes() - changesSent > enough) {
-      sendAfter(spaced(USUAL_GAP_NANOS));
-    }
-  }
-
-  /** Has the next report follow the last by that gap, unless it is due sooner. */
-  private void sendAfter(long gapNanos) {
-    long due = sentAtNanos + gapNanos;
-    if (timer == null || due - dueNanos < 0) {
-      if (timer != null) {
-        timer.cancel();
-      }
-      dueNanos = due;
-      timer = loop.schedule(Duration.ofNanos(Math.max(0, due - loop.nowNanos())), this::send);
+      reports.after(spaced(USUAL_GAP_NANOS));
     }
   }
 
   private void send() {
-    timer = null;
-    long recounting = counter.recountingForNanos();
-    if (!counter.exact().isDone() && recounting < BRIEF_RECOUNT_NANOS) {
-      dueNanos = loop.nowNanos() + BRIEF_RECOUNT_NANOS - recounting;
-      timer = loop.schedule(Duration.ofNanos(BRIEF_RECOUNT_NANOS - recounting), this::send);
+    if (!counter.exact().isDone() && counter.recountingForNanos() < BRIEF_RECOUNT_NANOS) {
+      reports.after(USUAL_GAP_NANOS);
       return;
     }
     sentCounts = counter.exact().isDone();
     var update = new Update(self, sentCounts ? report() : null, counter.listings());
     watchers.forEach(watcher -> network.send(watcher, update));
-    sentAtNanos = loop.nowNanos();
+
     changesSent = counter.changes();
-    sendAfter(PERIOD.toNanos());
   }
 
   private Report report() {

@@ -7,8 +7,8 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.placement.limits.Claim;
-import io.evenkeel.placement.limits.Ledger;
+import io.evenkeel.placement.bank.Claim;
+import io.evenkeel.placement.bank.Ledger;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -16,7 +16,6 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.PlacementWords;
 import io.evenkeel.schema.Schema;
-import io.evenkeel.schema.WordKeys;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
@@ -36,7 +35,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongToIntFunction;
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,6 +84,12 @@ public final class ShareCounter implements Ledger.Counts {
   private Runnable listener = () -> {};
   private long recountingSinceNanos;
   private long changes;
+  private IntConsumer onSpaceCleared = _ -> {};
+
+  /** The last map whose moves were followed in all groups. */
+  private ClusterMap published = ClusterMap.EMPTY;
+
+  private long departedBy;
 
   /** {@code analysts} are the threads that may spend long on a listing. */
   public ShareCounter(
@@ -102,7 +108,7 @@ public final class ShareCounter implements Ledger.Counts {
     this.loop = loop;
     this.maps = maps;
     this.records = records;
-    newcomers = new Newcomers(counts, steered);
+    newcomers = new Newcomers(steered);
     backlog = new Backlog(loop, analysts, this::count);
   }
 
@@ -118,11 +124,6 @@ public final class ShareCounter implements Ledger.Counts {
   @Override
   public int count(long word) {
     return counts.count(word);
-  }
-
-  @Override
-  public int atMost(long word) {
-    return counts.atMost(word);
   }
 
   @Override
@@ -151,20 +152,19 @@ public final class ShareCounter implements Ledger.Counts {
     return all.isDone() ? all : all.acceptEither(loop.after(Backlog.PATIENCE), _ -> {});
   }
 
-  /** By word space, how many listings that map has elsewhere although they are still counted. */
-  public int[] departedBy(ClusterMap map) {
-    int[] departed = new int[WordKeys.SPACES];
-    for (Backlog.Part part : backlog.parts().toList()) {
-      IndexInfo index = Objects.requireNonNull(counted.index(part.indexId));
-      long generation = generationIn(map, part.group);
-      departed[Schema.parse(index.definition()).wordSpace()] +=
-          (int)
-              part.moves()
-                  .map(move -> move.latest().owner())
-                  .filter(owner -> owner.previous() == self && owner.generation() <= generation)
-                  .count();
+  /** The newest version of the map whose moves have all left the counts. */
+  public long departedBy() {
+    if (backlog.parts().noneMatch(this::hasDepartures)) {
+      departedBy = published.version();
     }
-    return departed;
+    return departedBy;
+  }
+
+  private boolean hasDepartures(Backlog.Part part) {
+    long generation = generationIn(published, part.group);
+    return part.moves()
+        .map(move -> move.latest().owner())
+        .anyMatch(owner -> owner.previous() == self && owner.generation() <= generation);
   }
 
   /** How long ago the last recount began. */
@@ -172,12 +172,17 @@ public final class ShareCounter implements Ledger.Counts {
     return loop.nowNanos() - recountingSinceNanos;
   }
 
-  void onChange(Runnable task) {
+  public void onChange(Runnable task) {
     listener = task;
   }
 
+  /** Names to the task the word space of each index that is deleted. */
+  public void onSpaceCleared(IntConsumer task) {
+    onSpaceCleared = task;
+  }
+
   /** How many times the counts have changed. */
-  long changes() {
+  public long changes() {
     return changes;
   }
 
@@ -283,8 +288,11 @@ public final class ShareCounter implements Ledger.Counts {
       Claim difference = count(part.group, part.indexId, before, after);
       if (change.isMove()) {
         ledger.moved(difference, part.group, latest.owner().generation());
-      } else if (after != null) {
-        newcomers.written(difference.gained());
+      } else {
+        ledger.written(difference, part.group, latest.owner().generation());
+        if (after != null) {
+          newcomers.written(difference.gained());
+        }
       }
       if (latest.owner().generation() > share.generation) {
         share.moving.put(latest.fullId(), new Share.Version(latest, each.after()));
@@ -303,11 +311,12 @@ public final class ShareCounter implements Ledger.Counts {
         publish(each.getKey(), each.getValue(), map);
       }
     }
+    published = map.version() > published.version() ? map : published;
   }
 
   /** Takes what has happened since the last call. */
-  public News takeNews(LongToIntFunction commonFrom) {
-    return newcomers.take(changes, commonFrom);
+  public News takeNews() {
+    return newcomers.take();
   }
 
   /** Forgets the group's counts, which was replaced whole, and takes them again. */
@@ -348,8 +357,8 @@ public final class ShareCounter implements Ledger.Counts {
 
   /** Counts the moves that the map has published. */
   private void publish(int group, Share share, ClusterMap map) {
-    long published = generationIn(map, group);
-    if (published > share.generation && !toRecount.contains(group)) {
+    long newest = generationIn(map, group);
+    if (newest > share.generation && !toRecount.contains(group)) {
       for (Share.Version each : share.moving.values()) {
         Listing listing = each.listing();
         Claim difference =
@@ -357,13 +366,18 @@ public final class ShareCounter implements Ledger.Counts {
                 group,
                 listing.indexId(),
                 servedOrNull(listing, each.words(), share.generation),
-                servedOrNull(listing, each.words(), published));
+                servedOrNull(listing, each.words(), newest));
         ledger.moved(difference, group, listing.owner().generation());
       }
-      share.generation = published;
-      share.moving.values().removeIf(each -> each.listing().owner().generation() <= published);
+      share.generation = newest;
+      share.moving.values().removeIf(each -> each.listing().owner().generation() <= newest);
       listener.run();
     }
+  }
+
+  /** By group, the generations that searches see in that map. */
+  public static IntToLongFunction generationsIn(ClusterMap map) {
+    return group -> generationIn(map, group);
   }
 
   private static long generationIn(ClusterMap map, int group) {
@@ -435,7 +449,7 @@ public final class ShareCounter implements Ledger.Counts {
     int space = Schema.parse(deleted.definition()).wordSpace();
     backlog.drop(part -> part.indexId == deleted.id());
     counts.clearSpace(space);
-    ledger.clearSpace(space);
+    onSpaceCleared.accept(space);
     shares.forEach(
         (group, share) -> {
           int listings = share.listings.remove(deleted.id());

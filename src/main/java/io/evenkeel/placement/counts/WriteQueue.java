@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The counting loop's work for writes: claims to answer, and changes to count. Its tasks run in
- * order, but the loop's other tasks pass them. A census takes a dozen turns on the loop, and would
- * otherwise get slower the more writes wait for it. Thread-safe.
+ * order, but the loop's other tasks pass them. The teller's messages would otherwise get slower the
+ * more writes wait for them. Thread-safe.
  */
 public final class WriteQueue implements Executor {
   private final Loop loop;

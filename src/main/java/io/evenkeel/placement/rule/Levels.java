@@ -3,9 +3,8 @@ package io.evenkeel.placement.rule;
 import static io.evenkeel.placement.steering.SteeredWords.TOTAL;
 
 import com.carrotsearch.hppc.IntArrayList;
-import io.evenkeel.placement.limits.Deal;
-import io.evenkeel.placement.limits.Dealer;
 import io.evenkeel.placement.steering.Aim;
+import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.WordKeys;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Each steered word's mean as a leader best knows it, and what follows from that, by slot.
  *
  * <p>A leader that watches every server averages their reports. In a larger cluster it takes the
- * last census, and moves it as far as its neighbours' counts have moved since.
+ * bank's means.
  */
 final class Levels {
   /**
@@ -41,7 +40,7 @@ final class Levels {
 
   final float[] step;
 
-  /** The aims of the census, or null. */
+  /** The steward's aims, or null. */
   final @Nullable Aim[] aims;
 
   /** One over the mean number of listings. */
@@ -64,9 +63,6 @@ final class Levels {
 
   private final int[] sums;
 
-  /** The watched servers' average when the census was taken. */
-  private float[] atCensus;
-
   Levels(int size) {
     mean = new float[size];
 
@@ -76,7 +72,6 @@ final class Levels {
     aims = new Aim[size];
     most = new int[size];
     sums = new int[size];
-    atCensus = new float[size];
   }
 
   /** The mean that the word's cap is taken from. */
@@ -87,34 +82,19 @@ final class Levels {
   /** The most that a server is likely to be allowed. */
   int cap(int slot) {
     Aim aim = aims[slot];
-    return aim != null ? aim.cap() : Deal.capAt(Math.max(scale(slot), Means.FLOOR));
+    return aim != null ? aim.cap() : Caps.at(Math.max(scale(slot), Means.FLOOR));
   }
 
-  /** The servers' average counts now. */
-  float[] average(List<View> views) {
+  void update(Means told, List<View> views, boolean watchesAll) {
     sum(views);
-    float[] average = new float[sums.length];
-    for (int slot = 0; slot < sums.length; slot++) {
-      average[slot] = (float) sums[slot] / Math.max(1, views.size());
-    }
-    return average;
-  }
-
-  void censusSaw(float[] average) {
-    atCensus = average;
-  }
-
-  void update(Means census, List<View> views, boolean watchesAll) {
-    sum(views);
-    float[] counted = census.bySlot();
+    float[] counted = told.bySlot();
     float each = 1f / Math.max(1, views.size());
     for (int slot = 0; slot < mean.length; slot++) {
-      float seen = sums[slot] * each;
-      mean[slot] = watchesAll ? seen : Math.max(0, counted[slot] + seen - atCensus[slot]);
+      mean[slot] = watchesAll ? sums[slot] * each : counted[slot];
     }
     perListing = 1 / Math.max(1, mean[TOTAL]);
-    setUsualFloors(census);
-    setFloor(census, census.pinned(), LEAST_FLOOR);
+    setUsualFloors(told);
+    setFloor(told, told.pinned(), LEAST_FLOOR);
     for (int slot = 0; slot < mean.length; slot++) {
       float scale = Math.max(mean[slot], Means.FLOOR);
       float distance = Math.min(Math.max(floor[slot] - mean[slot], 0), scale);
@@ -122,11 +102,10 @@ final class Levels {
       step[slot] = 1 / scale;
     }
     Arrays.fill(aims, null);
-    census
-        .aims()
+    told.aims()
         .forEach(
             (word, aim) -> {
-              int slot = census.words().slotOf(word);
+              int slot = told.words().slotOf(word);
               if (slot > TOTAL) {
                 aims[slot] = aim;
               }
@@ -145,9 +124,9 @@ final class Levels {
     return spaceFloors[WordKeys.spaceOf(word)];
   }
 
-  /** An index's least tracked mean falls as the index shrinks, before a census says so. */
-  private void setUsualFloors(Means census) {
-    long[] words = census.words().hashes();
+  /** An index's least tracked mean falls as the index shrinks, before the bank says so. */
+  private void setUsualFloors(Means told) {
+    long[] words = told.words().hashes();
     usualFloor = LEAST_FLOOR;
     Arrays.fill(spaceFloors, usualFloor);
     for (int from = 1, to; from < words.length; from = to) {
@@ -156,10 +135,10 @@ final class Levels {
       float counted = 1;
       for (int slot = from; slot < to; slot++) {
         now += mean[slot];
-        counted += census.bySlot()[slot];
+        counted += told.bySlot()[slot];
       }
-      float least = Math.min(1, now / counted) * census.floors().trackedFrom(words[from]);
-      float value = Math.max(LEAST_FLOOR, Dealer.FLOOR_PART * least);
+      float least = Math.min(1, now / counted) * told.floors().trackedFrom(words[from]);
+      float value = Math.max(LEAST_FLOOR, Caps.FLOOR_PART * least);
       Arrays.fill(floor, from, to, value);
       spaceFloors[WordKeys.spaceOf(words[from])] = value;
       usualFloor = Math.max(usualFloor, value);
@@ -167,9 +146,9 @@ final class Levels {
     floor[TOTAL] = usualFloor;
   }
 
-  private void setFloor(Means census, Iterable<Long> words, float value) {
+  private void setFloor(Means told, Iterable<Long> words, float value) {
     for (long word : words) {
-      int slot = census.words().slotOf(word);
+      int slot = told.words().slotOf(word);
       if (slot >= 0) {
         floor[slot] = value;
       }

@@ -27,7 +27,6 @@ public final class Loads {
   private volatile boolean promised;
   private Means means = Means.NONE;
   private Levels levels = new Levels(1);
-  private float[] atCensus = {0};
 
   private boolean outdated = true;
   private final Growth growth = new Growth();
@@ -65,7 +64,7 @@ public final class Loads {
     watched = next;
     byServer.clear();
     next.forEach(view -> byServer.put(view.server, view));
-    rebase();
+    outdated = true;
   }
 
   /**
@@ -76,13 +75,8 @@ public final class Loads {
     View view = byServer.get(server);
     if (view != null && view.known) {
       view.assume(means);
-      rebase();
+      outdated = true;
     }
-  }
-
-  /** Notes that the census whose means come next is being taken now. */
-  public synchronized void censusTaken() {
-    atCensus = levels.average(watched);
   }
 
   /** Takes new means, and the list that goes with them. */
@@ -94,18 +88,9 @@ public final class Loads {
       formerList = means.words();
       formerSlots = oldSlots;
       levels = new Levels(oldSlots.length);
-      float[] before = atCensus;
-      atCensus = levels.average(watched);
-      for (int slot = 0; slot < oldSlots.length; slot++) {
-        atCensus[slot] = oldSlots[slot] < 0 ? atCensus[slot] : before[oldSlots[slot]];
-      }
     }
     means = next;
-    if (watched.stream().anyMatch(view -> !view.known)) {
-      watched.stream().filter(view -> !view.known).forEach(view -> view.assume(next));
-      atCensus = levels.average(watched);
-    }
-    levels.censusSaw(atCensus);
+    watched.stream().filter(view -> !view.known).forEach(view -> view.assume(next));
     outdated = true;
   }
 
@@ -125,12 +110,9 @@ public final class Loads {
         counts[slot] = formerSlots[slot] < 0 ? counts[slot] : report.counts()[formerSlots[slot]];
       }
     }
-    boolean first = !view.known;
+
     view.take(report, counts, self);
     outdated = true;
-    if (first) {
-      rebase();
-    }
   }
 
   /** Counts a change as in flight, until it is cancelled or is logged and reported. */
@@ -180,13 +162,6 @@ public final class Loads {
 
   private void forget(Predicate<Charge> which) {
     watched.forEach(view -> view.removeIf(which));
-  }
-
-  /** A different set of reports must not pass for a change in the counts. */
-  private void rebase() {
-    atCensus = levels.average(watched);
-    levels.censusSaw(atCensus);
-    outdated = true;
   }
 
   /** Works out what follows from the latest reports, so that the next write need not. */

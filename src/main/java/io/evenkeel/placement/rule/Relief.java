@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * yet. Too many at once make hot words faster than they cure them. So all the leaders of a server
  * share the work on a word, and take only what is over, unless their writes keep adding to it.
  *
- * <p>That caution can leave a word stuck at its limit. The census then gives it an {@link Aim},
+ * <p>That caution can leave a word stuck at its limit. The steward then gives it an {@link Aim},
  * which forces moves off its full servers: every leader makes one, to any member with fewer and
  * with room.
  */

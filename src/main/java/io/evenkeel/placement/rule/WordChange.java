@@ -1,7 +1,7 @@
 package io.evenkeel.placement.rule;
 
 import com.carrotsearch.hppc.LongHashSet;
-import io.evenkeel.placement.limits.Claim;
+import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.store.Owner;
 import java.util.Arrays;
@@ -44,7 +44,7 @@ public final class WordChange {
   public static WordChange between(long[] before, long[] after) {
     var lost = LongHashSet.from(before);
     long[] gained = Arrays.stream(after).filter(word -> !lost.remove(word)).toArray();
-    return editing(gained, lost.toArray());
+    return editing(gained, Arrays.stream(before).filter(lost::contains).toArray());
   }
 
   /**

@@ -1,7 +1,7 @@
 package io.evenkeel.placement.steering;
 
 /**
- * What the census orders for a word that holds up writes or is over its limit. The deal and the
+ * What the steward orders for a word that holds up writes or is over its limit. The bank and the
  * moves both obey it.
  *
  * @param full a server with this many passes listings to any member with fewer, whatever that costs

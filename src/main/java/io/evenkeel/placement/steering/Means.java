@@ -5,8 +5,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a census found: the steered words, and their mean counts per server. The array must not be
- * changed.
+ * The steered words, and their mean counts per server. The array must not be changed.
  *
  * @param pinned the words that are tracked from a mean of {@link #FLOOR}, whatever their rank
  * @param aims those of the words that hold up writes or are over their limits

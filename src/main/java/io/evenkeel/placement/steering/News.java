@@ -6,22 +6,23 @@ import java.util.stream.IntStream;
 /**
  * What servers have seen since they were last asked.
  *
- * @param changes how many served listings were added, edited, deleted, moved or recounted
  * @param writes how many writes the sketch was made from
  * @param written the words that those writes added and that are not steered
- * @param common the words that are not steered although a server has enough of them. If some may
- *     have to be left out, the most pressing come first
+ * @param stuck the words that have held a write up for long
  */
-public record News(long changes, long writes, Sketch written, List<Long> common) {
+public record News(long writes, Sketch written, List<Long> stuck) {
   /** Every word costs every server some hundred bytes while it is counted. Others come later. */
   public static final int MOST_COMMON = 100_000;
 
-  public static final News NONE = new News(0, 0, Sketch.EMPTY, List.of());
+  public static final News NONE = new News(0, Sketch.EMPTY, List.of());
 
   public News merge(News other) {
-    List<Long> both = inTurn(List.of(common, other.common));
-    return new News(
-        changes + other.changes, writes + other.writes, written.merge(other.written), both);
+    return other.writes == 0 && other.stuck.isEmpty()
+        ? this
+        : new News(
+            writes + other.writes,
+            written.merge(other.written),
+            inTurn(List.of(stuck, other.stuck)));
   }
 
   /** The first word of each list, then the second of each, up to {@link #MOST_COMMON} in all. */

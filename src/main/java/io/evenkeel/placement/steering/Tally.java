@@ -41,6 +41,14 @@ public record Tally(int servers, long[] sums, int[] max, int[] busiest) {
     return (double) sums[position] / servers;
   }
 
+  public float[] means() {
+    float[] means = new float[sums.length];
+    for (int i = 0; i < means.length; i++) {
+      means[i] = (float) mean(i);
+    }
+    return means;
+  }
+
   public double ratio(int position) {
     return max[position] / mean(position);
   }

@@ -3,13 +3,13 @@ package io.evenkeel.placement.steering;
 import io.evenkeel.schema.WordKeys;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -28,64 +28,21 @@ public final class WordList {
   private static final int MOST_UNTRACKED = 100_000;
 
   private final Risers risers = new Risers();
-  private SteeredWords list;
 
-  public WordList(SteeredWords list) {
-    this.list = list;
-  }
-
-  public SteeredWords words() {
-    return list;
-  }
-
-  /**
-   * Takes the servers' news, and says whether a riser or a pinned word is waiting to join. The
-   * other newcomers are in the servers' reports meanwhile, and can wait for the next count.
-   */
-  public boolean hear(News news, Set<Long> pinned, long nowNanos) {
+  /** Takes the servers' news, and returns the words that are steered whatever their counts. */
+  public LongStream wanted(News news, Set<Long> pinned, long nowNanos) {
     risers.note(news, nowNanos);
-    return newcomers(List.of(), pinned).length > 0;
+    return Stream.concat(pinned.stream().sorted(), risers.words().stream()).mapToLong(word -> word);
   }
 
-  /** The list with the words that should join it, which are to be counted. */
-  public SteeredWords withNewcomers(News news, Set<Long> pinned) {
-    return list.revised(newcomers(news.common(), pinned), new long[0]);
-  }
-
-  private long[] newcomers(List<Long> common, Set<Long> pinned) {
-    return Stream.of(common, pinned, risers.words())
-        .flatMap(Collection::stream)
-        .mapToLong(Long::longValue)
-        .filter(word -> list.slotOf(word) < 0)
-        .distinct()
-        .toArray();
-  }
-
-  /**
-   * Revises the list, and returns its means.
-   *
-   * @param counted the list with its newcomers
-   * @param tally their counts, by slot
-   */
-  public Means update(SteeredWords counted, Tally tally, Set<Long> pinned) {
-    long[] words = counted.hashes();
-    Means all = meansAt(counted, tally, IntStream.range(0, words.length).toArray(), pinned);
-    BitSet common = common(words, tally, all.floors());
-    int[] kept =
-        IntStream.range(0, words.length)
-            .filter(
-                slot ->
-                    slot == SteeredWords.TOTAL
-                        || common.get(slot)
-                        || pinned.contains(words[slot])
-                        || risers.words().contains(words[slot]))
-            .toArray();
-    if (kept.length == words.length) {
-      list = counted;
-      return all;
-    }
-    list = new SteeredWords(Arrays.stream(kept).mapToLong(slot -> words[slot]).toArray());
-    return meansAt(list, tally, kept, pinned);
+  /** The words that need be steered no more, ascending. The tally is by their list. */
+  public LongStream unwanted(Means means, Tally tally) {
+    long[] words = means.words().hashes();
+    BitSet common = common(words, tally, means.floors());
+    return IntStream.range(1, words.length)
+        .filter(slot -> !common.get(slot))
+        .mapToLong(slot -> words[slot])
+        .filter(word -> !means.pinned().contains(word) && !risers.words().contains(word));
   }
 
   /** The slots of the words that are tracked, and of those that nearly are and have room. */
@@ -105,13 +62,5 @@ public final class WordList {
           .forEach(common::set);
     }
     return common;
-  }
-
-  private static Means meansAt(SteeredWords words, Tally tally, int[] slots, Set<Long> pinned) {
-    float[] means = new float[slots.length];
-    for (int i = 0; i < slots.length; i++) {
-      means[i] = (float) tally.mean(slots[i]);
-    }
-    return Means.of(words, means, pinned);
   }
 }

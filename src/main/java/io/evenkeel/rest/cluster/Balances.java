@@ -11,7 +11,7 @@ import io.evenkeel.http.Route;
 import io.evenkeel.map.Health;
 import io.evenkeel.placement.Balance;
 import io.evenkeel.placement.BalanceClient;
-import io.evenkeel.placement.census.History;
+import io.evenkeel.placement.report.History;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.IndexExpression;

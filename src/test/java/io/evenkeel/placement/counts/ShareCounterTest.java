@@ -15,11 +15,8 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Replica;
-import io.evenkeel.placement.census.Answers;
-import io.evenkeel.placement.census.CensusRequests;
-import io.evenkeel.placement.census.Questions;
-import io.evenkeel.placement.claims.Desk;
-import io.evenkeel.placement.limits.Round;
+import io.evenkeel.placement.report.Answers;
+import io.evenkeel.placement.report.Questions;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.steering.Means;
@@ -172,7 +169,7 @@ class ShareCounterTest {
   }
 
   @Test
-  void anIndexWhoseAnalysisStandsStillHoldsUpNeitherAnotherNorACensus() {
+  void anIndexWhoseAnalysisStandsStillHoldsUpNeitherAnotherNorTheBank() {
     String definition = Schema.parse(DEFINITION).inWordSpace(1);
     Schema other = Schema.parse(definition);
     var created = new Command.ChangeIndexes.NewIndex("other", definition, 0);
@@ -190,12 +187,13 @@ class ShareCounterTest {
     stalled = null;
     commit(0, 3, new Change(null, quick));
 
-    assertThat(census(tree, 1).missing()).doesNotContain(self);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(counter.exact()).as("the teller goes on reporting").isDone();
     assertThat(counter.counts().count(other.keyOf("w1"))).isOne();
     assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf("w1"))).isOne();
-    assertThat(census(tree).missing()).as("a report, which must be exact").contains(self);
+    assertThat(report(tree).missing()).as("a report, which must be exact").contains(self);
     stuck.forEach(Runnable::run);
-    assertThat(census(tree).missing()).doesNotContain(self);
+    assertThat(report(tree).missing()).doesNotContain(self);
     assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf("w1"))).isZero();
   }
 
@@ -209,10 +207,11 @@ class ShareCounterTest {
     stalled = new ArrayList<>();
     Owner moved = listing.owner().movedTo(self + 1, generation(0) + 1);
     commit(0, 2, new Change(listing, listing.withOwner(moved)));
-    assertThat(counter.departedBy(maps.current())).containsOnly(0);
+    assertThat(counter.departedBy()).isEqualTo(maps.current().version());
     publish(0);
 
-    assertThat(counter.departedBy(maps.current())[0]).isOne();
+    counter.mapChanged(maps.current());
+    assertThat(counter.departedBy()).isLessThan(maps.current().version());
     assertThat(counter.progress()).containsEntry(0, new Report.Progress(1, generation(0) - 1));
   }
 
@@ -220,11 +219,11 @@ class ShareCounterTest {
   void aCountNamesTheWordsThatWereNotAskedForAndMayBeOverTheirLimits() {
     Tree tree = answeringTree();
     for (int count = 1; count <= 42; count++) {
-      assertThat(requireNonNull(census(tree).answer()).overlooked()).isEmpty();
+      assertThat(requireNonNull(report(tree).answer()).overlooked()).isEmpty();
       commit(0, count, new Change(null, listing(indexId(), count)));
     }
 
-    assertThat(requireNonNull(census(tree).answer()).overlooked())
+    assertThat(requireNonNull(report(tree).answer()).overlooked())
         .containsExactly(Schema.parse(DEFINITION).keyOf("w1"));
   }
 
@@ -294,11 +293,11 @@ class ShareCounterTest {
   }
 
   @Test
-  void aCensusGetsNoCountsThatANewMapHasJustEmptied() {
+  void aReportGetsNoCountsThatANewMapHasJustEmptied() {
     IntStream.range(0, 100).forEach(_ -> commit(0));
     assertExact();
     Tree tree = answeringTree();
-    assertThat(census(tree).missing()).doesNotContain(self);
+    assertThat(report(tree).missing()).doesNotContain(self);
 
     // The question overtakes the news of a switch, and the new edition has nothing to count yet.
     toldOfMaps = false;
@@ -308,9 +307,9 @@ class ShareCounterTest {
     maps.apply(new Command.UpdateIndex(indexId(), 1, begun));
     maps.apply(new Command.UpdateIndex(indexId(), 2, Editions.end(Schema.parse(begun), end, 3)));
 
-    assertThat(census(tree).missing()).contains(self);
+    assertThat(report(tree).missing()).contains(self);
     assertExact();
-    assertThat(census(tree).missing()).doesNotContain(self);
+    assertThat(report(tree).missing()).doesNotContain(self);
   }
 
   /** Starts every server's place in the tree, and gives that of the only one which answers. */
@@ -329,38 +328,15 @@ class ShareCounterTest {
                     CompletableFuture.<Questions.Counted>failedFuture(
                         new IllegalStateException("no counts here")),
                 (first, _) -> first));
-    var desk = new Desk(0, loop, loop, counter.ledger(), () -> counter.exact().isDone(), () -> {});
-    var leading =
-        new Answers.Leading(
-            () -> 0,
-            () -> 0,
-            () -> Questions.Waiting.NONE,
-            new CensusRequests(loop, trees.get(self), maps, loop));
-    new Answers(
-            self,
-            loop,
-            new WriteQueue(loop),
-            maps,
-            new Loads(self),
-            counter,
-            desk,
-            leading,
-            _ -> {})
+    var leading = new Answers.Leading(() -> 0, () -> 0);
+    new Answers(self, loop, new WriteQueue(loop), maps, new Loads(self), counter, leading)
         .registerWith(trees.get(self));
     return trees.get(self);
   }
 
-  private Gathered<Questions.Counted> census(Tree tree) {
-    return census(tree, 0);
-  }
-
-  private Gathered<Questions.Counted> census(Tree tree, long round) {
-    var words = Questions.Revision.between(SteeredWords.NONE, SteeredWords.NONE);
-    var gathered =
-        tree.gather(
-            new Questions.Count(
-                words, maps.current().version(), round == 0 ? null : new Round(0, round)),
-            Duration.ofSeconds(3));
+  private Gathered<Questions.Counted> report(Tree tree) {
+    var count = new Questions.Count(SteeredWords.NONE.hashes(), maps.current().version());
+    var gathered = tree.gather(count, Duration.ofSeconds(3));
     assertThat(world.runUntil(gathered::isDone, Duration.ofSeconds(30))).isTrue();
     return gathered.join();
   }

@@ -10,14 +10,13 @@ import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.placement.Admitters;
 import io.evenkeel.placement.FakeWaiter;
-import io.evenkeel.placement.claims.Desk;
-import io.evenkeel.placement.claims.Protocol.Answer;
-import io.evenkeel.placement.claims.Protocol.Ask;
-import io.evenkeel.placement.claims.Protocol.Item;
-import io.evenkeel.placement.claims.Protocol.Subject;
-import io.evenkeel.placement.claims.Shortages;
-import io.evenkeel.placement.claims.Tickets;
-import io.evenkeel.placement.limits.Ledger;
+import io.evenkeel.placement.bank.Ledger;
+import io.evenkeel.placement.gate.Protocol.Answer;
+import io.evenkeel.placement.gate.Protocol.Ask;
+import io.evenkeel.placement.gate.Protocol.Item;
+import io.evenkeel.placement.gate.Protocol.Subject;
+import io.evenkeel.placement.gate.Shortages;
+import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.moves.KnownListings.Known;
 import io.evenkeel.placement.rule.Leaders;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -166,8 +165,8 @@ class MoveDriverTest {
   @Test
   void aWriteThatNeedsNoRoomWaitsWhileItsListingIsHeld() {
     MoveDriver driver = evacuating(new Leader(), true);
-    var desk = new Desk(0, loop, loop, new Ledger(new NoWords()), () -> true, () -> {});
-    Placer placer = Admitters.beside(driver, tools, maps, desk);
+
+    Placer placer = Admitters.beside(driver, tools, maps, new Ledger(new NoWords()));
     var same =
         new WriteOp(
             WriteOp.Kind.INDEX,

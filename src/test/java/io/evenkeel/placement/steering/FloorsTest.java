@@ -24,8 +24,7 @@ class FloorsTest {
         IntStream.range(0, words.length).map(slot -> slot <= 6_000 ? 1_000 + slot : 40).toArray();
     Tally tally = Tally.of(0, counts);
 
-    Floors floors =
-        new WordList(SteeredWords.NONE).update(new SteeredWords(words), tally, Set.of()).floors();
+    Floors floors = Floors.of(new SteeredWords(words), tally.means());
 
     assertThat(tally.tracked(words, Set.of()))
         .isEqualTo(IntStream.range(1_001, words.length).toArray());

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class WordListTest {
   private static final long RARE = 1_000_000;
 
-  private final WordList list = new WordList(SteeredWords.NONE);
+  private final WordList list = new WordList();
   private final Map<Long, Integer> counts = new HashMap<>();
   private final Set<Long> pinned = new HashSet<>();
   private Means means = Means.NONE;
@@ -24,7 +24,7 @@ class WordListTest {
 
   WordListTest() {
     LongStream.rangeClosed(1, 20_000).forEach(word -> counts.put(word, (int) (400_000 / word)));
-    census(0, 0);
+    review(0, 0);
   }
 
   @Test
@@ -37,9 +37,9 @@ class WordListTest {
   @Test
   void ofVeryManyWordsThatAreNearlyTrackedThoseWithTheHighestCountsAreSteered() {
     LongStream.rangeClosed(1, 300_000).forEach(word -> counts.put(word, word % 3 == 0 ? 99 : 90));
-    census(0, 0);
+    review(0, 0);
 
-    assertThat(list.words().size()).isLessThan(110_000);
+    assertThat(means.words().size()).isLessThan(110_000);
     assertThat(LongStream.rangeClosed(1, 100_000)).allMatch(third -> isSteered(3 * third));
   }
 
@@ -54,26 +54,26 @@ class WordListTest {
 
   @Test
   void aRiserIsSteeredAtOnceAndRetiresAMinuteAfterItFades() {
-    census(2, 200);
+    review(2, 200);
     assertThat(isSteered(RARE)).isFalse();
 
-    census(6, 200);
+    review(6, 200);
     assertThat(isSteered(RARE)).isTrue();
 
     seconds += 61;
-    census(0, 200);
+    review(0, 200);
     assertThat(isSteered(RARE)).isFalse();
   }
 
   @Test
   void aWordWhoseListingsAreDeletedRetiresAndAnUnpinnedOneToo() {
     pinned.add(RARE);
-    census(0, 0);
+    review(0, 0);
     assertThat(isSteered(RARE)).isTrue();
 
     pinned.clear();
     counts.put(7L, 0);
-    census(0, 0);
+    review(0, 0);
     assertThat(List.of(RARE, 7L)).noneMatch(this::isSteered);
   }
 
@@ -85,16 +85,26 @@ class WordListTest {
     return Tally.of(0, Arrays.stream(words).mapToInt(w -> counts.getOrDefault(w, 0)).toArray());
   }
 
-  private void census(int sightings, int writes) {
+  private void review(int sightings, int writes) {
     var written = Sketch.open();
     written.update(RARE, sightings);
     List<Long> common =
         counts.keySet().stream()
             .filter(word -> counts.get(word) >= means.floors().steeredFrom(0))
             .toList();
-    var news = new News(writes, writes, Sketch.of(written), common);
-    list.hear(news, pinned, Duration.ofSeconds(++seconds).toNanos());
-    SteeredWords counted = list.withNewcomers(news, pinned);
-    means = list.update(counted, tally(counted.hashes()), pinned);
+    var news = new News(writes, Sketch.of(written), List.of());
+    LongStream wanted = list.wanted(news, pinned, Duration.ofSeconds(++seconds).toNanos());
+    long[] joining =
+        LongStream.concat(wanted, common.stream().mapToLong(word -> word))
+            .filter(word -> !isSteered(word))
+            .distinct()
+            .toArray();
+    follow(means.words().revised(joining, new long[0]));
+    long[] leaving = list.unwanted(means, tally(means.words().hashes())).toArray();
+    follow(means.words().revised(new long[0], leaving));
+  }
+
+  private void follow(SteeredWords words) {
+    means = Means.of(words, tally(words.hashes()).means(), pinned);
   }
 }

@@ -1,0 +1,278 @@
+package io.evenkeel.placement.bank;
+
+import io.evenkeel.placement.bank.BankMessage.Open;
+import io.evenkeel.placement.bank.BankMessage.Statement;
+import io.evenkeel.placement.bank.Book.Sheet;
+import io.evenkeel.placement.steering.News;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.schema.WordKeys;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root of the tree, for one term. Whenever the figures change it takes a <b>round</b>: it lists
+ * the words that servers propose, has each index's {@link Policy} set their terms and pay out
+ * credit, and sends what has changed.
+ */
+public final class Bank {
+  /** A server that is late is left out of the means once writes have waited this long. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Every server indexes a new list, and its reports go by it. */
+  private static final long LISTED_EVERY_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** No more words are listed in a term. The steward drops the least common, in the next. */
+  private static final int MOST_JOINING = 2 * News.MOST_COMMON;
+
+  /**
+   * The listed words, with their counts to about 1%. Those that are short of room are exact.
+   *
+   * @param whole whether every server is counted, and is answering
+   * @param moved the listings moved so far
+   */
+  public record Survey(SteeredWords words, Tally tally, boolean whole, long moved) {}
+
+  private final Open open;
+  private final Children children;
+  private final Book book;
+  private final Loop loop;
+  private final Beat rounds;
+  private final Policy[] policies = new Policy[WordKeys.SPACES];
+  private final int totalRow;
+  private Summary summary = Summary.absent(1, 0, List.of());
+  private Runnable onStuck = () -> {};
+
+  /** The rows before this one are listed. */
+  private int listed;
+
+  private int mostListed = Integer.MAX_VALUE;
+  private SteeredWords list = SteeredWords.NONE;
+  private long listedAtNanos;
+  private long calmAtNanos;
+
+  /** Caps from before this version are forgotten, so no credit goes out until all obey it. */
+  private int obeyed = 1;
+
+  private int doubtedUntil = 1;
+  private boolean ordersAreNew = true;
+  private long roundEdition;
+
+  Bank(Open open, Children children, Loop loop, @Nullable Bank last) {
+    this.open = open;
+    this.children = children;
+    this.loop = loop;
+    book = children.book;
+    totalRow = book.rowOf(SteeredWords.EVERY_LISTING);
+    listed = totalRow + 1;
+    var oldCaps = book.new Sheet(Policy.OLD_CAP_WIDTH);
+    Arrays.setAll(
+        policies,
+        space -> new Policy(space, children, oldCaps, last == null ? null : last.policies[space]));
+    children.order(last == null ? Orders.NONE : last.children.orders());
+    listedAtNanos = loop.nowNanos() - LISTED_EVERY_NANOS;
+    calmAtNanos = loop.nowNanos();
+    rounds = new Beat(loop, Beat.SLOW, this::round);
+    rounds.after(Beat.SLOW);
+  }
+
+  boolean isFor(Statement statement) {
+    return statement.level() == open.level() && statement.term().equals(open.term());
+  }
+
+  void take(Statement statement) {
+    if (children.take(statement)) {
+      if (statement.urgent()) {
+        roundSoon();
+      }
+      if (!statement.news().stuck().isEmpty()) {
+        onStuck.run();
+      }
+    }
+  }
+
+  private void roundSoon() {
+    rounds.after(Beat.quickFor(book.size()));
+  }
+
+  private void round() {
+    long now = loop.nowNanos();
+    Summary earlier = summary;
+    summary = children.total();
+    Outlook before = children.outlook;
+    boolean pressed = before.version() == 0 || any(Policy::isPressed);
+    calmAtNanos = pressed ? calmAtNanos : now;
+    boolean leavesOut =
+        summary.late() > 0 && (before.leavesOut() || now - calmAtNanos >= PATIENCE_NANOS);
+    int version = before.version();
+    long settledBy = before.settledBy();
+    boolean granted = false;
+    if (summary.servers() > 0 && (summary.leftOut() == 0 || leavesOut)) {
+      boolean due =
+          children.totals.hasChangedSince(roundEdition)
+              || summary.acknowledged() != earlier.acknowledged()
+              || !Arrays.equals(summary.mostUnlisted(), earlier.mostUnlisted())
+              || before.hurried()
+              || ordersAreNew
+              || listed < Math.min(book.size(), mostListed)
+              || any(Policy::hasTrend);
+      roundEdition = book.endEdition();
+      granted = due && setTerms(version + 1, now);
+      boolean changed =
+          children.terms.hasChangedSince(roundEdition)
+              || !Arrays.equals(unlistedCaps(), before.unlistedCaps());
+      version += changed || version < doubtedUntil ? 1 : 0;
+      settledBy = summary.departedBy();
+    }
+    boolean listsAll = listed >= mostListed || !any(Policy::overlooksWords);
+    boolean hurried =
+        version == 0
+            || !listsAll
+            || summary.acknowledged() < doubtedUntil
+            || any(policy -> policy.isPressed() || policy.isShrinking());
+    children.outlook =
+        new Outlook(version, settledBy, hurried, leavesOut, listsAll, unlistedCaps());
+    if (granted
+        || version != before.version()
+        || hurried != before.hurried()
+        || leavesOut != before.leavesOut()
+        || listsAll != before.listsAll()
+        || (hurried && settledBy != before.settledBy())) {
+      children.tellNow();
+    }
+    if (leavesOut != before.leavesOut()) {
+      roundSoon();
+    }
+  }
+
+  /** Returns whether any credit was paid out. */
+  private boolean setTerms(int version, long now) {
+    if (version == 1) {
+      mostListed = book.size() + MOST_JOINING;
+      children.order(children.orders());
+    }
+    listProposed(version, now);
+    obeyed = Math.max(obeyed, summary.acknowledged());
+    ordersAreNew = false;
+    var round =
+        new Policy.Round(
+            summary,
+            version,
+            summary.acknowledged() >= obeyed,
+            summary.acknowledged() >= doubtedUntil && summary.leftOut() == 0,
+            now);
+    boolean granted = false;
+    for (Policy policy : policies) {
+      granted |= policy.apply(round);
+    }
+    float listings = (float) children.totals.get(totalRow, Figures.SUM) / summary.servers();
+    children.terms.set(totalRow, Terms.CAP, 1 + (int) listings);
+    children.terms.set(totalRow, Terms.MEAN, Math.round(Terms.PARTS * listings));
+    return granted;
+  }
+
+  private void listProposed(int version, long now) {
+    int end = Math.min(book.size(), mostListed);
+    if (listed < end && now - listedAtNanos < LISTED_EVERY_NANOS) {
+      roundSoon();
+    } else if (listed < end) {
+      listedAtNanos = now;
+      for (; listed < end; listed++) {
+        policies[WordKeys.spaceOf(book.word(listed))].list(listed, version);
+      }
+    }
+  }
+
+  private int[] unlistedCaps() {
+    return Arrays.stream(policies).mapToInt(Policy::floorCap).toArray();
+  }
+
+  private boolean any(Predicate<Policy> test) {
+    return Arrays.stream(policies).anyMatch(test);
+  }
+
+  /** Returns null until the servers have been heard. */
+  public @Nullable Survey survey() {
+    if (children.outlook.version() == 0 || summary.servers() == 0) {
+      return null;
+    }
+    if (list.size() != listed) {
+      list = new SteeredWords(IntStream.range(0, listed).mapToLong(book::word).sorted().toArray());
+    }
+    var tally = new Tally(summary.servers(), new long[listed], new int[listed], new int[listed]);
+    for (int slot = 0; slot < listed; slot++) {
+      int row = book.find(list.hashes()[slot]);
+      tally.sums()[slot] = children.totals.get(row, Figures.SUM);
+      tally.max()[slot] = children.totals.get(row, Figures.MOST);
+    }
+    return new Survey(list, tally, summary.leftOut() + summary.late() == 0, summary.moved());
+  }
+
+  /** What the servers have seen since the last call. */
+  public News takeNews() {
+    return children.takeNews();
+  }
+
+  /** Runs the task whenever news comes of a word that has held a write up for long. */
+  public void onStuck(Runnable task) {
+    onStuck = task;
+  }
+
+  /** The servers that are late, and hold up a branch. */
+  public List<Integer> lateHosts() {
+    return summary.lateHosts();
+  }
+
+  /** Lists a word that no server has proposed. */
+  public void list(long word) {
+    if (book.find(word) < 0) {
+      book.rowOf(word);
+      roundSoon();
+    }
+  }
+
+  public void order(Orders orders) {
+    Orders before = children.orders();
+    if (!orders.equals(before)) {
+      children.order(orders);
+    }
+    if (!orders.aims().equals(before.aims()) || !orders.pinned().equals(before.pinned())) {
+      ordersAreNew = true;
+      roundSoon();
+      children.tellNow();
+    }
+  }
+
+  /** Whether the promise would hold if the word had no bank, and the cap of an unlisted one. */
+  public boolean mayDrop(long word) {
+    return summary.acknowledged() >= obeyed
+        && summary.leftOut() == 0
+        && policies[WordKeys.spaceOf(word)].needsNoBank(book.find(word));
+  }
+
+  /** Notes that writes have been made without claims, so that old terms prove nothing. */
+  public void doubt() {
+    doubtedUntil = children.outlook.version() + 1;
+    Arrays.stream(policies).forEach(Policy::doubt);
+    roundSoon();
+  }
+
+  /** Whether every word's bounds have been seen to keep the promise since then. */
+  public boolean isSound() {
+    return summary.leftOut() == 0
+        && summary.acknowledged() >= doubtedUntil
+        && listed >= Math.min(book.size(), mostListed)
+        && children.outlook.listsAll()
+        && !any(Policy::isInDoubt);
+  }
+
+  void close() {
+    rounds.stop();
+    children.close();
+  }
+}

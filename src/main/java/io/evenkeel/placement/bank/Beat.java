@@ -1,0 +1,60 @@
+package io.evenkeel.placement.bank;
+
+import io.evenkeel.runtime.Loop;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a task once a period, and sooner when it is asked to. Confined to its loop. */
+public final class Beat {
+  /** The gap between a node's messages while writes wait for them. */
+  static final long QUICK = Duration.ofMillis(20).toNanos();
+
+  /** The gap while nothing is short. Those messages also show that the link works. */
+  static final long SLOW = Duration.ofSeconds(1).toNanos();
+
+  private final Loop loop;
+  private final long periodNanos;
+  private final Runnable task;
+  private Loop.@Nullable Timer timer;
+  private long ranAtNanos;
+  private long dueNanos;
+  private boolean stopped;
+
+  /** It begins with the first call of {@link #after}. */
+  public Beat(Loop loop, long periodNanos, Runnable task) {
+    this.loop = loop;
+    this.periodNanos = periodNanos;
+    this.task = task;
+    ranAtNanos = loop.nowNanos() - periodNanos;
+  }
+
+  /** Has the next run follow the last by that gap, unless it is due sooner. */
+  public void after(long gapNanos) {
+    long due = ranAtNanos + gapNanos;
+    if (!stopped && (timer == null || due - dueNanos < 0)) {
+      if (timer != null) {
+        timer.cancel();
+      }
+      dueNanos = due;
+      timer = loop.schedule(Duration.ofNanos(Math.max(0, due - loop.nowNanos())), this::run);
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private void run() {
+    timer = null;
+    if (!stopped) {
+      ranAtNanos = loop.nowNanos();
+      after(periodNanos);
+      task.run();
+    }
+  }
+
+  /** The quick gap for a node that looks at so many words each time. */
+  static long quickFor(int words) {
+    return QUICK * (1 + words / 16_000);
+  }
+}

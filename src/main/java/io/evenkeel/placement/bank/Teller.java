@@ -1,0 +1,263 @@
+package io.evenkeel.placement.bank;
+
+import com.carrotsearch.hppc.LongIntHashMap;
+import io.evenkeel.placement.bank.BankMessage.Bulletin;
+import io.evenkeel.placement.bank.BankMessage.Open;
+import io.evenkeel.placement.bank.BankMessage.Statement;
+import io.evenkeel.placement.steering.Floors;
+import io.evenkeel.placement.steering.Means;
+import io.evenkeel.placement.steering.News;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.schema.WordKeys;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one server's ledger in step with the bank. It reports once a second, and sooner when a
+ * hundredth of its listings have changed or writes are waiting anywhere. Confined to the ledger's
+ * loop.
+ */
+public final class Teller {
+  private static final int CHANGED_ONE_IN = 100;
+
+  /** A leader whose writes still wait has asked again within this time. */
+  private static final long REFUSAL_KEPT_NANOS = Duration.ofMillis(600).toNanos();
+
+  private static final long MEANS_GAP_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** The rest of the server. */
+  public interface Host {
+    /** False while the words are being counted again. */
+    boolean isExact();
+
+    /** False for a draining server, which only listens. */
+    boolean isInMeans();
+
+    /** How many listings have come, gone or changed. */
+    long changes();
+
+    /** The newest map whose departures have all left the counts. */
+    long departedBy();
+
+    /** The listings that its groups have moved. */
+    long moved();
+
+    /** The words that the list lacks, and that have at least their count. */
+    List<Long> unlisted(SteeredWords list, LongToIntFunction fromCount);
+
+    /** What has happened since the last call. The sketch is wanted once a second. */
+    News takeNews(boolean withSketch);
+
+    /** Hears of a new list, new means or new orders. */
+    void steer(Means means, Orders orders);
+
+    /** Hears that claims which were refused may fit now. */
+    void roomMade();
+  }
+
+  private final Loop loop;
+  private final Post post;
+  private final Ledger ledger;
+  private final Host host;
+  private final Beat statements;
+  private final Beat steering;
+  private Account account;
+  private @Nullable Place place;
+  private Outlook outlook = Outlook.NONE;
+  private Orders orders = Orders.NONE;
+  private Floors floors = Floors.NONE;
+  private boolean meansAreNew;
+  private boolean hurried;
+
+  // By need, in this period and the one before.
+  private LongIntHashMap refusals = new LongIntHashMap();
+  private LongIntHashMap earlierRefusals = new LongIntHashMap();
+  private long refusalsSinceNanos;
+  private long sketchedAtNanos;
+
+  // As of the last time that the account was balanced.
+  private long ledgerChanges = -1;
+  private long hostChanges;
+  private int[] mostUnlisted = new int[WordKeys.SPACES];
+
+  private record Place(Open open, Link link, boolean inMeans) {}
+
+  public Teller(Loop loop, Post post, Ledger ledger, Host host) {
+    this.loop = loop;
+    this.post = post;
+    this.ledger = ledger;
+    this.host = host;
+    account = new Account(ledger, new long[0]);
+    statements = new Beat(loop, Beat.SLOW, this::report);
+    steering = new Beat(loop, Duration.ofMinutes(1).toNanos(), this::steer);
+    refusalsSinceNanos = loop.nowNanos();
+    sketchedAtNanos = loop.nowNanos();
+    ledger.onRefusal = this::refused;
+  }
+
+  /** This server's map must be as new as that of the message's term. */
+  public void receive(BankMessage message) {
+    switch (message) {
+      case Open open -> join(open);
+      case Bulletin bulletin -> take(bulletin);
+      case Statement _ -> throw new IllegalArgumentException("a teller has no children");
+    }
+  }
+
+  /** Hears that the counts have changed. */
+  public void countsChanged() {
+    long enough = ledger.counts.count(SteeredWords.EVERY_LISTING) / CHANGED_ONE_IN;
+    if (outlook.hurried() || host.changes() - hostChanges > enough) {
+      reportSoon();
+    }
+  }
+
+  /** Notes that no search names a map before that one, which has these generations by group. */
+  public void pass(long mapVersion, IntToLongFunction generations) {
+    long before = ledger.changes;
+    ledger.pass(mapVersion, generations);
+    ledger.settle(outlook.settledBy());
+    if (ledger.changes != before) {
+      host.roomMade();
+    }
+    countsChanged();
+  }
+
+  /** Leaves a word space the room of an empty index, because its index has been deleted. */
+  public void clearSpace(int space) {
+    account.clearSpace(space);
+  }
+
+  /** Sends the root a statement without delay. */
+  public void hurry() {
+    hurried = true;
+    reportSoon();
+  }
+
+  private void reportSoon() {
+    statements.after(Beat.quickFor(ledger.list.size()));
+  }
+
+  private void refused(long need) {
+    refusals.addTo(need, 1);
+    hurry();
+  }
+
+  private void join(Open open) {
+    if (place == null || open.term().isAfter(place.open.term())) {
+      account = new Account(ledger, open.dropped());
+      place = new Place(open, Link.toParent(open.parent(), account.book, loop), host.isInMeans());
+      outlook = Outlook.NONE;
+      ledger.changes++;
+      reportSoon();
+    } else if (open.term().equals(place.open.term())) {
+      reportSoon();
+    }
+  }
+
+  private void take(Bulletin bulletin) {
+    if (place == null || !bulletin.term().equals(place.open.term())) {
+      return;
+    }
+    boolean accepted = place.link.accept(bulletin.stamp());
+    if (place.link.needsRepair()) {
+      reportSoon();
+    }
+    if (!accepted || bulletin.outlook().version() < Math.max(1, outlook.version())) {
+      return;
+    }
+    Outlook before = outlook;
+    long listBefore = ledger.list.id();
+    long changesBefore = ledger.changes;
+    outlook = bulletin.outlook();
+    account.take(bulletin, place.link, before.version() == 0);
+    ledger.hasTerms |= outlook.listsAll();
+    ledger.settle(outlook.settledBy());
+    orders = Objects.requireNonNullElse(bulletin.orders(), orders);
+    boolean newTerms =
+        outlook.version() != before.version() || outlook.listsAll() != before.listsAll();
+    boolean newList = ledger.list.id() != listBefore || before.version() == 0;
+    if (newTerms || bulletin.orders() != null) {
+      meansAreNew = true;
+      steering.after(newList ? 0 : MEANS_GAP_NANOS);
+    }
+    if (newTerms || bulletin.granted().steps().length > 0) {
+      ledger.changes++;
+      host.roomMade();
+    }
+    if (newList || (outlook.hurried() && (ledger.changes != changesBefore || !before.hurried()))) {
+      hurry();
+    }
+  }
+
+  private void steer() {
+    if (meansAreNew && outlook.version() > 0) {
+      meansAreNew = false;
+      var means = Means.of(ledger.list, account.means(), Set.copyOf(orders.pinned()));
+      floors = means.floors();
+      host.steer(means.withAims(orders.aims()), orders);
+    }
+  }
+
+  /** A server that is counting again says nothing, and what it said before stands. */
+  private void report() {
+    if (place == null || !host.isExact()) {
+      return;
+    }
+    long listings = ledger.counts.count(SteeredWords.EVERY_LISTING);
+    boolean urgent =
+        outlook.hurried() || hurried || host.changes() - hostChanges > listings / CHANGED_ONE_IN;
+    hurried = false;
+    Summary summary = Summary.absent(0, 0, List.of());
+    if (place.inMeans) {
+      balance();
+      summary =
+          new Summary(
+              1, 0, 0, outlook.version(), host.departedBy(), host.moved(), mostUnlisted, List.of());
+    }
+    boolean withSketch = loop.nowNanos() - sketchedAtNanos >= Beat.SLOW;
+    sketchedAtNanos = withSketch ? loop.nowNanos() : sketchedAtNanos;
+    Link.Stamp stamp = place.link.stamp(account.book.endEdition());
+    place.link.send(
+        post,
+        new Statement(
+            place.open.term(),
+            1,
+            place.open.seat(),
+            stamp,
+            summary,
+            account.figures.changedSince(stamp.since()),
+            host.takeNews(withSketch),
+            urgent));
+  }
+
+  private void balance() {
+    if (loop.nowNanos() - refusalsSinceNanos >= REFUSAL_KEPT_NANOS) {
+      ledger.changes += earlierRefusals.size();
+      earlierRefusals = refusals;
+      refusals = new LongIntHashMap();
+      refusalsSinceNanos = loop.nowNanos();
+    }
+    var lately = new LongIntHashMap(earlierRefusals);
+    for (var need : refusals) {
+      lately.put(need.key, Math.max(need.value, lately.get(need.key)));
+    }
+    if (ledger.changes == ledgerChanges && host.changes() == hostChanges && lately.isEmpty()) {
+      return;
+    }
+    account.balance(lately);
+    mostUnlisted = ledger.mostUnlisted();
+    // A server that has just started has no list, and would name every common word.
+    if (outlook.version() > 0) {
+      host.unlisted(ledger.list, floors::steeredFrom).forEach(account::propose);
+    }
+    ledgerChanges = ledger.changes;
+    hostChanges = host.changes();
+  }
+}

@@ -1,0 +1,164 @@
+package io.evenkeel.placement.gate;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.placement.bank.Claim;
+import io.evenkeel.placement.bank.Ledger;
+import io.evenkeel.placement.bank.Needs;
+import io.evenkeel.placement.gate.Protocol.Answer;
+import io.evenkeel.placement.gate.Protocol.Ask;
+import io.evenkeel.placement.gate.Protocol.Cancel;
+import io.evenkeel.placement.gate.Protocol.Item;
+import io.evenkeel.placement.gate.Protocol.Obstacle;
+import io.evenkeel.placement.gate.Protocol.Room;
+import io.evenkeel.placement.gate.Protocol.Subject;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Network;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.Listing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+
+/** Answers the leaders' claims on this server. Confined to the loop that counts its words. */
+public final class Desk {
+
+  /**
+   * By then a claim's ticket has long been void, and a change that was logged with it has landed,
+   * unless a node has failed.
+   */
+  private static final long FORGOTTEN_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private record Granted(Item item, long atNanos) {}
+
+  private final int self;
+  private final Loop loop;
+  private final Network network;
+  private final Ledger ledger;
+  private final BooleanSupplier countsAreExact;
+
+  // By ticket, oldest first.
+  private final LinkedHashMap<Long, Granted> granted = new LinkedHashMap<>();
+  private final Map<Subject, List<Long>> ticketsOf = new HashMap<>();
+  private final Refusals refusals;
+
+  public Desk(int self, Loop loop, Network network, Ledger ledger, BooleanSupplier countsAreExact) {
+    this.self = self;
+    this.network = network;
+    refusals = new Refusals(loop);
+    this.loop = loop;
+    this.ledger = ledger;
+    this.countsAreExact = countsAreExact;
+  }
+
+  /** {@code inOrder} runs tasks on the loop, after the changes that have landed so far. */
+  public void serve(Calls calls, Executor inOrder) {
+    loop.every(Duration.ofSeconds(1), () -> inOrder.execute(this::forgetOld));
+    calls.serve(Ask.class, inOrder, ask -> completedFuture(answer(ask)));
+    network.listen(Cancel.class, inOrder, (_, cancel) -> cancel.tickets().forEach(this::cancel));
+  }
+
+  /** Hears that the ledger may have more room. */
+  public void roomMade() {
+    if (!refusals.isEmpty()) {
+      announce(refusals.current());
+    }
+  }
+
+  /** Tells the leaders that wait of those of these needs that can be met now. */
+  private void announce(List<Long> needs) {
+    if (countsAreExact.getAsBoolean()) {
+      refusals
+          .end(needs.stream().filter(ledger::meets).toList())
+          .forEach((leader, met) -> network.send(leader, new Room(self, met)));
+    }
+  }
+
+  private void announce(Claim freed) {
+    if (!refusals.isEmpty()) {
+      announce(freed.needs(refusals::has));
+    }
+  }
+
+  /**
+   * Ends the claims for these committed changes. They cannot be cancelled any more, and hold their
+   * room until the changes are {@code counted}, which must complete on the loop.
+   */
+  public void landed(int group, List<Change> changes, CompletableFuture<Void> counted) {
+    for (Change change : changes) {
+      Listing before = change.before();
+      Listing now = change.latest();
+      long seqNo = before == null ? -1 : before.seqNo();
+      var subject = new Subject(now.indexId(), now.hash(), seqNo, change.isMove());
+      // Other writes that were meant for the same version can no longer use their tickets.
+      List<Long> tickets = change.after() == null ? null : ticketsOf.remove(subject);
+      for (long ticket : tickets == null ? List.<Long>of() : tickets) {
+        Granted ended = granted.remove(ticket);
+        if (ended != null) {
+          long generation = now.owner().generation();
+          Claim claim = ended.item.claim();
+          var _ =
+              counted.thenRun(
+                  () -> {
+                    ledger.landed(claim, group, generation);
+                    announce(claim.reversed());
+                  });
+        }
+      }
+    }
+  }
+
+  private Answer answer(Ask ask) {
+    var tickets = new ArrayList<Long>();
+    var obstacles = new ArrayList<Obstacle>();
+    for (Item item : ask.items()) {
+      List<Long> unmet = granted.containsKey(item.ticket()) ? List.of() : grant(item);
+      if (unmet.isEmpty()) {
+        tickets.add(item.ticket());
+      } else {
+        obstacles.add(new Obstacle(item.ticket(), unmet));
+        refusals.add(unmet, ask.leader());
+      }
+    }
+    return new Answer(tickets, obstacles);
+  }
+
+  /** Returns the needs that cannot be met, if it does not. */
+  private List<Long> grant(Item item) {
+    if (!countsAreExact.getAsBoolean()) {
+      return List.of(Needs.ANY);
+    }
+    List<Long> unmet =
+        item.subject().move() ? ledger.claimForMove(item.claim()) : ledger.claim(item.claim());
+    if (unmet.isEmpty()) {
+      granted.put(item.ticket(), new Granted(item, loop.nowNanos()));
+      ticketsOf.computeIfAbsent(item.subject(), _ -> new ArrayList<>(1)).add(item.ticket());
+    }
+    return unmet;
+  }
+
+  private void forgetOld() {
+    while (!granted.isEmpty()
+        && loop.nowNanos() - granted.firstEntry().getValue().atNanos > FORGOTTEN_NANOS) {
+      cancel(granted.firstEntry().getKey());
+    }
+  }
+
+  private void cancel(Long ticket) {
+    Granted ended = granted.remove(ticket);
+    if (ended != null) {
+      ledger.cancel(ended.item.claim());
+      announce(ended.item.claim());
+      ticketsOf.computeIfPresent(
+          ended.item.subject(),
+          (_, tickets) -> tickets.remove(ticket) && tickets.isEmpty() ? null : tickets);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.evenkeel.placement.gate;
+
+import io.evenkeel.placement.bank.Claim;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Message;
+import io.evenkeel.runtime.Request;
+import java.util.List;
+
+/** What leaders and desks say to each other. */
+public final class Protocol {
+  private Protocol() {}
+
+  /**
+   * How a server knows a claim's change when it sees it in the log.
+   *
+   * @param seqNo that of the version that is replaced or moved, or -1 for a new id
+   */
+  public record Subject(long indexId, long idHash, long seqNo, boolean move) {}
+
+  /** One claim, under a number that no other has. */
+  public record Item(long ticket, Subject subject, Claim claim) {}
+
+  /** Asks for room. Earlier items have the first call on it. */
+  public record Ask(Address leader, List<Item> items) implements Request<Answer> {
+    @Override
+    public long queuedBytes() {
+      return Request.super.queuedBytes()
+          + items.stream()
+              .map(Item::claim)
+              .mapToLong(claim -> (long) Long.BYTES * (claim.gained().length + claim.lost().length))
+              .sum();
+    }
+
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  /** The {@linkplain io.evenkeel.placement.bank.Needs needs} for which a claim was refused. */
+  public record Obstacle(long ticket, List<Long> needs) {}
+
+  /** The tickets that were granted, and what was in the way of the others. */
+  public record Answer(List<Long> granted, List<Obstacle> obstacles) {}
+
+  /** Gives back claims, unless their changes have landed. It follows the ask on its connection. */
+  public record Cancel(List<Long> tickets) implements Message {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  /**
+   * Tells a leader that needs which it was refused can be met. It follows the refusal on its
+   * connection.
+   */
+  public record Room(int server, List<Long> needs) implements Message {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+}

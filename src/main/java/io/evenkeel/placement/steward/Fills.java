@@ -1,0 +1,83 @@
+package io.evenkeel.placement.steward;
+
+import io.evenkeel.placement.steering.Caps;
+import io.evenkeel.placement.steering.Means;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides when a server has finished filling: it has nearly the mean number of listings, and the
+ * words are level again. Either is given up when it stops improving although no group is changing
+ * hands, and no word's count ever starts a filling. So a cluster that is not level cannot hide
+ * behind this state.
+ */
+public final class Fills {
+  private static final double FULL_SHARE = 0.95;
+
+  private final Map<Integer, Fill> fills = new HashMap<>();
+
+  /**
+   * The servers that are done, in rising order.
+   *
+   * @param listings how many listings each filling server serves
+   * @param worstRatio that of the least level word, on any server
+   * @param groupsChanging whether any group is being copied or handed over
+   */
+  public List<Integer> finished(
+      Map<Integer, Integer> listings,
+      double mean,
+      double worstRatio,
+      boolean groupsChanging,
+      long nowNanos) {
+    fills.keySet().retainAll(listings.keySet());
+    var done = new ArrayList<Integer>();
+    new TreeMap<>(listings)
+        .forEach(
+            (server, count) -> {
+              Fill fill = fills.computeIfAbsent(server, _ -> new Fill());
+              // One that was away while the others lost listings has too many.
+              double share = 1 - Math.abs(1 - count / mean);
+              // Below the floor no word is tracked, and there is nothing to wait for.
+              if (mean < Means.FLOOR || fill.isOver(share, worstRatio, groupsChanging, nowNanos)) {
+                done.add(server);
+              }
+            });
+    return done;
+  }
+
+  private static final class Fill {
+    private final Gap total = new Gap();
+    private final Gap words = new Gap();
+
+    boolean isOver(double share, double worstRatio, boolean groupsChanging, long nowNanos) {
+      boolean filling = total.isClosing(FULL_SHARE - share, groupsChanging, nowNanos);
+      boolean levelling = words.isClosing(worstRatio - Caps.LIMIT, groupsChanging, nowNanos);
+      return !filling && !levelling;
+    }
+  }
+
+  /** The distance to a goal, which is worth waiting for only while it shrinks. */
+  private static final class Gap {
+    private static final double LEAST_GAIN = 0.01;
+    private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private double least = Double.POSITIVE_INFINITY;
+    private long gainedAtNanos;
+
+    boolean isClosing(double size, boolean groupsChanging, long nowNanos) {
+      if (size <= 0) {
+        least = Double.POSITIVE_INFINITY;
+        return false;
+      }
+      if (groupsChanging || size <= least - LEAST_GAIN) {
+        least = size;
+        gainedAtNanos = nowNanos;
+      }
+      return nowNanos - gainedAtNanos < PATIENCE_NANOS;
+    }
+  }
+}

@@ -1,0 +1,275 @@
+package io.evenkeel.placement.steward;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorCalls.Standing;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.placement.bank.Bank;
+import io.evenkeel.placement.bank.Bank.Survey;
+import io.evenkeel.placement.bank.Beat;
+import io.evenkeel.placement.bank.Office;
+import io.evenkeel.placement.bank.Orders;
+import io.evenkeel.placement.report.Questions.CountEach;
+import io.evenkeel.placement.report.Questions.CountsBy;
+import io.evenkeel.placement.steering.Caps;
+import io.evenkeel.placement.steering.Means;
+import io.evenkeel.placement.steering.News;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordList;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Looks at the bank's figures once a second, and more often while a word holds up writes. */
+public final class Steward {
+  private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long QUICK_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A new term costs every link a whole statement and bulletin. */
+  private static final long TERM_GAP_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** A term is ended no sooner than this to drop words, or to get round a late server. */
+  private static final long LEAST_TERM_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** So it is if that did not help, or if there are few words to drop. */
+  private static final long USUAL_TERM_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** No counter overflows in this time. */
+  private static final long LONGEST_TERM_NANOS = Duration.ofDays(1).toNanos();
+
+  private final Loop loop;
+  private final Tree tree;
+  private final MapSource maps;
+  private final RemoteCoordinators coordinators;
+  private final Office office;
+  private final boolean steers;
+  private final Fills fills = new Fills();
+  private final WordList list = new WordList();
+  private final StuckWords stuck;
+  private final Beat terms;
+  private final Beat reviews;
+
+  /** The servers that the next term is for. It is empty unless this one is the root. */
+  private int[] servers = {};
+
+  private @Nullable Bank bank;
+  private long openedAtNanos;
+  private List<Integer> shunned = List.of();
+  private boolean openedForLateness;
+  private boolean reviewing;
+  private Set<Integer> filling = Set.of();
+  private boolean lackedCopies;
+  private long inquiredAtNanos;
+  private long coordinatedAtNanos;
+
+  /** Unless it {@code steers}, as under hash placement, no word is stuck. */
+  public Steward(
+      Loop loop,
+      Tree tree,
+      MapSource maps,
+      RemoteCoordinators coordinators,
+      Office office,
+      boolean steers) {
+    this.loop = loop;
+    this.tree = tree;
+    this.maps = maps;
+    this.coordinators = coordinators;
+    this.office = office;
+    this.steers = steers;
+    stuck = new StuckWords(tree, loop, TIMEOUT, this::isCoordinated);
+    terms = new Beat(loop, LONGEST_TERM_NANOS, () -> open(new long[0]));
+    reviews = new Beat(loop, PERIOD_NANOS, this::review);
+    inquiredAtNanos = loop.nowNanos() - PERIOD_NANOS;
+    coordinatedAtNanos = inquiredAtNanos - TIMEOUT.toNanos();
+  }
+
+  /** The keys of the pinned words, in every index. */
+  public static Set<Long> pinnedIn(ClusterMap map) {
+    return map.indexes().stream()
+        .map(index -> Schema.parse(index.definition()))
+        .flatMap(schema -> map.pinnedWords().stream().map(schema::keyOf))
+        .collect(Collectors.toSet());
+  }
+
+  /** Opens a term for these servers, or ends this one's duties if there are none. */
+  public void lead(int[] running) {
+    servers = running;
+    if (running.length == 0) {
+      bank = null;
+      office.resign();
+    } else {
+      terms.after(TERM_GAP_NANOS + Duration.ofMillis(running.length).toNanos() / 2);
+      reviews.after(PERIOD_NANOS);
+    }
+  }
+
+  private void open(long[] dropped) {
+    if (servers.length > 0) {
+      openedAtNanos = loop.nowNanos();
+      bank = office.open(maps.current().version(), servers, shunned, dropped);
+      bank.onStuck(() -> reviews.after(QUICK_NANOS));
+    }
+  }
+
+  /** Hears that the pinned words have changed. */
+  public void pinsChanged() {
+    if (bank != null) {
+      reviews.after(0);
+    }
+  }
+
+  private void review() {
+    Bank current = bank;
+    if (current == null || reviewing) {
+      return;
+    }
+    ClusterMap map = maps.current();
+    Set<Long> pinned = pinnedIn(map);
+    News news = current.takeNews();
+    list.wanted(news, pinned, loop.nowNanos()).forEach(current::list);
+    Survey survey = current.survey();
+    if (survey == null) {
+      getRoundLateServers(current);
+      return;
+    }
+    Means means = Means.of(survey.words(), survey.tally().means(), pinned);
+    var state = new StuckWords.State(survey.tally(), means, survey.whole(), map);
+    stuck.holdUnlessRising(news.stuck(), state);
+    reviewing = true;
+    var _ =
+        (steers ? stuck.review(state) : CompletableFuture.<Void>completedFuture(null))
+            .thenRun(() -> conclude(current, state, survey.moved()))
+            .whenComplete(
+                (_, failure) -> {
+                  reviewing = false;
+                  if (failure != null) {
+                    LOG.warn("A review of the words failed", failure);
+                  }
+                });
+  }
+
+  private void conclude(Bank current, StuckWords.State state, long moved) {
+    if (!current.equals(bank)) {
+      return;
+    }
+    Means means = state.means();
+    Tally tally = state.tally();
+    double worst = tally.worstRatio(tally.tracked(means.words().hashes(), means.pinned()));
+    List<Long> pinned = means.pinned().stream().sorted().toList();
+    current.order(new Orders(pinned, stuck.aims(), stuck.unlevelable(), (float) worst, moved));
+    if (stuck.holdsWrites()) {
+      reviews.after(QUICK_NANOS);
+    }
+    endFillings(current, state, worst);
+    if (state.whole()) {
+      openedForLateness = false;
+      dropWords(current, state);
+    } else {
+      getRoundLateServers(current);
+    }
+  }
+
+  private void dropWords(Bank current, StuckWords.State state) {
+    long age = loop.nowNanos() - openedAtNanos;
+    if (age >= LEAST_TERM_NANOS) {
+      long[] unwanted =
+          list.unwanted(state.means(), state.tally()).filter(current::mayDrop).toArray();
+      if (unwanted.length > (age < USUAL_TERM_NANOS ? state.means().words().size() / 8 : 0)) {
+        open(unwanted);
+      }
+    }
+  }
+
+  /** A server may also be silent because it has joined the term of a root that was replaced. */
+  private void getRoundLateServers(Bank current) {
+    boolean otherHosts = !shunned.containsAll(current.lateHosts());
+    long least = openedForLateness && !otherHosts ? USUAL_TERM_NANOS : LEAST_TERM_NANOS;
+    if (loop.nowNanos() - openedAtNanos >= least) {
+      shunned =
+          Stream.concat(current.lateHosts().stream(), shunned.stream())
+              .distinct()
+              .limit(servers.length / 2)
+              .toList();
+      openedForLateness = true;
+      open(new long[0]);
+    }
+  }
+
+  private void endFillings(Bank current, StuckWords.State state, double worstTracked) {
+    ClusterMap map = state.map();
+    Set<Integer> before = filling;
+    filling =
+        map.servers().stream()
+            .filter(ServerInfo::fillsNow)
+            .map(ServerInfo::id)
+            .collect(Collectors.toSet());
+    if (filling.isEmpty()) {
+      return;
+    }
+    boolean lacksCopies =
+        map.groups().stream().anyMatch(g -> map.serving(g).size() < g.members().size());
+    if (!before.containsAll(filling) || (lackedCopies && !lacksCopies)) {
+      current.doubt();
+      reviews.after(2 * QUICK_NANOS);
+    }
+    lackedCopies = lacksCopies;
+    boolean changing =
+        map.groups().stream()
+            .anyMatch(g -> !g.leavingOwners().isEmpty() || !map.catchingUp(g).isEmpty());
+    double listed = Math.max(worstTracked, state.worstAgainstFloor());
+    double worst = current.isSound() ? listed : Math.max(listed, Math.nextUp(Caps.LIMIT));
+    var _ =
+        tree.gather(new CountEach(SteeredWords.NONE.hashes()), TIMEOUT)
+            .thenAcceptAsync(
+                gathered -> {
+                  CountsBy totals = gathered.answer();
+                  if (totals != null && state.whole() && !state.anyRuns(gathered.missing())) {
+                    endFillings(totals, state.tally().mean(SteeredWords.TOTAL), worst, changing);
+                  }
+                },
+                loop);
+  }
+
+  private void endFillings(CountsBy totals, double mean, double worst, boolean changing) {
+    var listings = new HashMap<Integer, Integer>();
+    totals.byId().forEach((server, counts) -> listings.put(server, counts[0]));
+    listings.keySet().retainAll(filling);
+    for (int server : fills.finished(listings, mean, worst, changing, loop.nowNanos())) {
+      var _ = coordinators.submit(new Command.Filled(maps.current().server(server).replica()));
+    }
+  }
+
+  /** Whether most coordinators have just been seen working. Asking has them looked at again. */
+  private boolean isCoordinated() {
+    long now = loop.nowNanos();
+    if (now - inquiredAtNanos >= PERIOD_NANOS) {
+      inquiredAtNanos = now;
+      var _ =
+          coordinators
+              .standings()
+              .thenAcceptAsync(
+                  all -> {
+                    if (2 * all.stream().filter(Standing::working).count() > all.size()) {
+                      coordinatedAtNanos = loop.nowNanos();
+                    }
+                  },
+                  loop);
+    }
+    return now - coordinatedAtNanos < TIMEOUT.toNanos();
+  }
+}

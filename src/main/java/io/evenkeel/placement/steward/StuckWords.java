@@ -1,0 +1,296 @@
+package io.evenkeel.placement.steward;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.placement.report.Questions.CountGroups;
+import io.evenkeel.placement.report.Questions.CountsBy;
+import io.evenkeel.placement.report.Questions.Name;
+import io.evenkeel.placement.report.Questions.Names;
+import io.evenkeel.placement.steering.Aim;
+import io.evenkeel.placement.steering.Caps;
+import io.evenkeel.placement.steering.Growth;
+import io.evenkeel.placement.steering.Means;
+import io.evenkeel.placement.steering.Spread;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.schema.WordKeys;
+import io.evenkeel.tree.Gathered;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one list of the words that hold up writes or are over their limits. Each is levelled or named
+ * within a bounded time: see {@link StuckWord}.
+ */
+final class StuckWords {
+  private static final Logger LOG = LoggerFactory.getLogger(StuckWords.class);
+
+  /** More words than this are judged in turns. */
+  private static final int JUDGED_AT_ONCE = 500;
+
+  /** Judging takes another trip through the tree. */
+  private static final long JUDGED_EVERY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** In a longer gap between two reviews, the root or a server stood still. */
+  private static final long LONGEST_STEP_NANOS = Duration.ofMillis(1_500).toNanos();
+
+  /**
+   * How the words stand.
+   *
+   * @param tally by slot
+   * @param whole whether every running server is counted
+   */
+  record State(Tally tally, Means means, boolean whole, ClusterMap map) {
+    SteeredWords counted() {
+      return means.words();
+    }
+
+    /** The highest cap that keeps the promise, for the word in that slot. */
+    int limit(int slot) {
+      long word = counted().hashes()[slot];
+      float floor = means.pinned().contains(word) ? 0 : means.floors().trackedFrom(word);
+      return Caps.at(Math.max(tally.mean(slot), Math.max(Means.FLOOR, Caps.FLOOR_PART * floor)));
+    }
+
+    long sum(long word) {
+      int slot = counted().slotOf(word);
+      return slot < 0 ? 0 : tally.sums()[slot];
+    }
+
+    /** Whether the map has any of these servers as running. */
+    boolean anyRuns(List<Integer> servers) {
+      return servers.stream().anyMatch(id -> id < map.servers().size() && map.server(id).live());
+    }
+
+    /** A word that is not tracked yet must be level too, because one write can make it so. */
+    double worstAgainstFloor() {
+      return IntStream.range(1, counted().size())
+          .mapToDouble(
+              slot ->
+                  tally.max()[slot]
+                      / Math.max(
+                          tally.mean(slot), means.floors().trackedFrom(counted().hashes()[slot])))
+          .max()
+          .orElse(0);
+    }
+
+    /** Whether every listing can reach every member of its group, and none is about to leave. */
+    boolean isSettled() {
+      return whole
+          && map.groups().stream()
+              .allMatch(group -> map.allMembersServe(group) && group.leavingOwners().isEmpty());
+    }
+  }
+
+  private final Tree tree;
+  private final Loop loop;
+  private final Duration timeout;
+  private final BooleanSupplier coordinated;
+
+  // The one that was judged longest ago is first.
+  private final LinkedHashMap<Long, StuckWord> words = new LinkedHashMap<>();
+  private final Map<Long, String> names = new HashMap<>();
+  private long reviewedAtNanos;
+  private long judgedAtNanos;
+  private final Growth growth = new Growth();
+  private @Nullable State last;
+
+  /** While {@code coordinated} is false nothing can move, which is no fault of any word. */
+  StuckWords(Tree tree, Loop loop, Duration timeout, BooleanSupplier coordinated) {
+    this.tree = tree;
+    this.loop = loop;
+    this.timeout = timeout;
+    this.coordinated = coordinated;
+    judgedAtNanos = loop.nowNanos() - JUDGED_EVERY_NANOS;
+  }
+
+  boolean holdsWrites() {
+    return words.values().stream().anyMatch(StuckWord::isHeld);
+  }
+
+  Map<Long, Aim> aims() {
+    var aims = new HashMap<Long, Aim>();
+    words.forEach((word, stuck) -> aims.put(word, stuck.aim()));
+    return aims;
+  }
+
+  /** The text of the words that are excused, or were and are not level yet, by their hashes. */
+  Map<Long, String> unlevelable() {
+    return Map.copyOf(names);
+  }
+
+  /**
+   * Notes that writes have been waiting long for these words. They no longer complain of the words
+   * that are excused, but may need those to stay so.
+   */
+  void hold(Collection<Long> holders) {
+    Set<Integer> spaces = spacesOf(holders.stream());
+    List<Long> excused = jamming().filter(word -> spaces.contains(WordKeys.spaceOf(word))).toList();
+    Stream.concat(holders.stream(), excused.stream())
+        .forEach(word -> listed(word).holds(loop.nowNanos()));
+  }
+
+  /** The same, but for those that a load is making room for: it has just raised their sums. */
+  void holdUnlessRising(Collection<Long> holders, State state) {
+    State before = last;
+    last = state;
+    boolean loading =
+        growth.isFast((double) state.tally().sums()[SteeredWords.TOTAL], loop.nowNanos());
+    hold(
+        holders.stream()
+            .filter(word -> !loading || before == null || state.sum(word) <= before.sum(word))
+            .toList());
+    if (!holders.isEmpty() && !loading) {
+      // An untracked word that is over its limit keeps the floor up, and so holds the others'
+      // credit.
+      hold(
+          overTheirLimits(state).stream()
+              .filter(
+                  word ->
+                      state.sum(word)
+                          < state.tally().servers() * state.means().floors().trackedFrom(word))
+              .toList());
+    }
+  }
+
+  private Stream<Long> jamming() {
+    return words.keySet().stream().filter(word -> listed(word).jams());
+  }
+
+  private static Set<Integer> spacesOf(Stream<Long> some) {
+    return some.map(WordKeys::spaceOf).collect(Collectors.toSet());
+  }
+
+  private StuckWord listed(long word) {
+    return words.computeIfAbsent(word, _ -> new StuckWord(loop.nowNanos()));
+  }
+
+  /** Brings the list up to date. It never fails. */
+  CompletableFuture<Void> review(State state) {
+    List<Long> over = overTheirLimits(state);
+    boolean settled = !(over.isEmpty() && words.isEmpty()) && state.isSettled();
+    if (settled) {
+      over.forEach(this::listed);
+    }
+    words.keySet().removeIf(word -> state.means().words().slotOf(word) < 0);
+    see(state, settled);
+    words.values().removeIf(StuckWord::isOver);
+    long[] judged =
+        words.entrySet().stream()
+            .filter(each -> each.getValue().needsJudging() && (settled || each.getValue().isHeld()))
+            .limit(JUDGED_AT_ONCE)
+            .mapToLong(Map.Entry::getKey)
+            .toArray();
+    // A named word's cap follows its judgements, so those cannot wait.
+    if (judged.length == 0
+        || (names.isEmpty() && loop.nowNanos() - judgedAtNanos < JUDGED_EVERY_NANOS)) {
+      return name(state);
+    }
+    judgedAtNanos = loop.nowNanos();
+    return tree.gather(new CountGroups(judged), timeout)
+        .thenComposeAsync(
+            counts -> {
+              judge(judged, counts, state);
+              return name(state);
+            },
+            loop);
+  }
+
+  private static List<Long> overTheirLimits(State state) {
+    var over = new ArrayList<Long>();
+    for (int slot = 1; slot < state.counted().size(); slot++) {
+      if (state.tally().max()[slot] > state.limit(slot)) {
+        over.add(state.counted().hashes()[slot]);
+      }
+    }
+    return over;
+  }
+
+  /** A word that holds no write has time while servers fill, since that goes at a measured pace. */
+  private void see(State state, boolean settled) {
+    long now = loop.nowNanos();
+    long step = Math.min(now - reviewedAtNanos, LONGEST_STEP_NANOS);
+    reviewedAtNanos = now;
+    if (words.isEmpty()) {
+      return;
+    }
+    boolean moving = state.whole() && coordinated.getAsBoolean();
+    boolean due = settled && state.map().servers().stream().noneMatch(ServerInfo::fillsNow);
+    Tally tally = state.tally();
+    Set<Integer> jammed = spacesOf(jamming());
+    words.forEach(
+        (word, stuck) -> {
+          int slot = state.counted().slotOf(word);
+          long movingNanos = moving && (due || stuck.isHeld()) ? step : 0;
+          stuck.see(
+              tally.max()[slot],
+              tally.sums()[slot],
+              state.limit(slot),
+              movingNanos,
+              jammed.contains(WordKeys.spaceOf(word)),
+              now);
+        });
+  }
+
+  private void judge(long[] judged, Gathered<CountsBy> counts, State state) {
+    CountsBy byGroup = counts.answer();
+    if (byGroup == null || (state.whole() && state.anyRuns(counts.missing()))) {
+      return;
+    }
+    for (int i = 0; i < judged.length; i++) {
+      StuckWord stuck = listed(judged[i]);
+      stuck.judge(holdings(byGroup, i, state.map()), state.tally().servers());
+      words.putLast(judged[i], stuck);
+    }
+  }
+
+  private CompletableFuture<Void> name(State state) {
+    names.keySet().removeIf(word -> !words.containsKey(word) || !listed(word).isNamed());
+    long[] nameless =
+        words.entrySet().stream()
+            .filter(each -> each.getValue().isNamed() && !names.containsKey(each.getKey()))
+            .mapToLong(Map.Entry::getKey)
+            .toArray();
+    if (nameless.length == 0) {
+      return completedFuture(null);
+    }
+    return tree.gather(new Name(nameless), timeout)
+        .thenAcceptAsync(
+            named -> {
+              Names found = named.answer() == null ? Names.NONE : named.answer();
+              Arrays.stream(nameless).forEach(word -> names.put(word, found.of(word)));
+              LOG.warn(
+                  "Moves cannot keep {} more words within their limits. One is {}: its mean is {}, and its busiest server cannot have under {}",
+                  nameless.length,
+                  found.of(nameless[0]),
+                  Math.round(state.tally().mean(state.counted().slotOf(nameless[0]))),
+                  listed(nameless[0]).bound());
+            },
+            loop);
+  }
+
+  private static List<Spread.Holding> holdings(CountsBy byGroup, int at, ClusterMap map) {
+    return byGroup.byId().entrySet().stream()
+        .map(each -> new Spread.Holding(each.getValue()[at], map.group(each.getKey()).members()))
+        .toList();
+  }
+}

@@ -1,0 +1,144 @@
+package io.evenkeel.placement.steward;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.placement.steering.Aim;
+import io.evenkeel.placement.steering.Spread.Holding;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A word whose limit is 41, seen once a second. */
+class StuckWordTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final int LIMIT = 41;
+
+  private final StuckWord word = new StuckWord(0);
+  private long now;
+  private boolean jammed;
+
+  @Test
+  void aWordThatMovesCouldLevelIsForcedAndNotExcused() {
+    see(LIMIT, true, 1);
+    word.judge(onThreeServers(120), 6);
+
+    assertThat(word.aim()).isEqualTo(new Aim(LIMIT, LIMIT, false));
+    assertThat(word.isNamed()).isFalse();
+  }
+
+  @Test
+  void writesThatLandAfterTheCensusRaiseTheLimitThatItIsJudgedBy() {
+    see(LIMIT, true, 1);
+    word.judge(onThreeServers(3 * LIMIT), 3);
+
+    assertThat(word.isNamed()).isFalse();
+  }
+
+  @Test
+  void aWordInTooFewGroupsIsNamedAtOnceAndHeldNearItsBest() {
+    see(90, false, 1);
+    word.judge(onThreeServers(180), 6);
+
+    assertThat(word.aim()).isEqualTo(new Aim(61, 65, true));
+    assertThat(word.isNamed()).isTrue();
+
+    see(60, false, 30);
+    assertThat(word.aim()).isEqualTo(new Aim(Aim.NOBODY, 65, true));
+  }
+
+  @Test
+  void aWordThatForcedMovesDoNotHelpGetsRoomBeforeItsWritesAreRefused() {
+    see(LIMIT, true, 8);
+    assertThat(word.isNamed()).isFalse();
+
+    see(LIMIT, true, 1);
+    assertThat(word.isNamed()).isTrue();
+    assertThat(word.aim().cap()).isEqualTo(45);
+
+    see(45, true, 9);
+    assertThat(word.aim().cap()).isEqualTo(49);
+  }
+
+  @Test
+  void movesThatShiftItByOneEitherWayDoNotPutOffItsExcuse() {
+    for (int second = 0; second < 9; second++) {
+      word.holds(now += SECOND);
+      word.see(LIMIT - second % 2, 128, LIMIT, SECOND, false, now);
+    }
+
+    assertThat(word.aim().excused()).isTrue();
+  }
+
+  @Test
+  void whileWritesWaitItsExcuseLastsUntilItHasRoomForMoreThanOne() {
+    see(LIMIT, true, 1);
+    word.judge(onThreeServers(3 * LIMIT), 4);
+    see(LIMIT - 1, true, 1);
+    word.judge(onThreeServers(3 * (LIMIT - 1)), 4);
+    assertThat(word.aim().excused()).isTrue();
+
+    see(LIMIT - 2, true, 1);
+    assertThat(word.aim().excused()).isFalse();
+  }
+
+  @Test
+  void aWriteThatHasOutwaitedOneWordDoesNotWaitAsLongForTheNext() {
+    jammed = true;
+    see(LIMIT, true, 2);
+
+    assertThat(word.aim().excused()).isTrue();
+  }
+
+  @Test
+  void aWordThatHoldsNoWriteKeepsItsWholeTimeInAJam() {
+    jammed = true;
+    see(50, false, 8);
+
+    assertThat(word.isNamed()).isFalse();
+  }
+
+  @Test
+  void aWordThatKeepsImprovingIsNeverExcused() {
+    for (int most = 60; most > LIMIT; most--) {
+      see(most, false, 7);
+    }
+
+    assertThat(word.isNamed()).isFalse();
+  }
+
+  @Test
+  void timeInWhichNothingCouldMoveIsNotHeldAgainstIt() {
+    for (int i = 0; i < 60; i++) {
+      word.see(50, 200, LIMIT, 0, false, now += SECOND);
+    }
+
+    assertThat(word.isNamed()).isFalse();
+  }
+
+  @Test
+  void aNamedWordIsTriedAgainEachMinuteAndLosesItsNameOnceLevel() {
+    see(50, false, 30);
+    assertThat(word.isNamed()).isTrue();
+    assertThat(word.aim().forcesMoves()).isFalse();
+
+    see(50, false, 32);
+    assertThat(word.aim().forcesMoves()).isTrue();
+
+    see(LIMIT, false, 1);
+    assertThat(word.isNamed()).isFalse();
+    assertThat(word.isOver()).isTrue();
+  }
+
+  private void see(int most, boolean holdsWrites, int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      now += SECOND;
+      if (holdsWrites) {
+        word.holds(now);
+      }
+      word.see(most, 4L * most, LIMIT, SECOND, jammed, now);
+    }
+  }
+
+  private static List<Holding> onThreeServers(int listings) {
+    return List.of(new Holding(listings, List.of(0, 1, 2)));
+  }
+}
