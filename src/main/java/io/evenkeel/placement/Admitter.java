@@ -3,21 +3,20 @@ package io.evenkeel.placement;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.placement.Intent.Unplaced;
+import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.moves.KnownListings;
 import io.evenkeel.placement.moves.MoveDriver;
-import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report.Progress;
 import io.evenkeel.placement.rule.WordChange;
 import io.evenkeel.replication.Placer;
+import io.evenkeel.replication.Placer.Waiter;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Owner;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -41,22 +40,24 @@ final class Admitter implements Placer {
 
   private final Loop loop;
   private final MapSource maps;
-  private final Loads loads;
+
   private final MoveDriver moves;
   private final Placing placing;
-  private final Intents intents;
+  private final Tickets tickets;
+
+  /** By attempt. */
+  private final Map<Object, Plan> plans = new ConcurrentHashMap<>();
 
   /** By the hash of the listing's id. */
   private final Map<Long, CompletableFuture<?>> learning = new ConcurrentHashMap<>();
 
-  Admitter(
-      Loop loop, MapSource maps, Loads loads, MoveDriver moves, Placing placing, Intents intents) {
+  Admitter(Loop loop, MapSource maps, MoveDriver moves, Placing placing, Tickets tickets) {
     this.loop = loop;
     this.maps = maps;
-    this.loads = loads;
+
     this.moves = moves;
     this.placing = placing;
-    this.intents = intents;
+    this.tickets = tickets;
   }
 
   @Override
@@ -75,31 +76,34 @@ final class Admitter implements Placer {
           });
       return WAIT;
     }
-    if (loads.isPromised() && intents.awaitsAnswer(write.step(), write.waiter())) {
-      return WAIT;
-    }
-
     KnownListings known = moves.known(write.group());
-    Intent intent = intents.takeGranted(write.step(), write.candidates());
-    if (intent == null) {
-
+    Waiter waiter = write.waiter();
+    Plan plan = plans.get(waiter.attempt());
+    if (plan == null || !plan.covers(write.step())) {
       Unplaced unplaced = unplaced(write, write.step(), known);
       if (unplaced == null) {
         learn(write, index);
+      }
+      if (unplaced == null || plan != null) {
         return WAIT;
       }
-      intent = placing.place(unplaced);
-      if (intent == null) {
-        placing.park(unplaced, write.waiter());
-        return PASS_OVER;
+      if (!placing.hasTurn(unplaced, waiter)) {
+        return NO_ROOM;
       }
-      if (!intent.claims().isEmpty()) {
-        intents.ask(withFollowing(intent, write, known), write.waiter());
+      plan = planFrom(unplaced, write, known);
+      CompletableFuture<Void> claimed = plan.claim();
+      if (!claimed.isDone()) {
+        wakeAfter(claimed, plan, waiter);
         return WAIT;
       }
+      plans.put(waiter.attempt(), plan);
+    }
+    Intent intent = plan.take(write.step(), write.candidates());
+    if (intent == null) {
+      return PASS_OVER;
     }
     Owner owner = write.step().ownerOn(intent.server());
-    loads.logged(intent.charge(), new Progress(write.position(), owner.generation()));
+    placing.logged(intent, new Progress(write.position(), owner.generation()));
     var id = new ListingId(op.indexId(), op.id());
     if (op.source() == null) {
       known.remove(id);
@@ -109,28 +113,47 @@ final class Admitter implements Placer {
     return owner.server();
   }
 
-  private List<Intent> withFollowing(Intent first, Write write, KnownListings known) {
-    var all = new ArrayList<>(List.of(first));
+  @Override
+  public void tried(Waiter waiter) {
+    Plan plan = plans.remove(waiter.attempt());
+    if (plan != null) {
+      plan.end(waiter);
+    }
+  }
+
+  /** The try that follows may not come as far as the placer. */
+  private void wakeAfter(CompletableFuture<Void> claimed, Plan plan, Waiter waiter) {
+    var _ =
+        claimed
+            .thenRun(() -> plans.put(waiter.attempt(), plan))
+            .thenCompose(_ -> waiter.wake())
+            .thenRun(
+                () -> {
+                  if (plans.remove(waiter.attempt(), plan)) {
+                    plan.end(waiter);
+                  }
+                });
+  }
+
+  private Plan planFrom(Unplaced first, Write write, KnownListings known) {
+    var plan = new Plan(loop, tickets, placing);
+    plan.add(first);
     for (Step step : write.preview().get()) {
-      if (intents.has(step)) {
-        continue;
-      }
-      Unplaced unplaced = unplaced(write, step, known);
-      if (unplaced == null) {
+      Unplaced next = unplaced(write, step, known);
+      if (next == null || !plan.add(next)) {
         break;
       }
-      Intent next = placing.place(unplaced);
-      if (next != null) {
-        all.add(next);
-      }
     }
-    return all;
+    return plan;
   }
 
   /** Returns null if the words of the listing that it replaces are not known. */
   private static @Nullable Unplaced unplaced(Write write, Step step, KnownListings known) {
     WordChange change = changeOf(step, known);
-    return change == null ? null : new Unplaced(write.group(), write.candidates(), step, change);
+    return change == null
+        ? null
+        : new Unplaced(
+            write.group(), write.candidates(), step, change, write.waiter().rank().bulk());
   }
 
   private static @Nullable WordChange changeOf(Step step, KnownListings known) {

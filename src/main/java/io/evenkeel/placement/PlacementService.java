@@ -20,6 +20,7 @@ import io.evenkeel.placement.gate.Desk;
 import io.evenkeel.placement.gate.Protocol.Room;
 import io.evenkeel.placement.gate.Shortages;
 import io.evenkeel.placement.gate.Tickets;
+import io.evenkeel.placement.gate.Window;
 import io.evenkeel.placement.moves.MoveDriver;
 import io.evenkeel.placement.report.Answers;
 import io.evenkeel.placement.rule.Loads;
@@ -30,6 +31,7 @@ import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.replication.Mover;
 import io.evenkeel.replication.Placer;
+import io.evenkeel.replication.Placer.Waiter;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
@@ -94,6 +96,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Teller teller;
   private final Answers answers;
   private final Waits waits;
+  private final Window window;
   private final Admitter admitter;
 
   /** The latest report of each server, until the planning thread takes it. */
@@ -155,9 +158,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     inflow = new Inflow(counter, desk::landed);
     var leading = new Answers.Leading(moves::moved, waits::count);
     answers = new Answers(host.server(), counting, writes, host.maps(), loads, counter, leading);
-    var placing = new Placing(loads, counter.ledger(), shortages, waits);
-    var intents = new Intents(planning, tickets, loads, waits, placing);
-    admitter = new Admitter(planning, host.maps(), loads, moves, placing, intents);
+    window = new Window(planning);
+    var placing = new Placing(loads, counter.ledger(), shortages, waits, window);
+    admitter = new Admitter(planning, host.maps(), moves, placing, tickets);
   }
 
   public static PlacementService start(ClusterConfig cluster, Host host) {
@@ -194,6 +197,11 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   @Override
+  public void tried(Waiter waiter) {
+    admitter.tried(waiter);
+  }
+
+  @Override
   public boolean choosesAnew() {
     return steers;
   }
@@ -208,6 +216,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   @Override
   public void applied(int group, LogPoint point, List<Change> changes) {
     moves.applied(group, changes);
+    window.committed(group, point.position());
     List<Change> served = changes.stream().filter(counter::concerns).toList();
     if (!served.isEmpty()) {
       inflow.add(executorFor(served), group, point.position(), served);
@@ -225,6 +234,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   @Override
   public void reset(int group) {
     moves.reset(group);
+    window.committed(group, Long.MAX_VALUE);
     writes.executeInTurn(() -> counter.recount(group));
   }
 
@@ -234,8 +244,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   private void countsChanged() {
-    teller.countsChanged();
     if (steers) {
+      teller.countsChanged();
       reporter.countsChanged();
     }
   }
@@ -250,7 +260,10 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private void steered(Means means) {
     boolean newList = means.words().id() != loads.means().words().id();
     loads.steer(means);
-    if (steers && newList) {
+    if (!steers) {
+      return;
+    }
+    if (newList) {
       reporter.sendSoon();
     }
     planning.execute(

@@ -4,14 +4,17 @@ import io.evenkeel.placement.Intent.Unplaced;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.bank.Ledger;
 import io.evenkeel.placement.gate.Shortages;
+import io.evenkeel.placement.gate.Window;
 import io.evenkeel.placement.rule.Choice;
 import io.evenkeel.placement.rule.Loads;
+import io.evenkeel.placement.rule.Report.Progress;
 import io.evenkeel.replication.Placer.Waiter;
 import io.evenkeel.store.Owner;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +29,10 @@ final class Placing {
   private final Ledger ledger;
   private final Shortages shortages;
   private final Waits waits;
+  private final Window window;
 
-  Placing(Loads loads, Ledger ledger, Shortages shortages, Waits waits) {
+  Placing(Loads loads, Ledger ledger, Shortages shortages, Waits waits, Window window) {
+    this.window = window;
     this.loads = loads;
     this.ledger = ledger;
     this.shortages = shortages;
@@ -49,33 +54,73 @@ final class Placing {
     }
     int server = size == 1 ? open[0] : choice.best(Arrays.copyOf(open, size), write.change());
     loads.note(write.change());
+    int weight =
+        write.needsWindow() && loads.isPromised()
+            ? Window.weightAmong(loads.commonestMean(write.change()))
+            : 0;
+    window.take(weight);
     return new Intent(
         write,
         server,
         claimsOn(server, write),
-        loads.charge(write.group(), server, write.change()));
+        loads.charge(write.group(), server, write.change()),
+        weight);
   }
 
-  /** Has the write wait under one need for each server that it could go to. */
-  void park(Unplaced write, Waiter waiter) {
+  /** Undoes {@link #place} for writes that will not be logged so. */
+  void withdraw(List<Intent> intents) {
+    loads.cancel(intents.stream().map(Intent::charge).toList());
+    window.giveBack(intents.stream().mapToInt(Intent::weight).sum());
+  }
+
+  /** Whether the write may be placed now. If not, the waiter is woken in its turn. */
+  boolean hasTurn(Unplaced write, Waiter waiter) {
+    boolean admitted = !write.needsWindow() || window.admits(waiter);
+    if (!admitted) {
+      waits.held(write.step().idHash(), Set.of());
+    }
+    return admitted;
+  }
+
+  /** Has a part wait for what stops these writes, and only for its turn if it {@code hasMore}. */
+  void park(List<Unplaced> writes, boolean hasMore, Waiter waiter) {
+    boolean stopped = !hasMore;
+    for (Unplaced write : writes) {
+      stopped &= park(write, waiter);
+    }
+    if (!stopped) {
+      shortages.awaitTurn(waiter);
+    }
+  }
+
+  /** Has the write wait under one need for each server that it could go to, if each lacks one. */
+  private boolean park(Unplaced write, Waiter waiter) {
     // If the write is stuck, moves must work on all that is in its way at once.
     int most = waits.isToBeReported(write.step().idHash()) ? Integer.MAX_VALUE : 1;
     var needs = new LinkedHashSet<Long>();
     for (int server : serversFor(write)) {
       Obstacle obstacle = obstacleOn(server, write, most);
       if (obstacle == null) {
-        shortages.awaitTurn(waiter);
-        return;
+        return false;
       }
       shortages.await(obstacle.server, obstacle.needs.getFirst(), waiter);
       needs.addAll(obstacle.needs);
     }
     waits.held(write.step().idHash(), needs);
+    return true;
   }
 
-  /** Has a part that was granted nothing tried again, which parks its writes. */
-  void refused(Waiter waiter) {
-    shortages.awaitTurn(waiter);
+  boolean isFullFor(Unplaced write) {
+    return write.needsWindow() && window.isFull();
+  }
+
+  /** Notes that a write has been logged. */
+  void logged(Intent intent, Progress at) {
+    loads.logged(intent.charge(), at);
+    waits.admitted(intent.step().idHash());
+    if (intent.weight() > 0) {
+      window.logged(intent.write().group(), at.position(), intent.weight());
+    }
   }
 
   private static int[] serversFor(Unplaced write) {

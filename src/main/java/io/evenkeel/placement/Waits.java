@@ -61,7 +61,7 @@ final class Waits {
 
     longestNanos = Math.max(longestNanos, now - first);
     lastObstacles = needs;
-    if (stuck) {
+    if (stuck && !needs.isEmpty()) {
       stuck(needs);
     }
     if (earlier == null) {

@@ -26,6 +26,9 @@ public interface Placer {
   /** The same, but the request's later writes to other ids may be logged before it. */
   int PASS_OVER = -2;
 
+  /** As {@link #WAIT}, for a wait that may be long and so must hold up no other request. */
+  int NO_ROOM = -3;
+
   /**
    * A write that adds, changes or deletes a listing.
    *
@@ -84,6 +87,9 @@ public interface Placer {
 
   /** One try at a part, for as long as the part waits after it. Thread-safe. */
   interface Waiter {
+    /** The same for all tries at one attempt. */
+    Object attempt();
+
     Rank rank();
 
     /** Whether the part has been tried again since, or waits no more. */
@@ -93,8 +99,11 @@ public interface Placer {
     CompletableFuture<Void> wake();
   }
 
-  /** Returns the write's server, {@link #WAIT} or {@link #PASS_OVER}. */
+  /** Returns the write's server, {@link #WAIT}, {@link #PASS_OVER} or {@link #NO_ROOM}. */
   int admit(Write write);
+
+  /** Hears that a try has offered its last write. */
+  default void tried(Waiter waiter) {}
 
   /** Whether it would choose a server again for an id that was deleted, once that is safe. */
   default boolean choosesAnew() {

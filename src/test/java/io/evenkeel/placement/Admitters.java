@@ -3,6 +3,7 @@ package io.evenkeel.placement;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.placement.bank.Ledger;
 import io.evenkeel.placement.gate.Shortages;
+import io.evenkeel.placement.gate.Window;
 import io.evenkeel.placement.moves.MoveDriver;
 import io.evenkeel.replication.Placer;
 
@@ -13,8 +14,9 @@ public final class Admitters {
   public static Placer beside(
       MoveDriver moves, MoveDriver.Tools tools, MapSource maps, Ledger ledger) {
     var waits = new Waits(tools.loop(), () -> {});
-    var placing = new Placing(tools.loads(), ledger, new Shortages(tools.loop()), waits);
-    var intents = new Intents(tools.loop(), tools.tickets(), tools.loads(), waits, placing);
-    return new Admitter(tools.loop(), maps, tools.loads(), moves, placing, intents);
+    var placing =
+        new Placing(
+            tools.loads(), ledger, new Shortages(tools.loop()), waits, new Window(tools.loop()));
+    return new Admitter(tools.loop(), maps, moves, placing, tools.tickets());
   }
 }

@@ -15,6 +15,11 @@ public final class FakeWaiter implements Placer.Waiter {
   }
 
   @Override
+  public Object attempt() {
+    return this;
+  }
+
+  @Override
   public Placer.Rank rank() {
     return rank;
   }

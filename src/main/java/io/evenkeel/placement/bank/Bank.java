@@ -25,7 +25,9 @@ public final class Bank {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** Every server indexes a new list, and its reports go by it. */
-  private static final long LISTED_EVERY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long LISTED_EVERY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long LISTED_IN_HASTE_NANOS = Duration.ofMillis(60).toNanos();
 
   /** No more words are listed in a term. The steward drops the least common, in the next. */
   private static final int MOST_JOINING = 2 * News.MOST_COMMON;
@@ -61,6 +63,7 @@ public final class Bank {
 
   private int doubtedUntil = 1;
   private boolean ordersAreNew = true;
+  private boolean listWanted;
   private long roundEdition;
 
   Bank(Open open, Children children, Loop loop, @Nullable Bank last) {
@@ -97,7 +100,7 @@ public final class Bank {
   }
 
   private void roundSoon() {
-    rounds.after(Beat.quickFor(book.size()));
+    rounds.after(children.quickGap());
   }
 
   private void round() {
@@ -178,13 +181,16 @@ public final class Bank {
 
   private void listProposed(int version, long now) {
     int end = Math.min(book.size(), mostListed);
-    if (listed < end && now - listedAtNanos < LISTED_EVERY_NANOS) {
-      roundSoon();
-    } else if (listed < end) {
+    boolean haste = listWanted || any(policy -> policy.needsListing(summary));
+    if (listed < end
+        && now - listedAtNanos >= (haste ? LISTED_IN_HASTE_NANOS : LISTED_EVERY_NANOS)) {
+      listWanted = false;
       listedAtNanos = now;
       for (; listed < end; listed++) {
         policies[WordKeys.spaceOf(book.word(listed))].list(listed, version);
       }
+    } else if (listed < end && haste) {
+      roundSoon();
     }
   }
 
@@ -230,8 +236,8 @@ public final class Bank {
 
   /** Lists a word that no server has proposed. */
   public void list(long word) {
-    if (book.find(word) < 0) {
-      book.rowOf(word);
+    if (book.rowOf(word) >= listed) {
+      listWanted = true;
       roundSoon();
     }
   }
@@ -266,7 +272,6 @@ public final class Bank {
   public boolean isSound() {
     return summary.leftOut() == 0
         && summary.acknowledged() >= doubtedUntil
-        && listed >= Math.min(book.size(), mostListed)
         && children.outlook.listsAll()
         && !any(Policy::isInDoubt);
   }

@@ -53,8 +53,11 @@ public final class Beat {
     }
   }
 
-  /** The quick gap for a node that looks at so many words each time. */
-  static long quickFor(int words) {
-    return QUICK * (1 + words / 16_000);
+  /**
+   * The quick gap for a node that has so many words, of which so many changed last time. So the
+   * bank takes a bounded part of a core and of the network.
+   */
+  static long quickFor(int words, int changed) {
+    return QUICK + QUICK * (words / 32 + Math.min(changed, 16_000)) / 1_000;
   }
 }

@@ -26,7 +26,7 @@ final class Branch {
   void take(Statement statement) {
     if (children.take(statement) && statement.urgent()) {
       urgent = true;
-      statements.after(Beat.quickFor(children.book.size()));
+      statements.after(children.quickGap());
     }
   }
 

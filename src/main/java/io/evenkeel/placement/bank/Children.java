@@ -71,6 +71,7 @@ final class Children {
   private Child[] counted = {};
   private @Nullable List<Child> inTurn;
   private News news = News.NONE;
+  private int totalled;
 
   /** Shares out the servers of a node that is on {@code self}. */
   Children(Open own, int self, Loop loop, Post post) {
@@ -126,6 +127,11 @@ final class Children {
     return accepted;
   }
 
+  /** The gap until the next total, while writes wait for it. */
+  long quickGap() {
+    return Beat.quickFor(book.size(), totalled / 2);
+  }
+
   News takeNews() {
     News taken = news;
     news = News.NONE;
@@ -156,6 +162,7 @@ final class Children {
       changed.set(0, book.size());
     }
     changed.stream().forEach(this::total);
+    totalled = changed.cardinality();
     changed.clear();
     inTurn = null;
     return summary;

@@ -332,6 +332,11 @@ final class Policy {
     return pressed;
   }
 
+  /** Whether a word that is not listed will soon reach its cap. */
+  boolean needsListing(Summary summary) {
+    return 5L * summary.mostUnlisted()[space] > 4L * floorCap;
+  }
+
   boolean isShrinking() {
     return trend.isShrinking();
   }

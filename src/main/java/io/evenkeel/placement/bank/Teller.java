@@ -29,7 +29,7 @@ public final class Teller {
   /** A leader whose writes still wait has asked again within this time. */
   private static final long REFUSAL_KEPT_NANOS = Duration.ofMillis(600).toNanos();
 
-  private static final long MEANS_GAP_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MEANS_GAP_NANOS = Duration.ofMillis(250).toNanos();
 
   /** The rest of the server. */
   public interface Host {
@@ -74,6 +74,9 @@ public final class Teller {
   private Floors floors = Floors.NONE;
   private boolean meansAreNew;
   private boolean hurried;
+
+  /** How many words the last statement had. */
+  private int reported;
 
   // By need, in this period and the one before.
   private LongIntHashMap refusals = new LongIntHashMap();
@@ -141,7 +144,7 @@ public final class Teller {
   }
 
   private void reportSoon() {
-    statements.after(Beat.quickFor(ledger.list.size()));
+    statements.after(Beat.quickFor(ledger.list.size(), reported));
   }
 
   private void refused(long need) {
@@ -179,13 +182,14 @@ public final class Teller {
     account.take(bulletin, place.link, before.version() == 0);
     ledger.hasTerms |= outlook.listsAll();
     ledger.settle(outlook.settledBy());
+    Orders ordersBefore = orders;
     orders = Objects.requireNonNullElse(bulletin.orders(), orders);
     boolean newTerms =
         outlook.version() != before.version() || outlook.listsAll() != before.listsAll();
     boolean newList = ledger.list.id() != listBefore || before.version() == 0;
     if (newTerms || bulletin.orders() != null) {
       meansAreNew = true;
-      steering.after(newList ? 0 : MEANS_GAP_NANOS);
+      steering.after(newList || !orders.aims().equals(ordersBefore.aims()) ? 0 : MEANS_GAP_NANOS);
     }
     if (newTerms || bulletin.granted().steps().length > 0) {
       ledger.changes++;
@@ -224,6 +228,8 @@ public final class Teller {
     boolean withSketch = loop.nowNanos() - sketchedAtNanos >= Beat.SLOW;
     sketchedAtNanos = withSketch ? loop.nowNanos() : sketchedAtNanos;
     Link.Stamp stamp = place.link.stamp(account.book.endEdition());
+    BankMessage.Rows figures = account.figures.changedSince(stamp.since());
+    reported = figures.steps().length;
     place.link.send(
         post,
         new Statement(
@@ -232,7 +238,7 @@ public final class Teller {
             place.open.seat(),
             stamp,
             summary,
-            account.figures.changedSince(stamp.since()),
+            figures,
             host.takeNews(withSketch),
             urgent));
   }

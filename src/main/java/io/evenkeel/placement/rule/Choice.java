@@ -1,5 +1,7 @@
 package io.evenkeel.placement.rule;
 
+import io.evenkeel.placement.steering.SteeredWords;
+
 /**
  * The two-choice rule: take the candidate whose largest load over the listing's steered words is
  * smallest. A word's load on a server is {@code (count - mean) / max(mean, 32)}. A tie goes to the
@@ -10,6 +12,9 @@ public final class Choice {
   private static final float SHARPNESS = 30;
 
   private static final double TWOS_PER_E = 1 / Math.log(2);
+
+  /** How far other leaders' choices of a server go with this one's, outside a burst. */
+  private static final float IN_STEP = 0.3f;
 
   private final Loads loads;
 
@@ -60,8 +65,9 @@ public final class Choice {
 
   private float worstLoad(Levels levels, View view, int[] slots) {
     float worst = -Float.MAX_VALUE;
+    float growth = othersGrowth(view);
     for (int slot : slots) {
-      worst = Math.max(worst, load(levels, slot, estimate(view, slot) + 1));
+      worst = Math.max(worst, load(levels, slot, estimate(levels, view, slot, growth) + 1));
     }
     return worst;
   }
@@ -69,8 +75,13 @@ public final class Choice {
   private double costOfPlacing(Levels levels, int server, int[] slots) {
     View view = loads.view(server);
     double sum = 0;
+    float growth = view == null ? 0 : othersGrowth(view);
     for (int at = 0; view != null && at < slots.length; at++) {
-      sum += cost(levels, slots[at], load(levels, slots[at], estimate(view, slots[at]) + 1));
+      sum +=
+          cost(
+              levels,
+              slots[at],
+              load(levels, slots[at], estimate(levels, view, slots[at], growth) + 1));
     }
     return sum;
   }
@@ -80,7 +91,7 @@ public final class Choice {
     Levels levels = loads.levels();
     double sum = 0;
     for (int slot : slots) {
-      int count = Math.max(view.counts[slot], estimate(view, slot)) + 1;
+      float count = Math.max(view.counts[slot], estimate(view, slot)) + 1;
       sum += cost(levels, slot, load(levels, slot, count));
     }
     return sum;
@@ -91,25 +102,36 @@ public final class Choice {
     Levels levels = loads.levels();
     double sum = 0;
     for (int slot : slots) {
-      int count = Math.min(view.counts[slot], estimate(view, slot));
+      float count = Math.min(view.counts[slot], estimate(view, slot));
       sum += cost(levels, slot, load(levels, slot, count));
     }
     return sum;
   }
 
   /**
-   * The count once all that is in flight has landed. For a contended word, the other leaders are
-   * taken to be choosing as this one is. Otherwise all of them would pick the same server.
+   * The count once all that is in flight has landed. The other leaders are taken to be choosing as
+   * this one is, or all of them would pick the same server. But only in a burst do their listings
+   * have the same words as its own. Otherwise they are taken to have the usual ones.
    */
-  int estimate(View view, int slot) {
-    int own = view.gains[slot] - view.losses[slot];
-    if (own == 0) {
-      return view.counts[slot];
-    }
-    return view.counts[slot] + (loads.isContended(slot) ? view.leaders * own : own);
+  float estimate(View view, int slot) {
+    return estimate(loads.levels(), view, slot, othersGrowth(view));
   }
 
-  private static float load(Levels levels, int slot, int count) {
+  private float estimate(Levels levels, View view, int slot, float growth) {
+    int own = view.gains[slot] - view.losses[slot];
+    return view.counts[slot]
+        + (own != 0 && loads.isBursting(slot)
+            ? view.leaders * own
+            : own + growth * levels.mean[slot]);
+  }
+
+  /** The part by which the other leaders are thought to have added to the server's listings. */
+  private float othersGrowth(View view) {
+    int own = view.gains[SteeredWords.TOTAL] - view.losses[SteeredWords.TOTAL];
+    return IN_STEP * (view.leaders - 1) * own * loads.levels().perListing;
+  }
+
+  private static float load(Levels levels, int slot, float count) {
 
     return (count - levels.level[slot]) * levels.step[slot];
   }

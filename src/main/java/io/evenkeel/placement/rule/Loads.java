@@ -174,6 +174,16 @@ public final class Loads {
     return levels().mean[SteeredWords.TOTAL];
   }
 
+  /** The mean of the commonest word that a change adds. */
+  public synchronized float commonestMean(WordChange change) {
+    float[] bySlot = means.bySlot();
+    float most = 0;
+    for (int slot : change.resolve(means.words()).gained) {
+      most = slot == SteeredWords.TOTAL ? most : Math.max(most, bySlot[slot]);
+    }
+    return most;
+  }
+
   Levels levels() {
     if (outdated) {
       outdated = false;
@@ -210,15 +220,6 @@ public final class Loads {
       }
     }
     return true;
-  }
-
-  /** The share of this leader's changes that are expected to have the word. */
-  float rate(int slot) {
-    return Math.max(recent.rate(slot), levels.mean[slot] * levels.perListing);
-  }
-
-  boolean isContended(int slot) {
-    return rate(slot) >= CONTENDED_RATE;
   }
 
   /** Whether the writes being taken now have the word far more often than listings do. */

@@ -59,7 +59,7 @@ public final class WordChange {
     return claims;
   }
 
-  boolean addsListing() {
+  public boolean addsListing() {
     return listings > 0;
   }
 

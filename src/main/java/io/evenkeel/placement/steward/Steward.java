@@ -49,6 +49,9 @@ public final class Steward {
   /** So it is if that did not help, or if there are few words to drop. */
   private static final long USUAL_TERM_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** More than the risers that come and go. */
+  private static final int MANY_WORDS = 4_000;
+
   /** No counter overflows in this time. */
   private static final long LONGEST_TERM_NANOS = Duration.ofDays(1).toNanos();
 
@@ -189,7 +192,8 @@ public final class Steward {
     if (age >= LEAST_TERM_NANOS) {
       long[] unwanted =
           list.unwanted(state.means(), state.tally()).filter(current::mayDrop).toArray();
-      if (unwanted.length > (age < USUAL_TERM_NANOS ? state.means().words().size() / 8 : 0)) {
+      if (unwanted.length
+          > (age < USUAL_TERM_NANOS ? Math.max(MANY_WORDS, state.means().words().size() / 3) : 0)) {
         open(unwanted);
       }
     }

@@ -240,6 +240,7 @@ public final class Admissions {
       obstacle = raiseBarrier(leader, part, dates, offer::tell);
     } else {
       obstacle = log(leader, offer, new Sequencer(leader, candidates, part, dates, waiter));
+      host.parts.placer().tried(waiter);
     }
     if (obstacle == Obstacle.OVERTAKEN || (obstacle == Obstacle.VAGUE && !part.isBarrier())) {
       leader.retries.keep(part, host.now());

@@ -78,6 +78,11 @@ final class Parked {
 
     private final class Try implements Placer.Waiter {
       @Override
+      public Object attempt() {
+        return Entry.this;
+      }
+
+      @Override
       public Placer.Rank rank() {
         return rank;
       }

@@ -50,6 +50,7 @@ final class Sequencer {
 
   private final DiskSpace.Level space;
   private Obstacle obstacle = Obstacle.UNEVEN;
+  private boolean noRoom;
   private long replacedBytes;
   private Marks marks;
 
@@ -105,7 +106,7 @@ final class Sequencer {
 
   /** Whether the placer found no room for some write. */
   boolean lacksRoom() {
-    return !passedOver.isEmpty();
+    return noRoom || !passedOver.isEmpty();
   }
 
   private boolean lacksRoom(WriteOp op) {
@@ -254,6 +255,7 @@ final class Sequencer {
     if (server == Placer.PASS_OVER) {
       passedOver.add(op.id());
     }
+    noRoom = server == Placer.NO_ROOM;
     if (server < 0) {
       return null;
     }

@@ -1,0 +1,162 @@
+package io.evenkeel.placement;
+
+import io.evenkeel.placement.Intent.Unplaced;
+import io.evenkeel.placement.gate.Protocol.Subject;
+import io.evenkeel.placement.gate.Tickets;
+import io.evenkeel.placement.gate.Tickets.Ticket;
+import io.evenkeel.replication.Placer.Step;
+import io.evenkeel.replication.Placer.Waiter;
+import io.evenkeel.runtime.Clock;
+import io.evenkeel.store.Listing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the writes of one part are to go, and the room that they have been granted. It lasts until
+ * the end of the part's next try, and then gives back whatever was not logged. Thread-safe.
+ */
+final class Plan {
+  /** A server forgets a grant long after this. */
+  private static final long LEASE_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** A new listing that is refused asks so many other members. */
+  private static final int OTHER_MEMBERS = 2;
+
+  private static final class Entry {
+    final Unplaced write;
+
+    /** Null while no server has room for it, and once it is logged. */
+    @Nullable Intent intent;
+
+    @Nullable Ticket ticket;
+
+    Entry(Unplaced write) {
+      this.write = write;
+    }
+  }
+
+  private final Clock clock;
+  private final Tickets tickets;
+  private final Placing placing;
+  private final long madeAtNanos;
+
+  /** By id. */
+  private final Map<String, Entry> entries = new LinkedHashMap<>();
+
+  private boolean logged;
+  private boolean cutShort;
+
+  Plan(Clock clock, Tickets tickets, Placing placing) {
+    this.clock = clock;
+    this.tickets = tickets;
+    this.placing = placing;
+    madeAtNanos = clock.nowNanos();
+  }
+
+  /** Places the next write, and returns false if the window has no room for it. */
+  synchronized boolean add(Unplaced write) {
+    cutShort = !entries.isEmpty() && placing.isFullFor(write);
+    if (!cutShort) {
+      var entry = new Entry(write);
+      entry.intent = placing.place(write);
+      entries.put(write.step().op().id(), entry);
+    }
+    return !cutShort;
+  }
+
+  /** Claims the room. It completes at once if none is needed, and never fails. */
+  synchronized CompletableFuture<Void> claim() {
+    return claim(List.copyOf(entries.values()), OTHER_MEMBERS);
+  }
+
+  private CompletableFuture<Void> claim(List<Entry> some, int retries) {
+    var asking = new ArrayList<Entry>();
+    var asked = new ArrayList<Ticket>();
+    for (Entry entry : some) {
+      if (entry.intent != null && !entry.intent.claims().isEmpty()) {
+        entry.ticket = tickets.issue(subjectOf(entry.write.step()), entry.intent.claims());
+        asking.add(entry);
+        asked.add(entry.ticket);
+      }
+    }
+    return asked.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : tickets.ask(asked).thenCompose(answers -> answered(asking, answers, retries));
+  }
+
+  private synchronized CompletableFuture<Void> answered(
+      List<Entry> asking, Tickets.Answers answers, int retries) {
+    var refused = new ArrayList<Entry>();
+    for (Entry entry : asking) {
+      Ticket ticket = Objects.requireNonNull(entry.ticket);
+      if (!answers.granted(ticket)) {
+        entry.ticket = answers.mayHoldRoom(ticket) ? ticket : null;
+        refused.add(entry);
+      }
+    }
+    giveUp(refused);
+    refused.forEach(entry -> entry.intent = retries > 0 ? placing.place(entry.write) : null);
+    return claim(refused, retries - 1);
+  }
+
+  private static Subject subjectOf(Step step) {
+    Listing before = step.before();
+    return new Subject(
+        step.op().indexId(), step.idHash(), before == null ? -1 : before.seqNo(), false);
+  }
+
+  /** Whether it has that write, over that version and owner of its listing. */
+  synchronized boolean covers(Step step) {
+    Entry entry = entries.get(step.op().id());
+    boolean same =
+        entry != null
+            && step.op().equals(entry.write.step().op())
+            && subjectOf(step).equals(subjectOf(entry.write.step()))
+            && Objects.equals(step.kept(), entry.write.step().kept())
+            && step.leavesIn() <= entry.write.step().leavesIn()
+            && clock.nowNanos() - madeAtNanos < LEASE_NANOS;
+    cutShort |= !same;
+    return same;
+  }
+
+  /** The intent of a write that it covers, which must then be logged, or null if it has no room. */
+  synchronized @Nullable Intent take(Step step, int[] candidates) {
+    Entry entry = Objects.requireNonNull(entries.get(step.op().id()));
+    Intent intent = entry.intent;
+    if (intent == null
+        || (step.kept() == null && Arrays.binarySearch(candidates, intent.server()) < 0)) {
+      return null;
+    }
+    entries.remove(step.op().id());
+    logged = true;
+    return intent;
+  }
+
+  /** Gives back what was not taken. If that is all, the part waits for what stopped it. */
+  synchronized void end(Waiter waiter) {
+    giveUp(entries.values());
+    if (!logged && !waiter.isOver()) {
+      placing.park(entries.values().stream().map(entry -> entry.write).toList(), cutShort, waiter);
+    }
+  }
+
+  private void giveUp(Collection<Entry> some) {
+    if (!some.isEmpty()) {
+      tickets.cancel(some.stream().flatMap(entry -> Stream.ofNullable(entry.ticket)).toList());
+      placing.withdraw(some.stream().flatMap(entry -> Stream.ofNullable(entry.intent)).toList());
+      for (Entry entry : some) {
+        entry.ticket = null;
+        entry.intent = null;
+      }
+    }
+  }
+}
