@@ -2,7 +2,6 @@ package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.NumberField;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Selection;
@@ -57,8 +56,11 @@ public final class Base extends Segment {
                 .entries();
     rows = start + contents.rows();
     tieLeaders = TieLeaders.of(this);
-    contents.terms().forEach(f -> terms.put(f.name(), new BaseTerms(f, start, size)));
-    contents.numbers().forEach(f -> numbers.put(f.name(), new BaseNumbers(f, start, size)));
+    // Plans have interned names too, so finding a field compares no text.
+    contents.terms().forEach(f -> terms.put(f.name().intern(), new BaseTerms(f, start, size)));
+    contents
+        .numbers()
+        .forEach(f -> numbers.put(f.name().intern(), new BaseNumbers(f, start, size)));
     for (Contents.Nested part : contents.nested()) {
       children
           .computeIfAbsent(part.path(), _ -> new ArrayList<>())
@@ -167,13 +169,6 @@ public final class Base extends Segment {
   @Override
   public BytesRef id(int slot, BytesRefBuilder buffer) {
     return Rows.id(row(slot), idEntries, buffer);
-  }
-
-  @Override
-  public void expectHits(int[] slots, int count, Prefetch prefetch) {
-    for (int i = 0; i < count; i++) {
-      prefetch.add(row(slots[i]));
-    }
   }
 
   private long row(int slot) {

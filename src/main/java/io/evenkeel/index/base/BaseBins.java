@@ -2,7 +2,6 @@ package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Cuts;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 
 /** A field's bins in a base. {@link Contents.Binning} describes its sections. */
@@ -31,13 +30,6 @@ final class BaseBins extends Bins {
     out.setAnd(in, atLeast + fromBin * bitmapBytes, 0);
     if (toBin < cuts().size()) {
       out.setAnd(out, atLeast + toBin * bitmapBytes, -1);
-    }
-  }
-
-  @Override
-  public void expect(int bin, Slots in, Prefetch prefetch) {
-    if (bin < cuts().size()) {
-      prefetch.addBitmap(atLeast + bin * bitmapBytes, in);
     }
   }
 

@@ -1,7 +1,6 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.BoundVectors;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 
 /** An {@link Entry} in the form of a bitmap. */
@@ -65,17 +64,5 @@ final class BitmapPostings extends BasePostings {
   @Override
   public void addTo(long[] bitmap, Slots in) {
     in.addTo(bitmap, words);
-  }
-
-  @Override
-  public void expect(Slots in, Prefetch prefetch) {
-    prefetch.addBitmap(words, in);
-  }
-
-  @Override
-  public void expectPresences(int[] slots, int count, int link, Prefetch prefetch) {
-    for (int i = 0; i < count; i++) {
-      prefetch.add(link == 0 ? marks + 4L * (slots[i] >>> 6) : details + 2L * place(slots[i]));
-    }
   }
 }

@@ -1,7 +1,6 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Postings;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.Bm25;
 import org.apache.lucene.util.BitUtil;
@@ -37,9 +36,6 @@ final class Entry {
 
   /** A key in more than one slot of this many has a bitmap. */
   private static final int BITMAP_FROM = 32;
-
-  /** Postings that take no more are fetched whole, before it is known which runs are wanted. */
-  private static final int SHORT_BYTES = 768;
 
   private Entry() {}
 
@@ -105,20 +101,5 @@ final class Entry {
     return Memory.u8(entry + STARTS) == 0
         ? new BitmapPostings(field, entry, buffer)
         : new ListPostings(field, entry, buffer);
-  }
-
-  /**
-   * Says what matching will read of an entry in a segment of that many slots, if that is little.
-   */
-  static void expectIfShort(long entry, int slots, Prefetch prefetch) {
-    long body = body(entry);
-    int starts = Memory.u8(entry + STARTS);
-    long end =
-        starts == 0
-            ? aligned(body) + 8L * words(slots)
-            : body + 2L * starts + (long) POSTING_BYTES * Memory.i32(entry + COUNT);
-    if (end - body <= SHORT_BYTES) {
-      prefetch.addRange(entry + 128, end);
-    }
   }
 }

@@ -1,7 +1,6 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.BoundVectors;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -9,7 +8,7 @@ import java.util.Arrays;
 /** An {@link Entry} in the form of a list. Matching spreads one run of it at a time into words. */
 final class ListPostings extends BasePostings {
   /** A slot is searched for if its run has this many postings for each slot that is asked about. */
-  private static final int POSTINGS_WORTH_SEARCHING = 8;
+  private static final int POSTINGS_WORTH_SEARCHING = 14;
 
   private final long starts;
   private final long postings;
@@ -56,10 +55,7 @@ final class ListPostings extends BasePostings {
 
   @Override
   public void addTo(long[] bitmap, Slots in) {
-    if (Long.bitCount(in.runs & runs) > 4) {
-      expect(in, buffer.prefetch);
-      buffer.prefetch.run();
-    }
+
     for (long left = in.runs & runs; left != 0; left &= left - 1) {
       int run = Slots.lowest(left);
       int first = Memory.u16(startOf(run));
@@ -69,18 +65,6 @@ final class ListPostings extends BasePostings {
       } else {
         spread(first, length, bitmap, run << 6);
       }
-    }
-  }
-
-  @Override
-  public void expect(Slots in, Prefetch prefetch) {
-    for (long left = in.runs & runs; left != 0; ) {
-      int first = Slots.lowest(left);
-      // All the wanted runs up to the next that it has and that is not wanted lie together.
-      long gap = Long.lowestOneBit(runs & ~in.runs & (-1L << first));
-      long end = posting(Memory.u16(starts + 2L * Long.bitCount(runs & (gap - 1))));
-      prefetch.addRange(posting(Memory.u16(startOf(first))), end);
-      left &= -gap;
     }
   }
 

@@ -1,7 +1,6 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.PhraseIndex;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 
 /**
@@ -84,17 +83,6 @@ final class PairLists {
 
     private static int step(int length) {
       return Math.max(SHORT / 2, Math.ceilDiv(length, PARTS));
-    }
-
-    @Override
-    public void expect(Prefetch prefetch) {
-      if (size <= SHORT) {
-        prefetch.addRange(address, place(size));
-        return;
-      }
-      for (int at = 0; at < size; at += step(size)) {
-        prefetch.add(place(at));
-      }
     }
 
     @Override

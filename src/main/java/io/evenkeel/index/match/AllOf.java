@@ -2,15 +2,12 @@ package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Postings;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import org.jspecify.annotations.Nullable;
 
 /** The slots that match every clause. Each is asked only about what the cheaper ones left. */
 @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 final class AllOf extends Clause {
-  /** Over more runs, each clause has enough cache misses of its own to overlap. */
-  private static final int MOST_FETCHED_RUNS = 8;
 
   private final Clause[] required;
 
@@ -74,19 +71,9 @@ final class AllOf extends Clause {
   @Override
   public void match(Slots in, Slots out) {
     required[0].match(in, out);
-    matchOthers(out);
-  }
 
-  private void matchOthers(Slots out) {
     for (int i = 1; i < required.length && !out.isEmpty(); i++) {
       required[i].match(out, out);
-    }
-  }
-
-  @Override
-  void expect(Slots in, Prefetch prefetch) {
-    for (Clause clause : required) {
-      clause.expect(in, prefetch);
     }
   }
 
@@ -99,18 +86,5 @@ final class AllOf extends Clause {
       }
     }
     return null;
-  }
-
-  /** Once a radius has left few slots, all that the other clauses will read is fetched together. */
-  @Override
-  public void matchFetching(Slots in, Slots out, Prefetch prefetch) {
-    required[0].match(in, out);
-    if (required[0].cost == FIRST && Long.bitCount(out.runs) <= MOST_FETCHED_RUNS) {
-      for (int i = 1; i < required.length; i++) {
-        required[i].expect(out, prefetch);
-      }
-      prefetch.run();
-    }
-    matchOthers(out);
   }
 }

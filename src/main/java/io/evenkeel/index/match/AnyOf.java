@@ -1,6 +1,5 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 
 /** The slots that match at least some number of choices. */
@@ -115,12 +114,5 @@ final class AnyOf extends Clause {
       length += set.has(slots[i]);
     }
     return length;
-  }
-
-  @Override
-  void expect(Slots in, Prefetch prefetch) {
-    for (Clause choice : choices) {
-      choice.matcher.expect(in, prefetch);
-    }
   }
 }

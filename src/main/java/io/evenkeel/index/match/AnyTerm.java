@@ -1,7 +1,6 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Postings;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 
 /** The slots that have any of some terms, whose postings are all added to one bitmap. */
@@ -21,13 +20,6 @@ final class AnyTerm extends Clause {
       postings += term.count();
     }
     return new AnyTerm(terms, Math.min(READS_SOME_VALUES, postings / (slots + 1)), scratch);
-  }
-
-  @Override
-  void expect(Slots in, Prefetch prefetch) {
-    for (Postings term : terms) {
-      term.expect(in, prefetch);
-    }
   }
 
   @Override

@@ -78,11 +78,14 @@ final class BestFirst {
     Slots with = scratch.sets.take();
     scores.terms[Slots.lowest(next)].match(set, with);
     scratch.budget.spend(Long.bitCount(set.runs));
-    Slots without = scratch.sets.take();
-    without.setAndNot(set, with);
+
     int having = with.count();
     split(held | next, open ^ next, with, having);
-    split(held, open ^ next, without, count - having);
+    if (scores.ceiling(held | (open ^ next)) >= collector.bar()) {
+      Slots without = scratch.sets.take();
+      without.setAndNot(set, with);
+      split(held, open ^ next, without, count - having);
+    }
   }
 
   private void offerByLength(ImpactOrder lengths, long held, long open, Slots set, int count) {

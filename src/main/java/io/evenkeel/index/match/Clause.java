@@ -1,7 +1,6 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Bins;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -87,9 +86,6 @@ public abstract class Clause {
     return matcher == this ? null : matcher.spanOfMatches(bins);
   }
 
-  /** Says what it will read first, if it is asked to match those slots. */
-  void expect(Slots in, Prefetch prefetch) {}
-
   /**
    * Of at most {@code count} slots that it matched, offers at least those whose scores reach the
    * collector's bar. The sooner the best come, the sooner the bar rises. It does not change the
@@ -108,10 +104,5 @@ public abstract class Clause {
   /** The same, where the slots are many and their scores differ. */
   void offerBestOfMany(Slots candidates, int count, Collector collector) {
     collector.offerNarrowing(this, candidates);
-  }
-
-  /** As {@link #match}, for a whole query, whose clauses may then fetch ahead together. */
-  public void matchFetching(Slots in, Slots out, Prefetch prefetch) {
-    match(in, out);
   }
 }

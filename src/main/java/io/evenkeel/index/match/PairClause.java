@@ -2,7 +2,6 @@ package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.Postings;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 
@@ -27,11 +26,6 @@ final class PairClause extends Clause implements Occurrences {
     long[] bitmap = scratch.buffer.emptyBitmap(in.runs);
     list.addTo(bitmap, in.runs);
     out.setAnd(in, bitmap, in.runs);
-  }
-
-  @Override
-  void expect(Slots in, Prefetch prefetch) {
-    list.expect(prefetch);
   }
 
   @Override

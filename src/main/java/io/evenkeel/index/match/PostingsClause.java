@@ -1,7 +1,6 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Postings;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 
 /** The slots of a term, or of anything else that has postings. */
@@ -26,10 +25,5 @@ final class PostingsClause extends Clause implements Occurrences {
   @Override
   public float peak() {
     return postings.peak();
-  }
-
-  @Override
-  void expect(Slots in, Prefetch prefetch) {
-    postings.expect(in, prefetch);
   }
 }

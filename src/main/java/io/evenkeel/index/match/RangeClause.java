@@ -2,7 +2,6 @@ package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.NumberField;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +43,6 @@ final class RangeClause extends Clause {
   }
 
   @Override
-  void expect(Slots in, Prefetch prefetch) {
-    bins.expect(from, in, prefetch);
-    bins.expect(to, in, prefetch);
-  }
-
-  @Override
   @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
   public Bins.@Nullable Span spanOfMatches(Bins asked) {
     return asked == bins ? new Bins.Span(from, to) : null;
@@ -68,11 +61,6 @@ final class RangeClause extends Clause {
       this.bin = bin;
       this.min = min;
       this.max = max;
-    }
-
-    @Override
-    void expect(Slots in, Prefetch prefetch) {
-      bins.expect(bins.cuts().low(bin) < min ? bin + 1 : bin, in, prefetch);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import java.util.Arrays;
 
@@ -27,10 +26,5 @@ abstract class Scoring extends Clause {
   @Override
   public final void match(Slots in, Slots out) {
     matcher.match(in, out);
-  }
-
-  @Override
-  public final void matchFetching(Slots in, Slots out, Prefetch prefetch) {
-    matcher.matchFetching(in, out, prefetch);
   }
 }

@@ -1,7 +1,6 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Postings;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.plan.Bm25;
@@ -99,25 +98,13 @@ final class TermScores extends Scoring {
 
   @Override
   public void score(int[] slots, int count, float[] out) {
-    if (count <= Postings.MOST_EXPECTED) {
-      fetch(slots, count);
-    }
+
     double[] sums = scratch.termSums;
     for (int term = 0; term < terms.length; term++) {
       add(term, slots, count, term == 0 ? Scratch.ZEROS : sums, sums);
     }
     for (int i = 0; i < count; i++) {
       out[i] = (float) sums[i];
-    }
-  }
-
-  private void fetch(int[] slots, int count) {
-    Prefetch prefetch = scratch.buffer.prefetch;
-    for (int link = 0; link < Postings.PRESENCE_LINKS; link++) {
-      for (Postings term : terms) {
-        term.expectPresences(slots, count, link, prefetch);
-      }
-      prefetch.run();
     }
   }
 

@@ -8,8 +8,6 @@ import io.evenkeel.query.plan.SortValue;
 
 /** Collects one segment's hits when the highest score comes first. */
 final class BestScores extends Collector {
-  /** Up to so many slots for each hit have their rows fetched along with what scores them. */
-  private static final int LIKELY_HITS = 4;
 
   private final Row.Source source;
   private final Clause query;
@@ -57,9 +55,7 @@ final class BestScores extends Collector {
       int mark = scratch.floats.mark();
       float[] scores = scratch.floats.take();
       scratch.budget.spend(fresh / 8);
-      if (bar == 0 && fresh <= LIKELY_HITS * wanted) {
-        source.shown().segment().expectHits(slots, fresh, scratch.buffer.prefetch);
-      }
+
       query.score(slots, fresh, scores);
       contenders.offer(source, slots, scores, fresh);
       scratch.floats.release(mark);

@@ -32,9 +32,6 @@ public abstract class Bins {
   /** Sets {@code out} to the slots of {@code in} whose coarse bin is from one up to the other. */
   public abstract void match(int fromBin, int toBin, Slots in, Slots out);
 
-  /** Says what {@link #match} will read for one of its ends. */
-  public abstract void expect(int bin, Slots in, Prefetch prefetch);
-
   /** Writes the value of each slot, or {@code missing}. */
   public abstract void values(int[] slots, int count, long missing, long[] out);
 

@@ -28,9 +28,6 @@ public interface PhraseIndex {
     /** It has no more places than this, and takes time in proportion. */
     int size();
 
-    /** Says what {@link #addTo} will read first. */
-    void expect(Prefetch prefetch);
-
     /** Adds its slots in some runs to a bitmap of every slot. Other runs may get rubbish. */
     void addTo(long[] bitmap, long runs);
 

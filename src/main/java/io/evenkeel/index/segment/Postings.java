@@ -11,12 +11,6 @@ public abstract class Postings {
   /** A peak is rounded up to so many parts. */
   public static final int PEAK_STEPS = 255;
 
-  /** The longest chain of cache misses that {@link #expectPresences} follows. */
-  public static final int PRESENCE_LINKS = 2;
-
-  /** For more slots than this, {@link #presences} fetches ahead by itself. */
-  public static final int MOST_EXPECTED = 32;
-
   /** Working memory, which all the postings of one thread share. */
   public static final class Buffer {
     public final long[] words = new long[Slots.WORDS];
@@ -27,7 +21,6 @@ public abstract class Postings {
     /** Takes the sum of reads that are made only to bring memory into the cache. */
     public int touched;
 
-    public final Prefetch prefetch = new Prefetch();
     public final int[] peaks = new int[Segment.MAX_SLOTS / Long.SIZE];
     private final long[] bitmap = new long[Segment.MAX_SLOTS / Long.SIZE];
 
@@ -81,12 +74,6 @@ public abstract class Postings {
       }
     }
   }
-
-  /** Says what {@link #match} will read. */
-  public void expect(Slots in, Prefetch prefetch) {}
-
-  /** Says what {@link #presences} will read at one link of its chain. */
-  public void expectPresences(int[] slots, int count, int link, Prefetch prefetch) {}
 
   /** About how many postings {@link #addPeaks} would read in those runs. */
   public int peaksCost(long runs) {

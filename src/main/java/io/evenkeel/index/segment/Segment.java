@@ -42,9 +42,6 @@ public abstract class Segment {
   /** Returns the listing's id, which is valid until the buffer is used again. */
   public abstract BytesRef id(int slot, BytesRefBuilder buffer);
 
-  /** Says what it reads to show those slots as hits. */
-  public void expectHits(int[] slots, int count, Prefetch prefetch) {}
-
   public abstract long seqNo(int slot);
 
   public abstract long primaryTerm(int slot);

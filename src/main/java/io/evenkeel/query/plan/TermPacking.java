@@ -64,8 +64,13 @@ public final class TermPacking {
           || texts.contains(term.text())) {
         return null;
       }
-      texts.add(term.text());
-      weights[i] = term.weight();
+      // The weightiest is the rarest, and so the likeliest to spare a server the other lookups.
+      int at = i;
+      for (; at > 0 && weights[at - 1] < term.weight(); at--) {
+        weights[at] = weights[at - 1];
+      }
+      weights[at] = term.weight();
+      texts.add(at, term.text());
     }
     return new Node.Words(
         first.field(), all, first.averageLength(), PackedTerms.of(texts, weights));

@@ -35,7 +35,7 @@ class PlanCodecTest {
   void joinsOnlyDistinctTermsOfOneField() {
     assertThat(TermPacking.packed(all(NURSE, NIGHT)))
         .isEqualTo(
-            new Node.Words("title", true, 4, PackedTerms.of(List.of("nurse", "nüchtern"), 2, 3)));
+            new Node.Words("title", true, 4, PackedTerms.of(List.of("nüchtern", "nurse"), 3, 2)));
     assertThat(TermPacking.packed(all(NURSE, new Node.Term("title", "nurse", 1, 4))))
         .isInstanceOf(Node.Bool.class);
     assertThat(TermPacking.packed(all(NURSE, new Node.Term("body", "day", 1, 4))))
