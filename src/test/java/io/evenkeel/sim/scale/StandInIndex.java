@@ -86,7 +86,7 @@ final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.
         () -> {
           for (Change change : changes) {
             if (change.after() != null && !change.after().deleted()) {
-              index(1, change.analysis().length > 0);
+              index(1, change.isMove() || change.analysis().length > 0);
             }
           }
           behind -= changes.size();
