@@ -84,11 +84,15 @@ final class Application {
     for (int i = 0; i < entry.edits().size(); i++) {
       Edit edit = entry.edits().get(i);
       Change change = apply(edit, live.analysis(i));
-      if (!(edit instanceof Edit.Touch)) {
+      if (!(edit instanceof Edit.Touch) && !disowns(edit)) {
         made.add(change);
       }
     }
     changes.add(made);
+  }
+
+  private static boolean disowns(Edit edit) {
+    return edit instanceof Edit.Reown move && move.owner().server() == Owner.NOBODY;
   }
 
   GroupState state() {
@@ -114,9 +118,9 @@ final class Application {
     Listing after = edit.applyTo(before);
     if (before != null) {
       count(before, -1);
-      if (before.deleted()) {
+      if (before.isOwnedTombstone()) {
         steps.add(RecordStore.delete(Keys.tombstone(slot, before)));
-      } else if (edit instanceof Edit.Write) {
+      } else if (!before.deleted() && edit instanceof Edit.Write) {
         store.replaced.keep(before);
       }
     }
@@ -133,9 +137,9 @@ final class Application {
           headerOnly
               ? RecordStore.put(Keys.headerOf(key), Header.CODEC.encode(Header.of(after)))
               : RecordStore.put(key, RecordStore.LISTING.encode(after)));
-      if (after.deleted()) {
+      if (after.isOwnedTombstone()) {
         steps.add(RecordStore.put(Keys.tombstone(slot, after), edit.id().getBytes(UTF_8)));
-      } else if (edit instanceof Edit.Reown) {
+      } else if (!after.deleted() && edit instanceof Edit.Reown) {
         moved++;
       }
     }

@@ -159,6 +159,7 @@ public final class GroupLog {
         }
       }
     }
+    owners.remove(Owner.NOBODY);
     return List.copyOf(owners);
   }
 

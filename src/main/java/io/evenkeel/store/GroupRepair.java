@@ -118,7 +118,7 @@ public final class GroupRepair {
   static List<Disk.Step> rowsOf(int slot, Listing listing) {
     byte[] key = Keys.listing(slot, listing);
     Disk.Step own = RecordStore.put(key, RecordStore.LISTING.encode(listing));
-    return listing.deleted()
+    return listing.isOwnedTombstone()
         ? List.of(own, RecordStore.put(Keys.tombstone(slot, listing), listing.id().getBytes(UTF_8)))
         : List.of(own);
   }
@@ -173,7 +173,7 @@ public final class GroupRepair {
     for (Listing listing : Spares.newest(listings)) {
       Listing stored = store.get(group, listing.indexId(), listing.hash(), listing.id());
       if (Spares.isNewer(listing, stored)) {
-        if (stored != null && stored.deleted()) {
+        if (stored != null && stored.isOwnedTombstone()) {
           steps.add(RecordStore.delete(Keys.tombstone(slot, stored)));
         }
         steps.addAll(rowsOf(slot, listing));

@@ -19,6 +19,13 @@ public record GroupState(
     return shares.values().stream().anyMatch(owners -> owners.containsKey(server));
   }
 
+  /** How many tombstones have no owner. */
+  public long ownerless() {
+    return shares.values().stream()
+        .mapToLong(owners -> owners.getOrDefault(Owner.NOBODY, 0L))
+        .sum();
+  }
+
   /** How many listings and tombstones there are. */
   public long size() {
     return shares.values().stream()

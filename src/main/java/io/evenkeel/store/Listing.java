@@ -89,6 +89,13 @@ public record Listing(
     return source == null;
   }
 
+  /**
+   * Whether it is a tombstone that still has an owner. Only those are listed by sequence number.
+   */
+  public boolean isOwnedTombstone() {
+    return deleted() && owner.server() != Owner.NOBODY;
+  }
+
   /** Whether it is that version of its id. */
   public boolean isVersion(long ofTerm, long ofSeqNo) {
     return term == ofTerm && seqNo == ofSeqNo && !deleted();

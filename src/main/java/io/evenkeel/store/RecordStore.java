@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Groups, listings and logs, laid out on a {@link Disk}. Any thread may read. */
 public final class RecordStore implements RecordReader, AutoCloseable {
   /** Raised with any change to the keys or to the layout of a stored record. */
-  public static final int FORMAT = 5;
+  public static final int FORMAT = 6;
 
   static final RowCodec<Listing> LISTING = new RowCodec<>(Listing.class);
   static final RowCodec<Entry> ENTRY = new RowCodec<>(Entry.class);
@@ -189,7 +189,8 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   }
 
   /**
-   * The ids of up to {@code limit} tombstones by their sequence numbers, from one number on.
+   * The ids of up to {@code limit} tombstones that have owners, by their sequence numbers, from one
+   * number on.
    *
    * @param lasting whether to list those of externally versioned ids, or the others
    */

@@ -229,6 +229,42 @@ class MovesTest {
   }
 
   @Test
+  void oldTombstonesLoseTheirOwnersAndKeepTheirVersions() {
+    List<String> ids = rig.load("id", 600);
+    rig.await(
+        rig.router.write(
+            ids.stream()
+                .skip(2)
+                .map(id -> WriteOp.delete(rig.indexId(), 1, id, Condition.NONE))
+                .toList()));
+    rig.delete("id1", new Condition.External(9, false));
+    rig.run(3);
+    assertThat(ids)
+        .as("while a search may find them")
+        .noneMatch(id -> owner(id).server() == Owner.NOBODY);
+
+    rig.run(18);
+    assertThat(ids.subList(1, 600)).allMatch(id -> owner(id).server() == Owner.NOBODY);
+    assertThat(owner("id0").server()).isIn(0, 1, 2);
+    for (int server = 0; server < 3; server++) {
+      for (boolean lasting : List.of(false, true)) {
+        assertThat(rig.server(server).store().tombstones(0, rig.indexId(), lasting, 0, 9))
+            .isEmpty();
+      }
+    }
+    assertThat(rig.await(move("id2", 0))).isZero();
+
+    rig.delete("id2", Condition.NONE);
+    rig.put("id1", "back");
+    rig.put("id2", "back");
+    assertThat(List.of("id1", "id2"))
+        .allMatch(id -> rig.group().owners().contains(owner(id).server()))
+        .map(id -> requireNonNull(rig.stored(rig.leader(), id)).version())
+        .containsExactly(10L, 4L);
+    rig.settle();
+  }
+
+  @Test
   void aTombstoneLeavesAFormerMemberThoughItsIdIsDeletedWithoutAPause() {
     IntStream.range(0, 3).forEach(server -> rig.disk(server).syncTime(Duration.ofMillis(20)));
     rig.put("a", "one");

@@ -24,7 +24,7 @@ final class ReluctantPlacer implements Placer {
     Listing before = write.step().before();
     metFickle |= id.startsWith("fickle");
     if (id.startsWith("fickle") && before != null && write.step().kept() == null) {
-      return (before.owner().server() + 1) % write.candidates().length;
+      return Math.floorMod(before.owner().server() + 1L, write.candidates().length);
     }
     if (id.startsWith("rationed")) {
       boolean admitted = !write.waiter().equals(lastTry) && rationedTries++ % 2 == 1;

@@ -7,6 +7,8 @@ import io.evenkeel.wire.Hashes;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failure here means that stored data changes its meaning: raise the format's version. */
 class FormatTest {
@@ -26,7 +28,7 @@ class FormatTest {
 
   @Test
   void theLayoutOfStoredRecordsIsPinned() {
-    assertThat(RecordStore.FORMAT).isEqualTo(5);
+    assertThat(RecordStore.FORMAT).isEqualTo(6);
     assertThat(RecordStore.ENTRY.describe())
         .isEqualTo(
             "Entry(point: LogPoint(epoch: Long, position: Long), marks: Marks(mapVersion: "
@@ -64,15 +66,19 @@ class FormatTest {
   void theBytesOfAnEntryArePinned() {
     assertThat(hex(RecordStore.ENTRY.encode(ENTRY)))
         .isEqualTo(
-            "0b0a1002010e0a1200000313020e0302c3a901027b7d0601080a0c0204120000000000000019dc0e020161"
+            "0d0a1002010e0a1200000313020e0302c3a901027b7d0601080a0c0204120000000000000019dc0e020161"
                 + "04040030470e040162010204010106080a");
   }
 
-  @Test
-  void anEntryOfFormatFourIsReadAsItIs() {
-    String row =
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "0a1002010e0a12000313020e0302c3a901027b7d0601080a0c0204120019dc0e02016104040030470e04"
-            + "0162010204010106080a";
+            + "0162010204010106080a",
+        "0b0a1002010e0a1200000313020e0302c3a901027b7d0601080a0c0204120000000000000019dc0e020161"
+            + "04040030470e040162010204010106080a"
+      })
+  void anEntryOfFormatFourOrFiveIsReadAsItIs(String row) {
 
     assertThat(RecordStore.ENTRY.decode(HexFormat.of().parseHex(row)))
         .usingRecursiveComparison()

@@ -12,6 +12,7 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.GroupSlice;
 import io.evenkeel.store.GroupSlice.Digest;
+import io.evenkeel.store.GroupState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -41,6 +42,9 @@ public final class Scrub {
 
   /** About what that takes. A group passes its turn while a member has less headroom to offer. */
   private static final float PART_OF_A_CORE = 1 / 250f;
+
+  /** So many old tombstones have about as many bytes as one listing. */
+  private static final int TOMBSTONES_PER_LISTING = 24;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -101,7 +105,8 @@ public final class Scrub {
 
   /** With no place known it starts at a random one, so frequent restarts leave no part unread. */
   private GroupSlice.Part nextPart(Member member) {
-    long listings = member.log().state().size();
+    GroupState state = member.log().state();
+    long listings = state.size() - state.ownerless() + state.ownerless() / TOMBSTONES_PER_LISTING;
     // With a power of two, the cuts stay where they are as the group grows.
     int parts = (int) Long.highestOneBit(Math.max(1, 2 * listings / LISTINGS_IN_A_SLICE));
     double from = reached.computeIfAbsent(member.id, _ -> host.loop.random().nextDouble());

@@ -50,6 +50,16 @@ final class Graves {
     }
   }
 
+  /** That of the newest batch of this leader's to have settled, or 0. */
+  long settledGeneration() {
+    return settled == null ? 0 : settled.generation();
+  }
+
+  /** Whether it is cold, and its owner is older than the settled generation. */
+  boolean needsNoOwner(Listing tombstone) {
+    return follows(settled, tombstone) && tombstone.owner().generation() < settledGeneration();
+  }
+
   /** Whether no search of the settled generation or a later one can find what was there. */
   boolean isCold(Listing tombstone) {
     boolean neverLived = tombstone.version() == 1 && !tombstone.external();

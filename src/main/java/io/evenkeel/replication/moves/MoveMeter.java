@@ -22,7 +22,7 @@ public final class MoveMeter {
     Host host = member.host;
     Group group = member.group();
     long before = moved;
-    moved = member.log().state().moved();
+    moved = member.log().state().moved() + member.log().state().ownerless();
     boolean handingOver =
         group.owners().size() > group.members().size() && host.map.allMembersServe(group);
     if (moved > before || handingOver) {

@@ -41,7 +41,7 @@ public final class Moves {
   private final Leading leader;
   private final Host host;
   private final Proposer proposer;
-  private final Graves graves = new Graves();
+  final Graves graves = new Graves();
   private volatile Offer offer = Offer.NONE;
   private long awaitedPosition;
   private @Nullable CompletableFuture<Integer> batch;
@@ -83,6 +83,9 @@ public final class Moves {
 
   /** The step of a write that puts a listing in place of that listing or tombstone. */
   public Placer.Step stepOver(WriteOp op, long hash, Listing before) {
+    if (before.owner().server() == Owner.NOBODY) {
+      return new Placer.Step(op, hash, before, null, 0);
+    }
     var staying = new Placer.Step(op, hash, before, before.owner(), 0);
     if (!before.deleted() || !host.parts.placer().choosesAnew()) {
       return staying;
@@ -109,16 +112,16 @@ public final class Moves {
 
   /** Notes that a listing's delete is being logged. */
   public void deleting() {
-    if (host.parts.placer().choosesAnew()) {
-      graves.dug(host.now());
-    }
+    graves.dug(host.now());
   }
 
   private boolean mayLogBatch() {
+    return mayLog() && !underWay() && batch == null;
+  }
+
+  boolean mayLog() {
     return leader.established()
         && member.writable()
-        && !underWay()
-        && batch == null
         && FullDisks.limit(member) != DiskSpace.Level.EXHAUSTED;
   }
 
@@ -142,6 +145,7 @@ public final class Moves {
           && marks.has(move.indexId())
           && (move.seqNo() == Move.ANY_VERSION || move.seqNo() == listing.seqNo())
           && listing.owner().server() != move.target()
+          && listing.owner().server() != Owner.NOBODY
           && listing.owner().generation() <= settled.value()
           && Arrays.binarySearch(candidates, move.target()) >= 0) {
         Owner owner = listing.owner().movedTo(move.target(), generation);

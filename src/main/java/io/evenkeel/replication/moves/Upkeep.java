@@ -11,23 +11,35 @@ import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.Proposer;
 import io.evenkeel.replication.member.ReadAhead;
+import io.evenkeel.store.Edit;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Marks;
+import io.evenkeel.store.Owner;
 import io.evenkeel.wire.Hashes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * A leader's tidying: discarding a deleted index's listings, moving tombstones off an owner that is
- * leaving, and dropping that owner once its share is empty.
+ * A leader's tidying: discarding a deleted index's listings, taking the owners off old tombstones,
+ * moving newer ones off an owner that is leaving, and dropping that owner once its share is empty.
  */
 public final class Upkeep {
   private static final int TOMBSTONES_AT_ONCE = 1000;
+  private static final int DISOWNED_AT_ONCE = 250;
+
+  /** About what that many cost each member. */
+  private static final long DISOWNING_COST = 10 * Timing.MILLI;
+
+  /** Tombstones that have gone cold are saved up this long, since each entry costs a sync. */
+  private static final long DISOWNED_EVERY = 10 * Timing.SECOND;
+
   private static final long PERIOD = 250 * Timing.MILLI;
 
   private final Member member;
@@ -69,6 +81,7 @@ public final class Upkeep {
       byIndex.computeIfAbsent(counter.indexId(), Tombstones::new);
     }
     releaseOwners();
+    byIndex.values().forEach(Tombstones::disownSome);
   }
 
   private void releaseOwners() {
@@ -108,28 +121,90 @@ public final class Upkeep {
     private long evacuatedBelow;
     private boolean evacuatingLasting;
 
+    /** For the lasting ones and for the others, the number below which none has an owner. */
+    private final Map<Boolean, Long> disownedBelow = new HashMap<>(Map.of(false, 0L, true, 0L));
+
+    private boolean disowningLasting;
+    private long disowningGeneration;
+    private long disownedGeneration;
+    private long disownAtNanos = host.now();
+
     Tombstones(long indexId) {
       this.indexId = indexId;
     }
 
-    /** Reads the next few off the loop, unless a read is under way, and then moves them. */
     void evacuateSome() {
+      read(evacuatingLasting, evacuatedBelow, TOMBSTONES_AT_ONCE, this::evacuate);
+    }
+
+    /** Costs nothing until another batch has settled, as one does after any delete. */
+    void disownSome() {
+      if (moves.graves.settledGeneration() <= disownedGeneration) {
+        disownAtNanos = host.now() + DISOWNED_EVERY;
+      } else if (host.now() - disownAtNanos >= 0 && moves.mayLog()) {
+        read(
+            disowningLasting,
+            requireNonNull(disownedBelow.get(disowningLasting)),
+            DISOWNED_AT_ONCE,
+            this::disown);
+      }
+    }
+
+    /**
+     * Takes the owners off the oldest tombstones, up to the first that needs one. The entry rules
+     * out the searches that could still find their listings, so the ids may come back anywhere.
+     */
+    private void disown(NavigableMap<Long, String> some) {
+      Marks marks = moves.forgettingTombstones(leader.marks());
+      if (!moves.mayLog() || !marks.has(indexId)) {
+        return;
+      }
+      long generation = moves.graves.settledGeneration();
+      var edits = new ArrayList<Edit>();
+      boolean more = some.size() == DISOWNED_AT_ONCE;
+      for (var each : some.entrySet()) {
+        String id = each.getValue();
+        Listing listing = log.listingAt(Long.MAX_VALUE, indexId, Hashes.of(id), id);
+        if (listing != null && listing.isOwnedTombstone() && listing.seqNo() == each.getKey()) {
+          if (!moves.graves.needsNoOwner(listing)) {
+            more = false;
+            break;
+          }
+          edits.add(new Edit.Reown(indexId, listing.hash(), id, Owner.nobodySince(generation)));
+        }
+        disownedBelow.put(disowningLasting, each.getKey() + 1);
+      }
+      if (!edits.isEmpty()) {
+        leader.append(marks, edits, null);
+      }
+      if (more) {
+        disownAtNanos = host.now() + (long) (DISOWNING_COST / moves.offer().headroom());
+      } else if (disowningLasting) {
+        disownedGeneration = disowningGeneration;
+        disownAtNanos = host.now() + DISOWNED_EVERY;
+      } else {
+        disowningGeneration = generation;
+      }
+      disowningLasting ^= !more;
+    }
+
+    /** Reads the next few off the loop, unless a read is under way, and then goes on with them. */
+    private void read(
+        boolean lasting, long from, int most, Consumer<NavigableMap<Long, String>> then) {
       if (reading) {
         return;
       }
       reading = true;
-      boolean lasting = evacuatingLasting;
-      long from = evacuatedBelow;
       host.offLoop(
           () -> {
-            var some = host.store.tombstones(member.id, indexId, lasting, from, TOMBSTONES_AT_ONCE);
+            var some = host.store.tombstones(member.id, indexId, lasting, from, most);
             ReadAhead.of(host.store, member.id, indexId, List.copyOf(some.values()));
             return some;
           },
           some -> {
             reading = false;
             if (!leader.deposed() && host.map.index(indexId) != null) {
-              evacuate(some);
+              then.accept(some);
             }
           });
     }

@@ -92,7 +92,8 @@ final class FinalAudit {
       for (Listing listing = scan.next(); listing != null; listing = scan.next()) {
         Listing stored = listing;
         Violation.unless(
-            group.owners().contains(stored.owner().server()),
+            group.owners().contains(stored.owner().server())
+                || (stored.deleted() && !stored.isOwnedTombstone()),
             () ->
                 stored.id() + " is served by " + stored.owner() + ", which is no owner: " + group);
         contents.add(
