@@ -22,12 +22,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One group that this server leads: it gives the planner the group's listings. */
 final class LedGroup {
-  private static final Logger LOG = LoggerFactory.getLogger(LedGroup.class);
 
   final KnownListings known;
   final Holds holds;
@@ -35,29 +32,25 @@ final class LedGroup {
 
   private final int id;
   private final MoveDriver.Tools tools;
-  private final Turns turns;
-  private final Runnable onLearnt;
+  private final Reading reading;
   private final Map<Long, Pass> levelling = new ConcurrentHashMap<>();
   private final Map<Long, StoredListings> evacuation = new ConcurrentHashMap<>();
 
   /** The indexes that the evacuation has been through in its present round. */
   private final Set<Long> swept = new HashSet<>();
 
-  /**
-   * Stored listings are learnt in those {@code turns}, and then {@code onLearnt} runs on the loop.
-   */
-  LedGroup(int id, MoveDriver.Tools tools, long knownBytes, Turns turns, Runnable onLearnt) {
+  LedGroup(int id, MoveDriver.Tools tools, long knownBytes, Reading reading) {
     this.id = id;
     this.tools = tools;
-    this.turns = turns;
-    this.onLearnt = onLearnt;
+    this.reading = reading;
     known = new KnownListings(knownBytes);
     holds = new Holds(tools.loop());
     planner = new Planner<>(tools.loads(), id, tools.loop().nowNanos());
   }
 
-  /** Plans the next batch. */
-  List<Planned<Known>> plan(ClusterMap map, int[] candidates, long settled, float headroom) {
+  /** Plans the next batch. Totals are left alone if a loss nearby is {@code rebuilding}. */
+  List<Planned<Known>> plan(
+      ClusterMap map, int[] candidates, long settled, float headroom, boolean rebuilding) {
     Group group = map.group(id);
     levelling.keySet().removeIf(map::hasDeleted);
 
@@ -70,7 +63,8 @@ final class LedGroup {
     long now = tools.loop().nowNanos();
     var batch = new ArrayList<Planned<Known>>();
     if (tools.steers()) {
-      batch.addAll(planner.level(situation, new Search(map.indexes(), settled), now));
+      planner.holdLevelling(rebuilding);
+      batch.addAll(planner.level(situation, new Search(map.indexes(), settled, headroom), now));
     }
     if (!situation.leaving().isEmpty()) {
       Planner.Replacer<Known> replacer =
@@ -87,8 +81,12 @@ final class LedGroup {
    * first, and they then move only once. A lost server's do not wait for a member that is down.
    */
   private static long awaitedMembers(ClusterMap map, Group group) {
-    boolean lost = group.leavingOwners().stream().anyMatch(server -> !map.serves(server, group));
+    boolean lost = hasLostShare(map, group);
     return group.members().stream().filter(member -> !lost || map.server(member).live()).count();
+  }
+
+  static boolean hasLostShare(ClusterMap map, Group group) {
+    return group.leavingOwners().stream().anyMatch(server -> !map.serves(server, group));
   }
 
   /** Follows committed changes. Any thread may call it. */
@@ -133,31 +131,13 @@ final class LedGroup {
     return words;
   }
 
-  /** Offers the wanted listings that have been read, and has the next ones read elsewhere. */
-  private Stop offer(
-      StoredListings stored, IndexInfo index, Predicate<Listing> wanted, Predicate<Known> visitor) {
-    Stop stop = stored.offer(visitor);
-    if (stop != Stop.END && stored.beginRead()) {
-      var _ =
-          turns
-              .take(
-                  index.id(),
-                  () -> {
-                    stored.read(wanted, listing -> wordsOf(listing, index));
-                    return stored;
-                  })
-              .whenCompleteAsync(
-                  (_, failure) -> {
-                    if (failure == null) {
-
-                      onLearnt.run();
-                    } else {
-                      LOG.warn("Could not read listings to move; trying again", failure);
-                    }
-                  },
-                  tools.loop());
+  /** Has the next wanted listings read elsewhere, unless enough are queued. */
+  private void readAhead(
+      StoredListings stored, IndexInfo index, float share, Predicate<Listing> wanted) {
+    if (stored.beginRead()) {
+      reading.start(
+          index.id(), share, () -> stored.read(wanted, listing -> wordsOf(listing, index)));
     }
-    return stop;
   }
 
   private StoredListings stored(long indexId) {
@@ -182,19 +162,28 @@ final class LedGroup {
   private final class Search implements Planner.Stock<Known> {
     private final List<IndexInfo> indexes;
     private final long settled;
+    private final float share;
+    private boolean unread;
 
-    Search(List<IndexInfo> indexes, long settled) {
+    Search(List<IndexInfo> indexes, long settled, float share) {
+      this.share = share;
       this.indexes = indexes;
       this.settled = settled;
     }
 
     @Override
-    public Search in(IntPredicate wantedSpaces) {
+    public Search in(IntPredicate wantedSpaces, boolean pressing) {
       return new Search(
           indexes.stream()
               .filter(index -> wantedSpaces.test(Schema.parse(index.definition()).wordSpace()))
               .toList(),
-          settled);
+          settled,
+          pressing ? 1 : share);
+    }
+
+    @Override
+    public boolean hasUnread() {
+      return unread;
     }
 
     @Override
@@ -213,16 +202,16 @@ final class LedGroup {
       }
       // Those that are known have been offered. The others are all learnt, to end the reading.
       Stop stop =
-          LedGroup.this.offer(
-              pass.stored,
-              index,
-              listing -> known.wordsOf(listing) == null,
+          pass.stored.offer(
               listing ->
                   !isOffered(listing.placed(), wantedFrom, settled) || visitor.test(listing));
       if (stop == Stop.END) {
         pass.evictionsWhenAllKnown = pass.evictionsAtStart;
         pass.evictionsAtStart = known.evictions();
+      } else if (share == 1 || !reading.isResting()) {
+        readAhead(pass.stored, index, share, listing -> known.wordsOf(listing) == null);
       }
+      unread |= stop == Stop.UNREAD && pass.evictionsWhenAllKnown < 0;
     }
   }
 
@@ -242,11 +231,11 @@ final class LedGroup {
         if (!swept.contains(index.id())) {
           StoredListings stored = evacuation.computeIfAbsent(index.id(), LedGroup.this::stored);
           Stop stop =
-              LedGroup.this.offer(
-                  stored,
-                  index,
-                  listing -> isOffered(listing.owner(), wantedFrom, settled),
-                  listing -> !wantedFrom.test(listing.owner()) || visitor.test(listing));
+              stored.offer(listing -> !wantedFrom.test(listing.owner()) || visitor.test(listing));
+          if (stop != Stop.END) {
+            // Each that is read moves, so the pace of the moves limits this too.
+            readAhead(stored, index, 1, listing -> isOffered(listing.owner(), wantedFrom, settled));
+          }
           if (stop == Stop.ENOUGH) {
             return;
           }

@@ -9,6 +9,7 @@ import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.gate.Protocol.Subject;
 import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.gate.Tickets.Ticket;
+import io.evenkeel.map.OwnGroups;
 import io.evenkeel.placement.moves.KnownListings.Known;
 import io.evenkeel.placement.moves.Planner.Planned;
 import io.evenkeel.placement.rule.Loads;
@@ -79,13 +80,15 @@ public final class MoveDriver {
   /** Writes do not wait behind the listings that a search for moves has asked for. */
   private final Turns forWrites;
 
-  private final Turns forMoves;
+  private final Reading forMoves;
 
   /** The indexes of which a caller's thread is learning a listing. */
   private final Set<Long> learningHere = ConcurrentHashMap.newKeySet();
 
   private volatile @Nullable Mover mover;
   private List<IndexInfo> indexes = List.of();
+  private @Nullable OwnGroups ownGroups;
+  private boolean rebuilding;
   private boolean queued;
   private boolean timed;
 
@@ -93,7 +96,7 @@ public final class MoveDriver {
     this.maps = maps;
     this.tools = tools;
     forWrites = new Turns(tools.analysts());
-    forMoves = new Turns(tools.analysts());
+    forMoves = new Reading(tools.loop(), new Turns(tools.analysts()), this::planSoon);
   }
 
   /** Starts to move listings. Any thread may call it. */
@@ -120,6 +123,7 @@ public final class MoveDriver {
           }
         });
     ClusterMap map = maps.current();
+    rebuilding = !groups.isEmpty() && hasLostShare(groups.getFirst().leader(), map);
     led.keySet().retainAll(epochs.keySet());
     if (!indexes.equals(map.indexes())) {
       // A new edition of an index gives its listings other words.
@@ -135,6 +139,13 @@ public final class MoveDriver {
     }
     led.values().forEach(group -> group.known.limitTo(KNOWN_BYTES / led.size()));
     planSoon();
+  }
+
+  private boolean hasLostShare(int self, ClusterMap map) {
+    if (ownGroups == null) {
+      ownGroups = new OwnGroups(self);
+    }
+    return ownGroups.in(map).stream().anyMatch(group -> LedGroup.hasLostShare(map, group));
   }
 
   /** The known listings of a group that this server leads. Any thread may ask. */
@@ -213,8 +224,7 @@ public final class MoveDriver {
 
   private LedGroup groupOf(int group) {
     return led.computeIfAbsent(
-        group,
-        _ -> new LedGroup(group, tools, KNOWN_BYTES / (led.size() + 1), forMoves, this::planSoon));
+        group, _ -> new LedGroup(group, tools, KNOWN_BYTES / (led.size() + 1), forMoves));
   }
 
   private void plan() {
@@ -251,7 +261,8 @@ public final class MoveDriver {
     List<Planned<Known>> moves =
         candidates.length == 0
             ? List.of()
-            : group.plan(map, candidates, started.settledGeneration(id), started.headroom(id));
+            : group.plan(
+                map, candidates, started.settledGeneration(id), started.headroom(id), rebuilding);
     if (!moves.isEmpty()) {
       moving.add(id);
       carryOut(moves, map, id, group, started);

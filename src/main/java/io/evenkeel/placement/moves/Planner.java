@@ -17,7 +17,7 @@ import java.util.function.Predicate;
  */
 public final class Planner<M extends Movable> {
   /** About how many moves one core of each member can make in a second, with their folds. */
-  private static final int MOVES_PER_CORE = 5_000;
+  private static final int MOVES_PER_CORE = 2_500;
 
   /** The most paced moves that a group makes in a second, so that reports keep up with them. */
   private static final int MOST_PACE = 600;
@@ -48,9 +48,17 @@ public final class Planner<M extends Movable> {
      */
     void offer(IntPredicate wantedFrom, Predicate<M> visitor);
 
-    /** The same stock, which may pass over the indexes whose word spaces are not wanted. */
-    default Stock<M> in(IntPredicate wantedSpaces) {
+    /**
+     * The same stock, which may pass over the indexes whose word spaces are not wanted. If the need
+     * is {@code pressing}, reading it does not yield.
+     */
+    default Stock<M> in(IntPredicate wantedSpaces, boolean pressing) {
       return this;
+    }
+
+    /** Whether the last offer stopped short of listings that it has never read. */
+    default boolean hasUnread() {
+      return false;
     }
   }
 
@@ -82,6 +90,7 @@ public final class Planner<M extends Movable> {
   private final int group;
   private long pacedAtNanos;
   private boolean content;
+  private boolean levellingHeld;
   private long restNanos;
   private long restingSinceNanos;
 
@@ -96,6 +105,11 @@ public final class Planner<M extends Movable> {
   /** Whether the last look found nothing that needs relief, now or once paced moves are due. */
   public boolean isContent() {
     return content;
+  }
+
+  /** While a lost server's listings are being placed, totals that are uneven may yet even out. */
+  void holdLevelling(boolean held) {
+    levellingHeld = held;
   }
 
   /** Cuts a rest short, because writes are waiting. */
@@ -114,7 +128,7 @@ public final class Planner<M extends Movable> {
     if (nowNanos - restingSinceNanos < restNanos) {
       return List.of();
     }
-    int mostLevelling = now.leaving().isEmpty() ? allowance(now, nowNanos) : 0;
+    int mostLevelling = now.leaving().isEmpty() && !levellingHeld ? allowance(now, nowNanos) : 0;
     var wanted = new Relief.Batch(group, now.generation(), now.candidates(), mostLevelling);
     var relief = new Relief(loads, wanted, nowNanos);
     content = relief.isAllLevel();
@@ -123,12 +137,14 @@ public final class Planner<M extends Movable> {
       return List.of();
     }
     var batch = new Batch<M>(listing -> relief.relieve(listing.owner(), listing.words()));
-    stock
-        .in(relief::isWantedIn)
-        .offer(relief::isWantedFrom, listing -> batch.plan(listing) && relief.isWanted());
+    Stock<M> searched = stock.in(relief::isWantedIn, relief.isPressing());
+    searched.offer(relief::isWantedFrom, listing -> batch.plan(listing) && relief.isWanted());
     // An excess that no move can cure must not be searched for without end.
-    restNanos =
-        batch.moves.isEmpty() ? Math.clamp(2 * restNanos, FIRST_REST_NANOS, LONGEST_REST_NANOS) : 0;
+    long longest =
+        !searched.hasUnread()
+            ? LONGEST_REST_NANOS
+            : relief.isPressing() ? FIRST_REST_NANOS : REFUSED_REST_NANOS;
+    restNanos = batch.moves.isEmpty() ? Math.clamp(2 * restNanos, FIRST_REST_NANOS, longest) : 0;
     restingSinceNanos = nowNanos;
     return batch.moves;
   }

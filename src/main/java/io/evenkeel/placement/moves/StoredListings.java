@@ -28,7 +28,7 @@ final class StoredListings {
   private static final int MOST_QUEUED_WORDS = 128_000;
 
   /** After this long a read lets the index's other groups have a turn. */
-  private static final long LONGEST_READ_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long LONGEST_READ_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Why an offer ended. */
   enum Stop {

@@ -39,6 +39,8 @@ public final class Relief {
   /** A word is hot from here whatever its drift, so that writes keep some room. */
   private static final float MOST_HOT = 0.23f;
 
+  private static final float PRESSING = 0.26f;
+
   /** Members whose totals differ by this part of the mean are levelled. So a new server fills. */
   private static final float UNEVEN = 0.06f;
 
@@ -86,6 +88,7 @@ public final class Relief {
   private int levellingLeft;
   private int reliefLeft;
   private boolean allLevel = true;
+  private boolean pressing;
 
   /** Looks for what needs relief. */
   public Relief(Loads loads, Batch batch, long nowNanos) {
@@ -112,6 +115,11 @@ public final class Relief {
   /** False if anything needs relief, even if it is not this leader's turn to give it. */
   public boolean isAllLevel() {
     return allLevel;
+  }
+
+  /** Whether a wanted word is so near its limit that writes wait for it, or soon will. */
+  public boolean isPressing() {
+    return pressing;
   }
 
   /** Whether any more moves would help. */
@@ -200,6 +208,9 @@ public final class Relief {
                   : Math.min(CLOSED_AT_ONCE * gap(view, slot), over))) {
         source.filter()[cellOf(words[slot])] |= 1L << words[slot];
         spaces.set(WordKeys.spaceOf(words[slot]));
+        pressing |=
+            loads.isPromised()
+                && (bursting || isFull(view, slot) || view.counts[slot] > (1 + PRESSING) * scale);
       }
     }
     if (gap(view, TOTAL) > UNEVEN * levels.mean[TOTAL] + 2 * RAREST_EXCESS) {

@@ -277,7 +277,8 @@ class MoveDriverTest {
   }
 
   private LedGroup group(long knownBytes) {
-    return new LedGroup(0, tools, knownBytes, new Turns(analyses::add), () -> {});
+    return new LedGroup(
+        0, tools, knownBytes, new Reading(loop, new Turns(analyses::add), () -> {}));
   }
 
   private void dropServerZero() {
@@ -295,7 +296,7 @@ class MoveDriverTest {
     world.runFor(Duration.ofSeconds(1));
     int[] members =
         maps.current().group(0).members().stream().mapToInt(id -> id).sorted().toArray();
-    return group.plan(maps.current(), members, 0, 1).stream()
+    return group.plan(maps.current(), members, 0, 1, false).stream()
         .map(move -> move.listing().id().id())
         .toList();
   }

@@ -120,7 +120,7 @@ class PlannerTest {
     stock(0, 5_000);
 
     assertThat(filledInTenSeconds(1)).isEqualTo(6_000);
-    assertThat(filledInTenSeconds(1 / 250f)).isBetween(190, 210);
+    assertThat(filledInTenSeconds(1 / 125f)).isBetween(190, 210);
   }
 
   @Test
@@ -155,7 +155,7 @@ class PlannerTest {
 
   private List<Planned<Listing>> evacuated() {
     Planner<Listing> planner = planner(new Leaders(counts(90_000), counts(90_000), counts(90_000)));
-    var situation = new Situation(1, SERVERS, List.of(7), 1 / 16f);
+    var situation = new Situation(1, SERVERS, List.of(7), 1 / 8f);
     return planner.evacuate(situation, this::offer, planner.byRule(situation), 0);
   }
 
