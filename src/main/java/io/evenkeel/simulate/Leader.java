@@ -173,15 +173,10 @@ final class Leader {
     if (briefing.pressed()) {
       planner.hurry();
     }
-    boolean evacuates =
-        Planner.evacuates(roster.leavingIsLost, candidates.length, roster.members.size());
+    boolean evacuates = candidates.length >= roster.members.size();
     var situation =
         new Planner.Situation(
-            group.nextGeneration(),
-            candidates,
-            evacuates ? roster.leaving : List.of(),
-            roster.leavingIsLost,
-            1);
+            group.nextGeneration(), candidates, evacuates ? roster.leaving : List.of(), 1);
     var batch = new ArrayList<Planner.Planned<GroupRun.Entry>>();
     if (method.levels) {
       batch.addAll(planner.level(situation, group, now));

@@ -163,7 +163,7 @@ final class Membership {
       roster.members.set(roster.members.indexOf(old), next.id());
       roster.candidates.removeIf(candidate -> candidate == old);
       roster.leaving.add(old);
-      roster.leavingIsLost = lost;
+
       roster.copiedAt = tick + 1 + shelves.get(group).size() / COPIED_PER_TICK;
     }
   }

@@ -14,8 +14,6 @@ final class Roster {
   /** Former members that still serve listings. */
   final List<Integer> leaving = new ArrayList<>();
 
-  boolean leavingIsLost;
-
   /** The tick at which the members that are being copied to have their copies. */
   int copiedAt;
 

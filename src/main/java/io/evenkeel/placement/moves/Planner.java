@@ -70,17 +70,7 @@ public final class Planner<M extends Movable> {
    * @param headroom the part of a core that each member can give to moves that can wait
    */
   public record Situation(
-      long generation, int[] candidates, List<Integer> leaving, float headroom) {
-    public Situation(
-        long generation, int[] candidates, List<Integer> leaving, boolean lost, float headroom) {
-      this(generation, candidates, leaving, headroom);
-    }
-  }
-
-  /** Whether it is time to empty the servers that are leaving. */
-  public static boolean evacuates(boolean lost, int candidates, int members) {
-    return candidates >= members;
-  }
+      long generation, int[] candidates, List<Integer> leaving, float headroom) {}
 
   /** A listing and where it should go. */
   public record Planned<M>(M listing, int target) {}
