@@ -52,6 +52,28 @@ class PlanAnswersTest {
     }
   }
 
+  /** A sort guesses where the first of so many matches are, and looks there first. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void theFirstFewOfThousandsAreThoseOfAPlainScan(long seed) {
+    var random = new Random(seed);
+    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
+      write(server, random, IDS);
+      server.fold();
+      for (int search = 0; search < 40; search++) {
+        long least = Sample.number(random) - 800;
+        double[] at = Sample.point(random);
+        SortKey order =
+            search % 2 == 0
+                ? new SortKey.Distance("place", false, false, at[0], at[1])
+                : new SortKey.Numeric("pay", random.nextBoolean(), false, Long.MIN_VALUE);
+        Node pay = new Node.NumberRange("pay", least, least + 1_500);
+        var plan = new Plan(pay, null, List.of(order), List.of(), 5, false, List.of());
+        check(server, List.of(0), plan);
+      }
+    }
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(Seeds.SOURCE)
   void recheckingAListingGivesTheHitThatTheIndexGives(long seed) {
