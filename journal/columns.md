@@ -48,7 +48,7 @@ What failed, for a 16-bit column and 32,000 matches:
 - **Packing 16-bit lanes** is a fifth quicker than widening them first, but needs an instruction that some AVX-512 processors lack.
 - **Packing with AVX2** took 119 µs warm, against 88 for a list. A table of shuffles took 53, and was not worth a third loop.
 
-Counting planes a few runs at a time, to keep them in the nearest cache, gained nothing (1.00).
+Counting planes a few runs at a time, to keep them in the nearest cache, gained nothing (1.00). Nor did dropping the loops that fetch columns ahead (1.00).
 
 With AVX2 alone the whole mix takes 1.11 to 1.17 times as long. The worst kind is any words without a radius and with facets, at 1.36.
 
@@ -71,5 +71,5 @@ I had not looked for the larger gains, which showed only in a file of what resul
 ## Ranges and order
 
 There are 128 bins for 64, spaced as a cosine, so that the edge of "the last week" holds 0.8% of listings and not 1.9%. Reading edges fell from 1.3% of the kernel to 0.7%.
-A sort now looks first within the range that its search asks for, and a range's bitmaps are fetched with the terms'. Those two gained 5% on searches with a radius and no words,
+A sort now looks first within the range that its search asks for, which with fetching a range's bitmaps ahead, since dropped, gained 5% on searches with a radius and no words,
 and nothing that could be seen in the whole mix.

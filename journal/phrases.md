@@ -49,12 +49,13 @@ Checks still took 3.5 µs of the mean search, and 12.5 on real text (the City of
 | A base of 200,000, MiB | 486 to 538 | 411 to 529 |
 | Loading, µs a listing | 234 to 237 | 155 to 163, in separate runs |
 
-Only terms in 2,500 listings have lists, so small bases have few. At first a pair's matches were kept in arrays, which took 27 kB for each search with a phrase in real text.
+Only terms in 2,500 of one owner's listings have lists, so small bases have few. Counting by owner took a server with its standby shelf from 1,644 MiB to 1,578. At first a pair's matches were kept in arrays, which took 27 kB for each search with a phrase in real text.
 Now frequencies are read from the list again, for the listings that are scored.
 
 Longer phrases still read the texts that have all their pairs. Two things spare some of them:
 
 - If the middle one of three words never comes without one of its pairs, the other pair's frequency is the phrase's. That and the end of the arrays took a phrase without a radius from 75 to 68 µs.
 - "Paid time off" is in a third of the made-up listings, and took 6 ms. A phrase that has read half a base's texts now keeps its frequency in each slot, filled in as texts are read, and it took 1.4 ms.
+  The benchmark's phrases repeat too seldom to gain from that (1.00), so no figure for its mix rests on it.
 
 A phrase now scores its own matches before it offers any to the whole query. That took "paid time off" from 1.2 to 0.8 ms, and all searches with a phrase in real text to 0.975.

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the {@link PairLists} of one text field, from each slot's {@link Units} in turn. */
 final class PairListsWriter implements AutoCloseable {
-  /** A term is common if so many listings have it. See journal/phrases.md. */
+  /** A term is common if so many of one owner's listings have it. See journal/phrases.md. */
   private static final int COMMON_LISTINGS = 2_500;
 
   private static final int MOST_COMMON = 2_048;
@@ -27,7 +27,7 @@ final class PairListsWriter implements AutoCloseable {
     this.cancellation = cancellation;
     int count = 0;
     for (int number = 0; number < Math.min(MOST_COMMON, vocabulary.size()); number++) {
-      count += vocabulary.listings(number) >= COMMON_LISTINGS ? 1 : 0;
+      count += vocabulary.searchedListings(number) >= COMMON_LISTINGS ? 1 : 0;
     }
     paired = vocabulary.keys().paired();
     common = count;

@@ -22,6 +22,8 @@ public final class Seating {
   /** For each new slot, its source's index and its slot there. */
   private final int[] origins;
 
+  private final int mostOfOneOwner;
+
   Seating(List<LiveSegment> sources, Cancellation cancellation) {
     this.sources = sources;
     origins = new int[sources.stream().mapToInt(LiveSegment::liveCount).sum()];
@@ -43,6 +45,12 @@ public final class Seating {
       }
     }
     sort(keys, origins);
+    int most = 0;
+    for (int first = 0, slot = 0; slot < size; slot++) {
+      first = (keys[slot] ^ keys[first]) >>> (2 * CURVE_BITS) == 0 ? first : slot;
+      most = Math.max(most, slot - first + 1);
+    }
+    mostOfOneOwner = most;
   }
 
   /** The place field that most slots of the largest sources have. */
@@ -118,6 +126,11 @@ public final class Seating {
 
   public int size() {
     return origins.length;
+  }
+
+  /** The part of its listings that their commonest owner has. */
+  float largestShare() {
+    return (float) mostOfOneOwner / size();
   }
 
   List<LiveSegment> sources() {

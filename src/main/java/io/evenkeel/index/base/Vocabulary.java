@@ -162,8 +162,13 @@ final class Vocabulary {
   }
 
   /** How many of the new base's listings have a term. */
-  int listings(int number) {
+  private int listings(int number) {
     return listingsByRank.get(rankOfNumber[number]);
+  }
+
+  /** About how many of them a search sees, which is for one owner. */
+  float searchedListings(int number) {
+    return listings(number) * seating.largestShare();
   }
 
   MergedTerms.Sums sums() {
