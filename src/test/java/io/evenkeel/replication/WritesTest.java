@@ -4,6 +4,7 @@ import static io.evenkeel.replication.Rig.status;
 import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.replication.ClientMessage.WriteReply;
@@ -41,6 +42,25 @@ class WritesTest {
     assertThat(write).isNotDone();
     rig.disk(slow).stallSyncs(false);
     assertThat(written(rig.await(write)).copies()).isEqualTo(3);
+  }
+
+  /** With each follower: the entry, its sync, the commit, its release, and the clearing. */
+  @Test
+  void anEditTakesTenMessagesAmongTheMembersUnlessATickFallsInIt() {
+    rig.put("a", "first");
+    rig.run(1);
+    var sent = new AtomicInteger();
+    rig.world.filter(
+        (_, _, message) -> {
+          sent.addAndGet(message instanceof PeerMessage.GroupMessage ? 1 : 0);
+          return false;
+        });
+    for (int edit = 0; edit < 50; edit++) {
+      rig.put("a", "text" + edit);
+      rig.run(0.3);
+    }
+
+    assertThat(sent.get() / 50.0).isBetween(10.0, 11.0);
   }
 
   @Test
