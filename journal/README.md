@@ -13,7 +13,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [When to move a listing](when-to-move.md)
 - [Making writes wait for balance](waiting-for-balance.md), and [the one rule](one-rule-for-waiting.md) that replaced it
 - [Claims on each server's room](claims-on-room.md), which replaced that, and what a move costs
-- [Ending the collapse of writes](ending-the-collapse-of-writes.md)
+- [Ending the collapse of writes](ending-the-collapse-of-writes.md), and [refusing only those that do not fit](write-queues.md)
 - [What checks each promise](what-checks-what.md)
 - [Orders that must not follow the groups](order-of-ties.md)
 - [A slow server serves less](shedding-listings.md)

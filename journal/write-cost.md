@@ -171,6 +171,9 @@ so two thirds of its cost is cold caches and waking. Even at that warm cost, 20 
 | Writing to sockets from the store's and the indexer's threads | 3% | TLS ties a connection to its thread. |
 | Buffering RocksDB's log until the next sync | 2% | A killed server's index would often be ahead of its store. |
 
+A leader also read a replaced listing again at each try of its part, which was about 2% of the samples under two-choice placement. It now keeps what it read ahead, unless the log has since edited the id.
+That gain was not measured by itself.
+
 We had expected to find RocksDB spinning. With one writer it never does.
 
 A bulk load of three such servers, after an earlier one had warmed them, cost 1,014 µs a listing without the compilers, at `af2ad91c`: 389 in the index, 198 in RocksDB, 127 in the router, 114 in the network,

@@ -4,7 +4,6 @@ import static io.evenkeel.replication.Rig.status;
 import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.replication.ClientMessage.WriteReply;
@@ -16,6 +15,7 @@ import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

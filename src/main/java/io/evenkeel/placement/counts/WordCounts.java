@@ -179,10 +179,6 @@ public final class WordCounts {
     return slot >= 0 ? listedTotals[slot] : rows.total(rows.find(word));
   }
 
-  int atMost(long word) {
-    return count(word);
-  }
-
   /** The counts by slot. */
   public int[] counts(SteeredWords list) {
     follow(list);

@@ -15,6 +15,7 @@ import io.evenkeel.placement.moves.Planner.Planned;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Mover;
+import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
@@ -45,7 +46,7 @@ public final class MoveDriver {
   /** A change that an epoch left in flight has been reported by then, or never will be. */
   private static final Duration LANDING = Duration.ofSeconds(2);
 
-  private static final long KNOWN_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 12, 48 << 20);
+  private static final long KNOWN_BYTES = HeapShare.KNOWN_WORDS.mostBytes();
 
   /**
    * What all the groups of one server share.

@@ -180,10 +180,7 @@ public final class Admissions {
       if (!part.isBarrier()) {
         ReadAhead.of(host.store, part.group(), part.indexId(), part.settled());
       }
-      List<String> ids = part.ops().stream().map(WriteOp::id).toList();
-      List<Listing> replaced =
-          ReadAhead.of(
-              host.store, part.group(), part.indexId(), ids, Sequencer.MOST_REPLACED_BYTES);
+      List<Listing> replaced = offer.stored.readAhead();
       if (few) {
         replaced.forEach(listing -> host.parts.placer().foresee(part.group(), listing));
       }
@@ -239,7 +236,8 @@ public final class Admissions {
     } else if (part.isBarrier()) {
       obstacle = raiseBarrier(leader, part, dates, offer::tell);
     } else {
-      obstacle = log(leader, offer, new Sequencer(leader, candidates, part, dates, waiter));
+      obstacle =
+          log(leader, offer, new Sequencer(leader, candidates, part, offer.stored, dates, waiter));
       host.parts.placer().tried(waiter);
     }
     if (obstacle == Obstacle.OVERTAKEN || (obstacle == Obstacle.VAGUE && !part.isBarrier())) {
@@ -342,6 +340,7 @@ public final class Admissions {
     private final Address from;
     private final WriteAttempt attempt;
     private final Part part;
+    private final StoredVersions stored;
     private final Workload workload;
     private final Workload.Job job;
     private final long squeezedInBefore = squeezedIn;
@@ -352,6 +351,7 @@ public final class Admissions {
       this.from = from;
       this.attempt = attempt.withoutParts();
       this.part = part;
+      stored = new StoredVersions(leader, part);
       workload = leader.workload;
       job = workload.begin(part, host.now());
     }

@@ -37,6 +37,7 @@ final class Sequencer {
   private final Leader leader;
   private final int[] candidates;
   private final Part part;
+  private final StoredVersions versions;
   private final Dates dates;
   private final Placer.Waiter waiter;
   private final Map<String, Listing> written = new HashMap<>();
@@ -54,7 +55,14 @@ final class Sequencer {
   private long replacedBytes;
   private Marks marks;
 
-  Sequencer(Leader leader, int[] candidates, Part part, Dates dates, Placer.Waiter waiter) {
+  Sequencer(
+      Leader leader,
+      int[] candidates,
+      Part part,
+      StoredVersions versions,
+      Dates dates,
+      Placer.Waiter waiter) {
+    this.versions = versions;
     this.waiter = waiter;
     this.part = part;
     this.dates = dates;
@@ -181,9 +189,7 @@ final class Sequencer {
 
   private @Nullable Listing stored(WriteOp op, long hash) {
     Listing listing = written.get(op.id());
-    return listing != null
-        ? listing
-        : member.log().listingAt(Long.MAX_VALUE, op.indexId(), hash, op.id());
+    return listing != null ? listing : versions.latest(leader, hash, op.id());
   }
 
   private boolean isOvertaken(ListingId id, @Nullable Listing before) {
