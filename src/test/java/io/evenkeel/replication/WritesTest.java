@@ -64,6 +64,19 @@ class WritesTest {
   }
 
   @Test
+  void aWriteFollowsALoggedOneThatTheStoreDoesNotShowYet() {
+    rig.disk(rig.follower(0)).stallSyncs(true);
+    var first = rig.send(rig.op("a", "one"));
+    rig.run(0.5);
+    var second = rig.otherRouter.write(List.of(rig.op("a", "two")));
+    rig.run(0.5);
+    rig.disk(rig.follower(0)).stallSyncs(false);
+
+    assertThat(written(rig.await(first)).version()).isEqualTo(1);
+    assertThat(written(rig.await(second).getFirst()).version()).isEqualTo(2);
+  }
+
+  @Test
   void aRetryUnderANewLeaderIsNotAppliedTwice() {
     loseRepliesWithVerdicts();
     var write = rig.send(rig.op("a", "one"));
