@@ -91,7 +91,7 @@ final class Gather {
     startNanos = peers.watched.nowNanos();
     deadlineNanos = peers.loop.nowNanos() + batch.waitNanos();
     weight = weightOf(batch.searches / peers.credit.load().capacity(), lane);
-    relieved = peers.toRelieve(cut);
+    relieved = peers.toRelieve(cut, batch.isRelayed());
     root = new Attempt(this, null);
     ranges = cut.ranges().stream().map(range -> new RangeAsk(this, range)).toList();
   }

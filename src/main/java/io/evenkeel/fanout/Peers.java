@@ -36,6 +36,12 @@ final class Peers {
   private static final int OWNERS_PER_RELIEVED = 12;
 
   /**
+   * A relay's covers are mostly outside its range, where each takes a request of its own. If every
+   * relay relieved one server, that would add two fifths to all the servers' work.
+   */
+  private static final double BUSIEST_FOR_RELAYS_TO_RELIEVE = 0.7;
+
+  /**
    * A server's rest rises by this with each overdue answer, and falls as much in 30 punctual ones.
    */
   private static final double REST_STEP = 0.1;
@@ -180,11 +186,13 @@ final class Peers {
    * Whose work goes to others in the next frame: the late, and then in turn the lastingly slow that
    * were overdue in the last second.
    */
-  Set<Address> toRelieve(Cuts.Cut cut) {
+  Set<Address> toRelieve(Cuts.Cut cut, boolean asRelay) {
     if (cut.tiers() > 0) {
       return Set.of();
     }
-    int most = mostRelieved(cut.owners().size());
+    boolean tooBusy =
+        asRelay && credit.grant(loop.nowNanos()).utilization() > BUSIEST_FOR_RELAYS_TO_RELIEVE;
+    int most = tooBusy ? 0 : mostRelieved(cut.owners().size());
     Set<Address> relieved = lateness.toRelieve(cut.owners().stream().map(this::address), most);
     byServer.entrySet().stream()
         .filter(

@@ -17,6 +17,9 @@ final class RangeAsk {
   /** A relay that answers pings is mostly waiting for its servers, as a spare would be. */
   private static final int LEEWAY = 3;
 
+  /** A busy relay replies once a tick, so one that has not for this long is pinged. */
+  private static final long QUIET_NANOS = Pace.TICK_NANOS * 3 / 2;
+
   private final Gather gather;
   private final Peers peers;
   private final Cuts.Range range;
@@ -100,7 +103,7 @@ final class RangeAsk {
   }
 
   private void pingIfQuiet(Exchange exchange) {
-    if (exchange.quietNanos() < 2 * Pace.TICK_NANOS || exchange.to.equals(peers.calls.self())) {
+    if (exchange.quietNanos() < QUIET_NANOS || exchange.to.equals(peers.calls.self())) {
       return;
     } else if (gather.frame.costly()) {
       peers.lateness.doubt(exchange.to);
