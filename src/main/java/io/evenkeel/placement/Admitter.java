@@ -3,6 +3,7 @@ package io.evenkeel.placement;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.placement.Intent.Unplaced;
+import io.evenkeel.placement.gate.Passes;
 import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.moves.KnownListings;
 import io.evenkeel.placement.moves.MoveDriver;
@@ -44,6 +45,7 @@ final class Admitter implements Placer {
   private final MoveDriver moves;
   private final Placing placing;
   private final Tickets tickets;
+  private final Passes passes;
 
   /** By attempt. */
   private final Map<Object, Plan> plans = new ConcurrentHashMap<>();
@@ -51,7 +53,14 @@ final class Admitter implements Placer {
   /** By the hash of the listing's id. */
   private final Map<Long, CompletableFuture<?>> learning = new ConcurrentHashMap<>();
 
-  Admitter(Loop loop, MapSource maps, MoveDriver moves, Placing placing, Tickets tickets) {
+  Admitter(
+      Loop loop,
+      MapSource maps,
+      MoveDriver moves,
+      Placing placing,
+      Tickets tickets,
+      Passes passes) {
+    this.passes = passes;
     this.loop = loop;
     this.maps = maps;
 
@@ -98,7 +107,7 @@ final class Admitter implements Placer {
       }
       plans.put(waiter.attempt(), plan);
     }
-    Intent intent = plan.take(write.step(), write.candidates());
+    Intent intent = plan.take(write);
     if (intent == null) {
       return PASS_OVER;
     }
@@ -136,7 +145,7 @@ final class Admitter implements Placer {
   }
 
   private Plan planFrom(Unplaced first, Write write, KnownListings known) {
-    var plan = new Plan(loop, tickets, placing);
+    var plan = new Plan(loop, tickets, passes, placing);
     plan.add(first);
     for (Step step : write.preview().get()) {
       Unplaced next = unplaced(write, step, known);

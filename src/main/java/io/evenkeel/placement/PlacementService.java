@@ -17,6 +17,7 @@ import io.evenkeel.placement.counts.Scratch;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.placement.counts.WriteQueue;
 import io.evenkeel.placement.gate.Desk;
+import io.evenkeel.placement.gate.Passes;
 import io.evenkeel.placement.gate.Protocol.Room;
 import io.evenkeel.placement.gate.Shortages;
 import io.evenkeel.placement.gate.Tickets;
@@ -50,6 +51,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongToIntFunction;
+import java.util.stream.Collectors;
 
 /**
  * A server's part in placement, on three threads: one counts words and answers claims, one takes
@@ -160,7 +162,14 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     answers = new Answers(host.server(), counting, writes, host.maps(), loads, counter, leading);
     window = new Window(planning);
     var placing = new Placing(loads, counter.ledger(), shortages, waits, window);
-    admitter = new Admitter(planning, host.maps(), moves, placing, tickets);
+    var passes =
+        new Passes(
+            planning,
+            host.network(),
+            host.maps(),
+            () -> loads.means().words(),
+            planning.random().nextLong());
+    admitter = new Admitter(planning, host.maps(), moves, placing, tickets, passes);
   }
 
   public static PlacementService start(ClusterConfig cluster, Host host) {
@@ -228,7 +237,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     if (served.stream().anyMatch(Change::isMove)) {
       return writes::executeInTurn;
     }
-    return served.size() == 1 && reporter.canWait() ? writes::executeUnhurried : writes;
+    return served.size() == 1 && reporter.canWait() && !desk.isLending()
+        ? writes::executeUnhurried
+        : writes;
   }
 
   @Override
@@ -320,6 +331,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
     if (steers) {
       reporter.mapChanged(map, watch);
+      desk.ledBy(
+          own.stream()
+              .collect(Collectors.toMap(Group::id, group -> map.server(group.leader()).address())));
     }
     planning.execute(
         () -> {
@@ -379,8 +393,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     }
 
     @Override
-    public void roomMade() {
-      desk.roomMade();
+    public void roomChanged() {
+      desk.roomChanged();
     }
   }
 }

@@ -1,9 +1,13 @@
 package io.evenkeel.placement;
 
 import io.evenkeel.placement.Intent.Unplaced;
+import io.evenkeel.placement.bank.Allowance;
+import io.evenkeel.placement.bank.Claim;
+import io.evenkeel.placement.gate.Passes;
 import io.evenkeel.placement.gate.Protocol.Subject;
 import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.gate.Tickets.Ticket;
+import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Placer.Step;
 import io.evenkeel.replication.Placer.Waiter;
 import io.evenkeel.runtime.Clock;
@@ -38,6 +42,7 @@ final class Plan {
     @Nullable Intent intent;
 
     @Nullable Ticket ticket;
+    Passes.@Nullable Pass pass;
 
     Entry(Unplaced write) {
       this.write = write;
@@ -46,6 +51,7 @@ final class Plan {
 
   private final Clock clock;
   private final Tickets tickets;
+  private final Passes passes;
   private final Placing placing;
   private final long madeAtNanos;
 
@@ -55,7 +61,8 @@ final class Plan {
   private boolean logged;
   private boolean cutShort;
 
-  Plan(Clock clock, Tickets tickets, Placing placing) {
+  Plan(Clock clock, Tickets tickets, Passes passes, Placing placing) {
+    this.passes = passes;
     this.clock = clock;
     this.tickets = tickets;
     this.placing = placing;
@@ -82,7 +89,9 @@ final class Plan {
     var asking = new ArrayList<Entry>();
     var asked = new ArrayList<Ticket>();
     for (Entry entry : some) {
-      if (entry.intent != null && !entry.intent.claims().isEmpty()) {
+      if (entry.intent != null
+          && !entry.intent.claims().isEmpty()
+          && !takesPass(entry, entry.intent)) {
         entry.ticket = tickets.issue(subjectOf(entry.write.step()), entry.intent.claims());
         asking.add(entry);
         asked.add(entry.ticket);
@@ -91,6 +100,16 @@ final class Plan {
     return asked.isEmpty()
         ? CompletableFuture.completedFuture(null)
         : tickets.ask(asked).thenCompose(answers -> answered(asking, answers, retries));
+  }
+
+  /** A part that would have to ask anyway leaves the passes to others. */
+  private boolean takesPass(Entry entry, Intent intent) {
+    Claim claim = intent.claims().get(intent.server());
+    if (claim != null && intent.claims().size() == 1 && entries.size() <= Allowance.MOST) {
+      long generation = intent.step().ownerOn(intent.server()).generation();
+      entry.pass = passes.issue(intent.server(), claim, entry.write.group(), generation);
+    }
+    return entry.pass != null;
   }
 
   private synchronized CompletableFuture<Void> answered(
@@ -129,15 +148,19 @@ final class Plan {
   }
 
   /** The intent of a write that it covers, which must then be logged, or null if it has no room. */
-  synchronized @Nullable Intent take(Step step, int[] candidates) {
+  synchronized @Nullable Intent take(Placer.Write write) {
+    Step step = write.step();
     Entry entry = Objects.requireNonNull(entries.get(step.op().id()));
     Intent intent = entry.intent;
     if (intent == null
-        || (step.kept() == null && Arrays.binarySearch(candidates, intent.server()) < 0)) {
+        || (step.kept() == null && Arrays.binarySearch(write.candidates(), intent.server()) < 0)) {
       return null;
     }
     entries.remove(step.op().id());
     logged = true;
+    if (entry.pass != null) {
+      passes.logged(entry.pass, write.position());
+    }
     return intent;
   }
 

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Watcher {
   private static final Logger LOG = LoggerFactory.getLogger(Watcher.class);
 
-  /** Writes wait this long for a server that is in sync to count its words. */
+  /** Writes wait this long for a server to count its words, unless it is filling. */
   private static final Duration RECOUNT_PATIENCE = Duration.ofSeconds(3);
 
   /** If filling servers lack more of all listings, the others are over many of their caps. */
@@ -108,7 +108,11 @@ final class Watcher {
       return;
     }
     keepPatience(watch.healthy() && watch.watched().stream().anyMatch(this::isCounting));
-    if (promised != (watch.healthy() && !outOfPatience && isNearlyFull(watch))) {
+    if (promised
+        != (watch.healthy()
+            && !outOfPatience
+            && watch.filling().stream().noneMatch(this::isCounting)
+            && isNearlyFull(watch))) {
       promised = !promised;
       if (promised) {
         LOG.info("Writes are held to the promise of balance");

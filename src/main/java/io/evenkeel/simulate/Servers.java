@@ -209,6 +209,6 @@ final class Servers {
     }
 
     @Override
-    public void roomMade() {} // Waiting writes are tried in every round.
+    public void roomChanged() {} // Waiting writes are tried in every round.
   }
 }

@@ -74,6 +74,16 @@ class WatcherTest {
   }
 
   @Test
+  void noWriteWaitsForAServerThatHasJustReturnedToCountItsWords() {
+    watch(true);
+    watch(true, 2);
+
+    watcher.receive(new Update(2, null, Map.of()));
+
+    assertThat(loads.binds(0)).isFalse();
+  }
+
+  @Test
   void theLastServerToReportThatAnIndexIsDeletedGetsItsShareOfTheNext() {
     watch(true);
     report(200, 200, 200);

@@ -1,5 +1,6 @@
 package io.evenkeel.placement.bank;
 
+import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
 import io.evenkeel.placement.bank.BankMessage.Bulletin;
 import io.evenkeel.placement.bank.Book.Sheet;
@@ -39,6 +40,9 @@ final class Account {
   private @Nullable Sight last;
 
   private final BitSet told = new BitSet();
+
+  /** The slots whose figures will change when the loans end. */
+  private final BitSet unfinished = new BitSet();
 
   /** The ledger at one moment, by slot. */
   private record Sight(int[] counts, int[] gains, int[] losses, byte[] lacking) {
@@ -88,6 +92,7 @@ final class Account {
     if (first) {
       Arrays.setAll(ledger.caps, slot -> ledger.unlistedCap(ledger.list.hashes()[slot]));
       ledger.closed.clear();
+      ledger.scarce.clear();
       last = null;
     }
     long[] joining =
@@ -118,10 +123,18 @@ final class Account {
       ledger.caps[slot] = terms.get(row, Terms.CAP);
       told.set(slot);
     }
-    if ((terms.get(row, Terms.MARKS) & Terms.CLOSED) != 0) {
-      ledger.closed.add(word);
-    } else if (!ledger.closed.isEmpty()) {
-      ledger.closed.remove(word);
+    int marks = terms.get(row, Terms.MARKS);
+    mark(ledger.scarce, word, marks != 0);
+    mark(ledger.closed, word, (marks & Terms.CLOSED) != 0);
+    Loans loans = ledger.loans;
+    loans.due |= marks != 0 && slot >= 0 && loans.gains[slot] + loans.losses[slot] > 0;
+  }
+
+  private static void mark(LongHashSet words, long word, boolean marked) {
+    if (marked) {
+      words.add(word);
+    } else if (!words.isEmpty()) {
+      words.remove(word);
     }
   }
 
@@ -175,11 +188,17 @@ final class Account {
     }
     last = now;
     told.clear();
+    told.or(unfinished);
+    unfinished.clear();
   }
 
-  private void balance(int slot, int count, int most, int least, int demand, int lacking) {
+  private void balance(int slot, int count, int claimed, int least, int demand, int lacking) {
     int row = rows[slot];
     int cap = ledger.caps[slot];
+    // Room that is lent matters to the root only while a lower cap has yet to take it back.
+    int lent = ledger.loans.gains[slot];
+    int most = claimed + lent > cap ? claimed + lent : claimed;
+    ledger.loans.due |= most > claimed;
     int granted = received.get(row, 0);
     int paidBefore = figures.get(row, Figures.PAID);
     boolean exact = lacking != 0 || (terms.get(row, Terms.MARKS) & Terms.EXACT) != 0;
@@ -189,11 +208,16 @@ final class Account {
     if (terms.has(row)) {
       int target = Math.min(terms.get(row, Terms.KEEP), count + OVERDRAFT) + demand;
       int low = demand > 0 ? target : target - target / 3;
+      int lentOut = Math.min(credit, ledger.loans.losses[slot]);
       if (credit > target + (exact ? 0 : target / 3)) {
         credit = target;
       }
       // Spare credit makes up for listings that have moved away, which saves reporting them.
       credit -= Math.max(0, Math.min(paidBefore - (least - credit + granted), credit - low));
+      if (credit < lentOut || most > claimed) {
+        credit = Math.max(credit, lentOut);
+        unfinished.set(slot);
+      }
       wish = credit < low ? target - credit : 0;
     }
     ledger.credit[slot] = credit;

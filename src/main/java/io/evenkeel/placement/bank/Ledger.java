@@ -1,7 +1,6 @@
 package io.evenkeel.placement.bank;
 
 import com.carrotsearch.hppc.LongHashSet;
-import com.carrotsearch.hppc.LongIntHashMap;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.WordKeys;
 import java.util.ArrayDeque;
@@ -40,8 +39,8 @@ public final class Ledger {
   private record Settling(long mapVersion, long[] words) {}
 
   final Counts counts;
-  private final LongIntHashMap heldGains = new LongIntHashMap();
-  private final LongIntHashMap heldLosses = new LongIntHashMap();
+  private final Held heldGains = new Held();
+  private final Held heldLosses = new Held();
   private final List<Passing> passing = new ArrayList<>();
   private final Deque<Settling> settling = new ArrayDeque<>();
   private volatile IntToLongFunction passed = _ -> 0;
@@ -52,6 +51,12 @@ public final class Ledger {
   int[] credit = {0};
   int[] unlistedCaps = new int[WordKeys.SPACES];
   final LongHashSet closed = new LongHashSet();
+
+  /** The words that are short of room on some server, and are not lent. */
+  final LongHashSet scarce = new LongHashSet();
+
+  final Loans loans = new Loans(this);
+  long passedVersion;
 
   /** Until its first terms, a server does not know which words need credit. */
   boolean hasTerms;
@@ -79,7 +84,10 @@ public final class Ledger {
       hold(claim, 1);
       addBySlot(credit, list, claim.lost(), -1);
     }
-    obstacles.forEach(onRefusal::accept);
+    for (long need : obstacles) {
+      loans.due |= loans.lent(need, list.slotOf(Needs.wordOf(need))) > 0;
+      onRefusal.accept(need);
+    }
     return obstacles;
   }
 
@@ -94,13 +102,21 @@ public final class Ledger {
   }
 
   private boolean meets(long need, boolean heedsClosed) {
-    long word = Needs.wordOf(need);
-    int slot = list.slotOf(word);
+    return roomFor(need) > 0 && !(heedsClosed && !closed.isEmpty() && closed.contains(need));
+  }
+
+  /** How many more claims with that need there is room for. */
+  int roomFor(long need) {
+    int slot = list.slotOf(Needs.wordOf(need));
     if (Needs.isCredit(need)) {
-      return slot < 0 || credit[slot] > 0;
+      return slot < 0 ? Integer.MAX_VALUE : credit[slot] - loans.lent(need, slot);
     }
-    return counts.count(word) + heldGains.get(word) < (slot < 0 ? unlistedCap(word) : caps[slot])
-        && !(heedsClosed && !closed.isEmpty() && closed.contains(word));
+    int cap = slot < 0 ? unlistedCap(need) : caps[slot];
+    return cap - counts.count(need) - heldGains.get(need, slot) - loans.lent(need, slot);
+  }
+
+  public Loans loans() {
+    return loans;
   }
 
   /** Takes back a granted claim whose change will never be made. */
@@ -117,6 +133,7 @@ public final class Ledger {
    */
   public void written(Claim counted, int group, long generation) {
     changes++;
+    loans.written(counted);
     addBySlot(credit, list, counted.gained(), 1);
     if (hasPassed(group, generation)) {
       addBySlot(credit, list, counted.lost(), -1);
@@ -149,6 +166,7 @@ public final class Ledger {
   /** Notes that no search names a map before that one, which has these generations by group. */
   void pass(long mapVersion, IntToLongFunction generations) {
     passed = generations;
+    passedVersion = mapVersion;
     passing.removeIf(
         move -> {
           boolean over = hasPassed(move.group, move.generation);
@@ -181,34 +199,28 @@ public final class Ledger {
 
   /** By slot, how many more listings than it counts may be found here. */
   int[] heldGains() {
-    return bySlot(heldGains);
+    return heldGains.bySlot();
   }
 
   /** By slot, how many of the counted listings must stay out of the bank. */
   int[] heldLosses() {
-    return bySlot(heldLosses);
+    return heldLosses.bySlot();
   }
 
-  private int[] bySlot(LongIntHashMap held) {
-    int[] found = new int[list.size()];
-    for (var each : held) {
-      int slot = list.slotOf(each.key);
-      if (slot >= 0) {
-        found[slot] = each.value;
-      }
-    }
-    return found;
-  }
-
-  /** By word space, the most that it has or has granted of a word that is not listed. */
+  /**
+   * By word space, the most that it has of a word that is not listed. What it has granted is added
+   * where that may reach the cap.
+   */
   int[] mostUnlisted() {
-    int[] most = counts.mostOutside(list);
-    for (var held : heldGains) {
-      if (list.slotOf(held.key) < 0) {
-        int space = WordKeys.spaceOf(held.key);
-        most[space] = Math.max(most[space], counts.count(held.key) + held.value);
-      }
-    }
+    int[] counted = counts.mostOutside(list);
+    int[] most = counted.clone();
+    heldGains.forEachUnlisted(
+        (word, held) -> {
+          int space = WordKeys.spaceOf(word);
+          if (counted[space] + held + loans.unlistedGains[space] >= unlistedCaps[space]) {
+            most[space] = Math.max(most[space], counts.count(word) + held);
+          }
+        });
     return most;
   }
 
@@ -231,27 +243,22 @@ public final class Ledger {
       if (old >= 0) {
         nextCredit[slot] = credit[old];
       } else if (hasTerms) {
-        nextCredit[slot] = counts.count(word) - heldLosses.get(word);
+        nextCredit[slot] = counts.count(word) - heldLosses.get(word, old);
       }
     }
     list = next;
     caps = nextCaps;
     credit = nextCredit;
+    heldGains.relist(next);
+    heldLosses.relist(next);
+    loans.relisted();
     changes++;
   }
 
   private void hold(Claim claim, int sign) {
     changes++;
-    add(heldGains, claim.gained(), sign);
-    add(heldLosses, claim.lost(), sign);
-  }
-
-  private static void add(LongIntHashMap sums, long[] words, int amount) {
-    for (long word : words) {
-      if (sums.addTo(word, amount) == 0) {
-        sums.remove(word);
-      }
-    }
+    heldGains.add(claim.gained(), sign);
+    heldLosses.add(claim.lost(), sign);
   }
 
   private static void addBySlot(int[] sums, SteeredWords list, long[] words, int amount) {

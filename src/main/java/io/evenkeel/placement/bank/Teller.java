@@ -57,8 +57,8 @@ public final class Teller {
     /** Hears of a new list, new means or new orders. */
     void steer(Means means, Orders orders);
 
-    /** Hears that claims which were refused may fit now. */
-    void roomMade();
+    /** Hears that claims which were refused may fit now, or that loans are due. */
+    void roomChanged();
   }
 
   private final Loop loop;
@@ -127,7 +127,7 @@ public final class Teller {
     ledger.pass(mapVersion, generations);
     ledger.settle(outlook.settledBy());
     if (ledger.changes != before) {
-      host.roomMade();
+      host.roomChanged();
     }
     countsChanged();
   }
@@ -193,7 +193,7 @@ public final class Teller {
     }
     if (newTerms || bulletin.granted().steps().length > 0) {
       ledger.changes++;
-      host.roomMade();
+      host.roomChanged();
     }
     if (newList || (outlook.hurried() && (ledger.changes != changesBefore || !before.hurried()))) {
       hurry();
@@ -258,7 +258,10 @@ public final class Teller {
       return;
     }
     account.balance(lately);
-    mostUnlisted = ledger.mostUnlisted();
+    mostUnlisted = ledger.loans.withUnlisted(ledger.mostUnlisted());
+    if (ledger.loans.due) {
+      host.roomChanged();
+    }
     // A server that has just started has no list, and would name every common word.
     if (outlook.version() > 0) {
       host.unlisted(ledger.list, floors::steeredFrom).forEach(account::propose);

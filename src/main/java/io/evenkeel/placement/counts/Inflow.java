@@ -21,7 +21,7 @@ public final class Inflow {
   /** Hears of a group's changes as the counter takes them. It must not read sources. */
   @FunctionalInterface
   public interface Landing {
-    void landed(int group, List<Change> changes, CompletableFuture<Void> counted);
+    void landed(int group, long position, List<Change> changes, CompletableFuture<Void> counted);
   }
 
   private final ShareCounter counter;
@@ -47,7 +47,7 @@ public final class Inflow {
       counting.execute(
           () -> {
             CompletableFuture<Void> counted = counter.apply(group, position, changes);
-            landed.landed(group, changes, counted);
+            landed.landed(group, position, changes, counted);
             var _ = counted.thenRun(() -> waitingBytes.addAndGet(-bytes));
           });
     } else {
@@ -58,7 +58,7 @@ public final class Inflow {
       counting.execute(
           () -> {
             counter.missed(group, position);
-            landed.landed(group, bare, CompletableFuture.completedFuture(null));
+            landed.landed(group, position, bare, CompletableFuture.completedFuture(null));
           });
     }
   }

@@ -12,6 +12,7 @@ import io.evenkeel.placement.gate.Protocol.Item;
 import io.evenkeel.placement.gate.Protocol.Obstacle;
 import io.evenkeel.placement.gate.Protocol.Room;
 import io.evenkeel.placement.gate.Protocol.Subject;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
@@ -48,11 +49,13 @@ public final class Desk {
   private final LinkedHashMap<Long, Granted> granted = new LinkedHashMap<>();
   private final Map<Subject, List<Long>> ticketsOf = new HashMap<>();
   private final Refusals refusals;
+  private final Lender lender;
 
   public Desk(int self, Loop loop, Network network, Ledger ledger, BooleanSupplier countsAreExact) {
     this.self = self;
     this.network = network;
     refusals = new Refusals(loop);
+    lender = new Lender(self, loop, network, ledger.loans());
     this.loop = loop;
     this.ledger = ledger;
     this.countsAreExact = countsAreExact;
@@ -63,10 +66,28 @@ public final class Desk {
     loop.every(Duration.ofSeconds(1), () -> inOrder.execute(this::forgetOld));
     calls.serve(Ask.class, inOrder, ask -> completedFuture(answer(ask)));
     network.listen(Cancel.class, inOrder, (_, cancel) -> cancel.tickets().forEach(this::cancel));
+    network.listen(
+        Protocol.Borrow.class,
+        inOrder,
+        (from, asked) -> {
+          lender.borrow(from, asked, countsAreExact.getAsBoolean());
+          roomChanged();
+        });
   }
 
-  /** Hears that the ledger may have more room. */
-  public void roomMade() {
+  /** Takes the leader of each of this server's groups. */
+  public void ledBy(Map<Integer, Address> leaders) {
+    lender.ledBy(leaders);
+  }
+
+  /** Whether some leader may be waiting to hear that a write was counted. Any thread may ask. */
+  public boolean isLending() {
+    return lender.isLending();
+  }
+
+  /** Hears that the ledger may have more room, or need its loans back. */
+  public void roomChanged() {
+    lender.recallIfDue();
     if (!refusals.isEmpty()) {
       announce(refusals.current());
     }
@@ -91,7 +112,10 @@ public final class Desk {
    * Ends the claims for these committed changes. They cannot be cancelled any more, and hold their
    * room until the changes are {@code counted}, which must complete on the loop.
    */
-  public void landed(int group, List<Change> changes, CompletableFuture<Void> counted) {
+  public void landed(
+      int group, long position, List<Change> changes, CompletableFuture<Void> counted) {
+
+    var ends = new ArrayList<Runnable>();
     for (Change change : changes) {
       Listing before = change.before();
       Listing now = change.latest();
@@ -99,20 +123,24 @@ public final class Desk {
       var subject = new Subject(now.indexId(), now.hash(), seqNo, change.isMove());
       // Other writes that were meant for the same version can no longer use their tickets.
       List<Long> tickets = change.after() == null ? null : ticketsOf.remove(subject);
+
       for (long ticket : tickets == null ? List.<Long>of() : tickets) {
         Granted ended = granted.remove(ticket);
         if (ended != null) {
           long generation = now.owner().generation();
           Claim claim = ended.item.claim();
-          var _ =
-              counted.thenRun(
-                  () -> {
-                    ledger.landed(claim, group, generation);
-                    announce(claim.reversed());
-                  });
+          ends.add(
+              () -> {
+                ledger.landed(claim, group, generation);
+                announce(claim.reversed());
+              });
         }
       }
     }
+    if (!countsAreExact.getAsBoolean()) {
+      lender.recall();
+    }
+    lender.landed(group, position, counted.thenRun(() -> ends.forEach(Runnable::run)));
   }
 
   private Answer answer(Ask ask) {
@@ -126,6 +154,10 @@ public final class Desk {
         obstacles.add(new Obstacle(item.ticket(), unmet));
         refusals.add(unmet, ask.leader());
       }
+    }
+    if (!obstacles.isEmpty()) {
+      lender.beWary();
+      lender.recallIfDue();
     }
     return new Answer(tickets, obstacles);
   }
@@ -145,6 +177,7 @@ public final class Desk {
   }
 
   private void forgetOld() {
+    lender.forgetOld(FORGOTTEN_NANOS);
     while (!granted.isEmpty()
         && loop.nowNanos() - granted.firstEntry().getValue().atNanos > FORGOTTEN_NANOS) {
       cancel(granted.firstEntry().getKey());

@@ -1,10 +1,12 @@
 package io.evenkeel.placement.gate;
 
+import io.evenkeel.placement.bank.Allowance;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What leaders and desks say to each other. */
 public final class Protocol {
@@ -42,6 +44,31 @@ public final class Protocol {
 
   /** The tickets that were granted, and what was in the way of the others. */
   public record Answer(List<Long> granted, List<Obstacle> obstacles) {}
+
+  /**
+   * Ends the leader's last loan, under which no write is left to be counted, and asks for another.
+   */
+  public record Borrow(long run, long number) implements Message {}
+
+  /** The answer, with no allowance if the server has none to spare. */
+  public record Lent(int server, long run, long number, @Nullable Allowance allowance)
+      implements Message {
+    @Override
+    public boolean bulky() {
+      return allowance != null;
+    }
+  }
+
+  /**
+   * Tells a borrower that an entry of a group's log has been counted.
+   *
+   * @param recalled whether it must stop using the loan, and end it as soon as it can
+   */
+  public record Counted(
+      int server, long run, long number, int group, long position, boolean recalled)
+      implements Message {
+    static final int NO_GROUP = -1;
+  }
 
   /** Gives back claims, unless their changes have landed. It follows the ask on its connection. */
   public record Cancel(List<Long> tickets) implements Message {

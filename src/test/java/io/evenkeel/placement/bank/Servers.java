@@ -92,7 +92,7 @@ public final class Servers {
   }
 
   static Address address(int server) {
-    return new Address("server-" + server, 1);
+    return new Address("teller-" + server, 1);
   }
 
   final class Server implements Ledger.Counts, Teller.Host {
@@ -184,7 +184,7 @@ public final class Servers {
     public void steer(Means means, Orders orders) {}
 
     @Override
-    public void roomMade() {
+    public void roomChanged() {
       onRoom.run();
     }
   }

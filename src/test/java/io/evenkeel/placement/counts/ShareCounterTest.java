@@ -126,7 +126,7 @@ class ShareCounterTest {
   void changesThatComeFasterThanTheyAreCountedAreNotKeptAndTheCountsEndExact() {
     assertExact();
     var landed = new ArrayList<Change>();
-    var inflow = new Inflow(counter, (_, changes, _) -> landed.addAll(changes), 5_000);
+    var inflow = new Inflow(counter, (_, _, changes, _) -> landed.addAll(changes), 5_000);
     int sent = 0;
     for (int step = 0; step < 2_000; step++) {
       int group = step % GROUPS;

@@ -36,7 +36,7 @@ class DeskTest {
   DeskTest() {
     desk.serve(calls, node);
     node.listen(Room.class, node, (_, room) -> announced.add(room.needs()));
-    servers.onRoom = desk::roomMade;
+    servers.onRoom = desk::roomChanged;
     servers.settle();
   }
 
@@ -80,7 +80,7 @@ class DeskTest {
     granted(1);
     servers.count(0, GAIN);
     var listing = new Listing(1, 1, "a", new byte[0], 1, false, 0, 1, 0, Owner.of(0));
-    desk.landed(0, List.of(new Change(null, listing)), CompletableFuture.completedFuture(null));
+    desk.landed(0, 1, List.of(new Change(null, listing)), CompletableFuture.completedFuture(null));
     node.send(node.self(), new Cancel(List.of(1L)));
 
     assertThat(granted(2, 3)).containsExactly(2L);
@@ -91,7 +91,7 @@ class DeskTest {
     granted(1);
     var listing = new Listing(1, 1, "a", new byte[0], 1, false, 0, 1, 0, Owner.of(0));
     var counted = new CompletableFuture<Void>();
-    desk.landed(0, List.of(new Change(null, listing)), counted);
+    desk.landed(0, 1, List.of(new Change(null, listing)), counted);
     node.send(node.self(), new Cancel(List.of(1L)));
     world.runFor(Duration.ofSeconds(11));
     assertThat(granted(2, 3)).containsExactly(2L);

@@ -166,7 +166,7 @@ class MoveDriverTest {
   void aWriteThatNeedsNoRoomWaitsWhileItsListingIsHeld() {
     MoveDriver driver = evacuating(new Leader(), true);
 
-    Placer placer = Admitters.beside(driver, tools, maps, new Ledger(new NoWords()));
+    Placer placer = Admitters.beside(driver, tools, maps, new Ledger(new NoWords()), loop);
     var same =
         new WriteOp(
             WriteOp.Kind.INDEX,

@@ -1,0 +1,142 @@
+package io.evenkeel.placement.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.placement.bank.Claim;
+import io.evenkeel.placement.bank.Servers;
+import io.evenkeel.placement.steering.Caps;
+import io.evenkeel.placement.steering.Means;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Leaders that never ask, and log whatever their passes allow, on three servers with one word. */
+class PassesTest {
+  private static final Claim GAIN = Claim.gaining(new long[] {1});
+  private static final Claim LOSS = GAIN.reversed();
+  private static final int LEADERS = 2;
+
+  private static final class Cluster {
+    final Servers servers;
+    final SimWorld world;
+    final List<Desk> desks = new ArrayList<>();
+    final List<Passes> leaders = new ArrayList<>();
+
+    /** With all that has been logged. */
+    final int[] truth = {200, 200, 200};
+
+    private long position;
+
+    Cluster(long seed) {
+      servers = new Servers(seed, new int[] {0, 200}, new int[] {0, 200}, new int[] {0, 200});
+      world = servers.world;
+      var maps = new LocalCoordinator(Layout.example(3, LEADERS, 3, 1), servers.node(0));
+      var byGroup = new HashMap<Integer, Address>();
+      SteeredWords list = SteeredWords.NONE.revised(GAIN.gained(), new long[0]);
+      for (int group = 0; group < LEADERS; group++) {
+        SimNode node = world.boot(new Address("leader", 1 + group));
+        byGroup.put(group, node.self());
+        leaders.add(new Passes(node, node, maps, () -> list, group));
+      }
+      for (int id = 0; id < truth.length; id++) {
+        SimNode node = world.boot(maps.current().server(id).address());
+        desks.add(new Desk(id, node, node, servers.ledgers.get(id), () -> true));
+        desks.getLast().serve(node.calls(), node);
+        desks.getLast().ledBy(byGroup);
+      }
+      servers.onRoom = () -> desks.forEach(Desk::roomChanged);
+      servers.settle();
+    }
+
+    /** Returns whether it had a pass. It lands at once, and is counted after that time. */
+    boolean write(int group, int server, Claim change, Duration uncounted) {
+      Passes.Pass pass = leaders.get(group).issue(server, change, group, 0);
+      if (pass != null) {
+        leaders.get(group).logged(pass, ++position);
+        truth[server] += change.gained().length - change.lost().length;
+        var counted = new CompletableFuture<Void>();
+        desks.get(server).landed(group, position, List.of(), counted);
+        world.after(
+            uncounted,
+            () -> {
+              servers.count(server, change);
+              counted.complete(null);
+            });
+      }
+      return pass != null;
+    }
+
+    double ratio() {
+      IntSummaryStatistics counts = Arrays.stream(truth).summaryStatistics();
+      return counts.getMax() / Math.max(Means.FLOOR, counts.getAverage());
+    }
+  }
+
+  @Test
+  void onALevelClusterUnderOneWriteInFiftyHasToAsk() {
+    var cluster = new Cluster(1);
+    var random = new SplittableRandom(1);
+    int asked = 0;
+
+    for (int write = 0; write < 3_000; write++) {
+      Claim change = write / 3 % 2 == 0 ? GAIN : LOSS;
+      asked +=
+          cluster.write(random.nextInt(LEADERS), write % 3, change, Duration.ofMillis(30)) ? 0 : 1;
+      cluster.world.runFor(Duration.ofMillis(16));
+    }
+
+    assertThat(asked).isLessThan(60);
+  }
+
+  @Test
+  void aLeaderThatFallsSilentGivesItsRoomBack() {
+    var cluster = new Cluster(1);
+    cluster.write(0, 0, GAIN, Duration.ZERO);
+    cluster.world.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.desks.getFirst().isLending()).isTrue();
+
+    cluster.world.runFor(Duration.ofSeconds(8));
+    cluster.world.isolate(new Address("leader", 1));
+    assertThat(cluster.write(0, 0, GAIN, Duration.ZERO)).isFalse();
+    cluster.world.runFor(Duration.ofSeconds(12));
+
+    assertThat(cluster.desks.getFirst().isLending()).isFalse();
+  }
+
+  /** They pile the word on one server and take it off the others, and now and then undo that. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void thePromiseHoldsThoughMessagesAreLostRepeatedAndLate(long seed) {
+    var cluster = new Cluster(seed);
+    cluster.world.weather(
+        new SimWorld.Weather(Duration.ofMillis(5), 0.1, Duration.ofMillis(500), 0.01, 0.1));
+    var random = new SplittableRandom(seed);
+    double worst = 0;
+
+    for (int step = 0; step < 60_000; step++) {
+      boolean undoes = step / 3_000 % 4 == 3 && cluster.truth[0] > cluster.truth[1];
+      int server = random.nextInt(3);
+      Duration uncounted = Duration.ofMillis(random.nextInt(50) == 0 ? 2_000 : random.nextInt(300));
+      cluster.write(
+          random.nextInt(LEADERS), server, (server == 0) != undoes ? GAIN : LOSS, uncounted);
+      cluster.world.runFor(Duration.ofMillis(random.nextInt(20)));
+      worst = Math.max(worst, cluster.ratio());
+    }
+
+    assertThat(worst).isBetween(1.24, Caps.LIMIT + 1e-9);
+  }
+}
