@@ -9,6 +9,7 @@ import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Glossary;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -27,8 +28,12 @@ final class Rehearsal {
   /** Searches of a smaller index are quick enough as they are. */
   static final int LEAST_LISTINGS = 20_000;
 
-  private static final int FRAMES = 200;
-  private static final int PLANS_IN_FRAME = 100;
+  private static final int FRAMES = 500;
+  private static final int PLANS_AT_A_TIME = 8;
+  private static final int PLANS_IN_FRAME = 12 * PLANS_AT_A_TIME;
+
+  /** After so many it asks the same again, or the code that makes them up would be compiled too. */
+  private static final int MOST_PLANS = 1_500;
 
   /** A start takes about 4 s besides, and should be over in 10. See journal/restarting.md. */
   private static final Duration LONGEST =
@@ -66,13 +71,14 @@ final class Rehearsal {
     long deadline = System.nanoTime() + LONGEST.toNanos();
     var random = new SplittableRandom(1);
     var glossary = new Glossary();
+    List<byte[]> plans = new ArrayList<>();
     try {
       for (int frame = 0;
           frame < FRAMES && System.nanoTime() - deadline < 0 && !needless.getAsBoolean();
           frame++) {
         Snapshot snapshot = snapshots.get();
         try {
-          search(snapshot.served().segments(), random, new AnswerWriter(glossary));
+          search(snapshot.served().segments(), plans, random, new AnswerWriter(glossary));
         } finally {
           snapshot.release();
         }
@@ -85,7 +91,8 @@ final class Rehearsal {
     }
   }
 
-  private static void search(List<LiveSegment> served, SplittableRandom random, AnswerWriter out) {
+  private static void search(
+      List<LiveSegment> served, List<byte[]> plans, SplittableRandom random, AnswerWriter out) {
     List<ShownSegment> shown =
         served.stream()
             .filter(live -> live.liveCount() > 0)
@@ -94,13 +101,24 @@ final class Rehearsal {
                     ShownSegment.searchable(
                         live.segment(), live.slots(), new int[live.segment().roles().size()]))
             .toList();
-    var plans = shown.isEmpty() ? null : new MadeUpPlans(shown.getFirst().segment(), random);
-    for (int i = 0; i < PLANS_IN_FRAME && plans != null; i++) {
-      Plan plan = PlanCodec.decode(PlanCodec.encode(plans.next()));
-      Kernel.expect(shown, Arrays.asList(plan));
-      out.begin(plan);
-      Kernel.search(shown, plan, out);
-      out.end();
+    if (shown.isEmpty()) {
+      return;
+    }
+    if (plans.size() < MOST_PLANS) {
+      var madeUp = new MadeUpPlans(shown.getFirst().segment(), random);
+      for (int i = 0; i < PLANS_IN_FRAME; i++) {
+        plans.add(PlanCodec.encode(madeUp.next()));
+      }
+    }
+    for (int first = 0; first < PLANS_IN_FRAME; first += PLANS_AT_A_TIME) {
+      var few = new Plan[PLANS_AT_A_TIME];
+      Arrays.setAll(few, _ -> PlanCodec.decode(plans.get(random.nextInt(plans.size()))));
+      Kernel.expect(shown, Arrays.asList(few));
+      for (Plan plan : few) {
+        out.begin(plan);
+        Kernel.search(shown, plan, out);
+        out.end();
+      }
     }
   }
 }

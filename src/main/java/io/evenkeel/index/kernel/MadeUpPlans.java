@@ -52,7 +52,7 @@ public final class MadeUpPlans {
     slot = random.nextInt(segment.size());
     List<Node> filters = new ArrayList<>();
     List<Node> excluded = new ArrayList<>();
-    if (!places.isEmpty() && !oneIn(8)) {
+    if (!places.isEmpty() && !oneIn(5)) {
       filters.add(radius(oneOf(places)));
     }
     if (!numbers.isEmpty() && oneIn(3)) {
@@ -66,11 +66,18 @@ public final class MadeUpPlans {
     if (oneIn(4)) {
       String field = oneOf(keywords);
       List<String> values = new ArrayList<>(words(field, slot, 1));
-      values.addAll(words(field, random.nextInt(segment.size()), random.nextInt(2)));
+      for (int more = random.nextInt(oneIn(10) ? 50 : 2); more > 0; more--) {
+        // Most of the ids that a user has saved are on other servers.
+        values.addAll(
+            oneIn(2) ? List.of("-" + more) : words(field, random.nextInt(segment.size()), 1));
+      }
       (oneIn(5) ? excluded : filters).add(Nodes.termSet(field, values));
     }
     List<Node> must = texts.isEmpty() || oneIn(8) ? List.of() : List.of(text(oneIn(8)));
-    List<Node> should = must.isEmpty() || !oneIn(12) ? List.of() : List.of(text(true));
+    List<Node> should =
+        texts.isEmpty() || !oneIn(12)
+            ? List.of()
+            : oneIn(3) ? List.of(text(true), text(true)) : List.of(text(true));
     Node query =
         Nodes.bool(
             must,
@@ -149,7 +156,7 @@ public final class MadeUpPlans {
 
   private List<AggPlan> facets() {
     List<AggPlan> facets = new ArrayList<>();
-    for (int left = oneIn(3) ? 2 : 0; left > 0; left--) {
+    for (int left = oneIn(3) ? 2 + random.nextInt(2) : 0; left > 0; left--) {
       String field = oneOf(keywords);
       if (!field.equals(LuceneLayout.ID)
           && Objects.requireNonNull(segment.terms(field)).size() <= MOST_FACET_VALUES) {
