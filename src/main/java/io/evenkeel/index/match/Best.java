@@ -8,6 +8,8 @@ import java.util.Arrays;
  * breaker of a {@code dis_max}, and 1 for the {@code should} clauses of a {@code bool}.
  */
 final class Best extends Scoring {
+  private static final int PAIR = 2;
+
   private final AnyOf any;
   private final float part;
   private final float allCeilings;
@@ -135,20 +137,28 @@ final class Best extends Scoring {
     }
   }
 
-  /** Each choice offers its own best. If the others add nothing to a score, that is all. */
+  /** Each choice offers its own best, which settles the slots to which no other adds anything. */
   @Override
   void offerBestOfMany(Slots candidates, int count, Collector collector) {
     int mark = scratch.sets.mark();
     Slots led = scratch.sets.take();
-    int leaders = part == 0 ? any.choices.length : 1;
+    int leaders = part == 0 || any.choices.length == PAIR ? any.choices.length : 1;
     for (int i = 0; i < leaders && !(any.choices[i].ceiling < collector.bar()); i++) {
       led.setAnd(candidates, any.matched[i]);
       any.choices[i].offerBest(led, led.count(), collector);
     }
-    scratch.sets.release(mark);
     // An optional choice leaves matches that score 0, which count until there is a bar.
     if (leaders < any.choices.length || collector.bar() <= 0) {
       collector.offerNarrowing(this, candidates);
+    } else if (part != 0 && leaders == PAIR) {
+      led.setAnd(candidates, any.matched[0]);
+      led.setAnd(led, any.matched[1]);
+      // In a sum either choice will do. Otherwise it must be the one that scores more.
+      for (int i = 0; i < (part == 1 ? 1 : PAIR); i++) {
+        any.choices[i].offerBest(
+            led, led.count(), collector.helpedBy(part * any.choices[1 - i].ceiling));
+      }
     }
+    scratch.sets.release(mark);
   }
 }

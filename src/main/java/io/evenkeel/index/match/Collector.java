@@ -42,6 +42,23 @@ public abstract class Collector {
     offerAll(set, score);
   }
 
+  /** This one, for a clause to whose scores others add at most that much. */
+  final Collector helpedBy(float most) {
+    Collector whole = this;
+    return new Collector(wanted, scratch) {
+      @Override
+      protected float bar() {
+        float own = whole.bar() / Sum.SLACK - most * Sum.SLACK;
+        return own > 0 ? own : 0;
+      }
+
+      @Override
+      protected void offer(int[] slots, int count) {
+        whole.offer(slots, count);
+      }
+    };
+  }
+
   /** Whether it is quicker to score that many slots of a set than to choose among them. */
   final boolean areFew(int count, Slots set) {
     return count <= wanted + FEW + Long.bitCount(set.runs) / 2;

@@ -1,13 +1,17 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Batch;
+import io.evenkeel.index.segment.Boxes;
 import io.evenkeel.index.segment.Children;
+import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.Node;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,9 @@ final class NestedClause extends Clause {
    */
   private static final int FEWER_IF_SELECTIVE = 16;
 
+  /** A narrow radius is near fewer than one object in so many. */
+  private static final int NARROW = 8;
+
   /**
    * Hears of the objects in one part that the query, which is given, has just matched. It may use
    * the set up.
@@ -33,12 +40,15 @@ final class NestedClause extends Clause {
 
   private final Node.Nested node;
   private final List<Children> parts;
+  private final boolean hasRadius;
   private final Compiler compiler;
   private final Scratch scratch;
 
   private NestedClause(
       Node.Nested node, List<Children> parts, float ceiling, Compiler compiler, Scratch scratch) {
-    super(READS_SOME_VALUES, ceiling);
+    Node.Distance radius = radius(node.query());
+    super(radius == null ? READS_SOME_VALUES : cost(radius, parts, compiler), ceiling);
+    hasRadius = radius != null;
     this.node = node;
     this.parts = parts;
     this.compiler = compiler;
@@ -85,7 +95,7 @@ final class NestedClause extends Clause {
     int mark = scratch.sets.mark();
     Slots holders = scratch.sets.take();
     holders.clear();
-    int candidates = in.count() * (scored || hasRadius(node.query()) ? FEWER_IF_SELECTIVE : 1);
+    int candidates = in.count() * (scored || hasRadius ? FEWER_IF_SELECTIVE : 1);
     forEachPart(
         part -> part.isQuickToFollow(candidates) ? in : null,
         scored,
@@ -121,15 +131,42 @@ final class NestedClause extends Clause {
     }
   }
 
-  private static boolean hasRadius(Node query) {
+  /** One that every match of the query must be within, if there is any. */
+  private static Node.@Nullable Distance radius(Node query) {
     return switch (query) {
-      case Node.Distance _ -> true;
-      case Node.Constant n -> hasRadius(n.filter());
+      case Node.Distance n -> n;
+      case Node.Constant n -> radius(n.filter());
       case Node.Bool n ->
-          n.filter().stream().anyMatch(NestedClause::hasRadius)
-              || n.must().stream().anyMatch(NestedClause::hasRadius);
-      default -> false;
+          Stream.concat(n.filter().stream(), n.must().stream())
+              .map(NestedClause::radius)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse(null);
+      default -> null;
     };
+  }
+
+  /** A radius that holds few objects goes before the words, and spares them most of the segment. */
+  private static float cost(Node.Distance radius, List<Children> parts, Compiler compiler) {
+    Area area = compiler.circle(radius);
+    float near = 0;
+    float objects = 1;
+    for (Children part : parts) {
+      NumberField field = part.segment().numbers(radius.field());
+      Boxes boxes = field == null ? null : field.boxes();
+      if (boxes == null) {
+        return READS_SOME_VALUES;
+      }
+      for (long runs = part.all().runs & area.touched(boxes.runs(), 0);
+          runs != 0;
+          runs &= runs - 1) {
+        near +=
+            Long.SIZE
+                * Long.bitCount(area.touched(boxes.words(), Slots.lowest(runs) * Boxes.BLOCK));
+      }
+      objects += part.segment().size();
+    }
+    return near < objects / NARROW ? near / objects / FEWER_IF_SELECTIVE : READS_SOME_VALUES;
   }
 
   /** The scores are combined in doubles, as Lucene does. */
