@@ -33,7 +33,7 @@ and all finish late, and requests wait unread in the router's sockets, where adm
 |---|---|
 | A server's heap is fixed at 768 MiB, with a third for the young generation. `HeapTrim` had shrunk it until the collector marked all the time. | The collectors' row above, and a fifth as many pauses. It costs up to 0.5 GiB of resident memory. |
 | The router's pause between passes over its sockets is at most 2 ms, not 8 | With the first, at 5,000 a second: p50 from 35, 20, 23 ms to 18, 12, 13, and p99 from 166, 52, 61 to 59, 35, 42. At 7,500: p99 from 1,107, 603, 582 to 244, 101, 96. It costs the router a sixth more CPU. |
-| `up` and `start` give each server its part of the machine's cores for searching | Not measured apart |
+| `up` and `start` give each server its part of the machine's cores for searching | By itself, with a later kernel, at 11,000 a second: p99 from 116, 145, 2,662 ms to 50, 307, 88. At 14,000 neither held. It is within the noise, and was kept because the router's threads wait half as long for a core. |
 | A hit is read with one lookup, without the row of its moves, and routers cache twice as many | Not measured apart |
 
 The first two were timed together, and with some trimming of the router: cached hits are fetched from memory together, and a facet's buckets are chosen by count before any key is decoded. Those were about 7% of its profile.
