@@ -176,7 +176,7 @@ final class Leader {
     boolean evacuates = candidates.length >= roster.members.size();
     var situation =
         new Planner.Situation(
-            group.nextGeneration(), candidates, evacuates ? roster.leaving : List.of(), 1);
+            group.nextGeneration(), candidates, evacuates ? roster.leaving : List.of(), false, 1);
     var batch = new ArrayList<Planner.Planned<GroupRun.Entry>>();
     if (method.levels) {
       batch.addAll(planner.level(situation, group, now));

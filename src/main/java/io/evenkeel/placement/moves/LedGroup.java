@@ -13,6 +13,7 @@ import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.wire.Hashes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,9 @@ import java.util.function.Predicate;
 /** One group that this server leads: it gives the planner the group's listings. */
 final class LedGroup {
 
+  /** While more are being read, the known listings are gone through again only this often. */
+  private static final long REVISITED_EVERY_NANOS = Duration.ofMillis(500).toNanos();
+
   final KnownListings known;
   final Holds holds;
   final Planner<Known> planner;
@@ -33,6 +37,7 @@ final class LedGroup {
   private final int id;
   private final MoveDriver.Tools tools;
   private final Reading reading;
+  private long revisitAtNanos;
   private final Map<Long, Pass> levelling = new ConcurrentHashMap<>();
   private final Map<Long, StoredListings> evacuation = new ConcurrentHashMap<>();
 
@@ -43,6 +48,7 @@ final class LedGroup {
     this.id = id;
     this.tools = tools;
     this.reading = reading;
+    revisitAtNanos = tools.loop().nowNanos();
     known = new KnownListings(knownBytes);
     holds = new Holds(tools.loop());
     planner = new Planner<>(tools.loads(), id, tools.loop().nowNanos());
@@ -59,11 +65,15 @@ final class LedGroup {
     boolean evacuates = !leaving.isEmpty() && candidates.length >= awaitedMembers(map, group);
     var situation =
         new Planner.Situation(
-            group.generation() + 1, candidates, evacuates ? leaving : List.of(), headroom);
+            group.generation() + 1,
+            candidates,
+            evacuates ? leaving : List.of(),
+            rebuilding,
+            headroom);
     long now = tools.loop().nowNanos();
     var batch = new ArrayList<Planned<Known>>();
     if (tools.steers()) {
-      planner.holdLevelling(rebuilding);
+
       batch.addAll(planner.level(situation, new Search(map.indexes(), settled, headroom), now));
     }
     if (!situation.leaving().isEmpty()) {
@@ -188,10 +198,17 @@ final class LedGroup {
 
     @Override
     public void offer(IntPredicate wantedFrom, Predicate<Known> visitor) {
-      if (indexes.stream()
-          .allMatch(
-              index -> known.movable(index.id(), wantedFrom, settled).stream().allMatch(visitor))) {
+      long now = tools.loop().nowNanos();
+      boolean revisits = now - revisitAtNanos >= 0;
+      if (!revisits
+          || indexes.stream()
+              .allMatch(
+                  index ->
+                      known.movable(index.id(), wantedFrom, settled).stream().allMatch(visitor))) {
         indexes.forEach(index -> offerStored(index, wantedFrom, visitor));
+      }
+      if (revisits || !unread) {
+        revisitAtNanos = unread ? now + REVISITED_EVERY_NANOS : now;
       }
     }
 

@@ -67,10 +67,15 @@ public final class Planner<M extends Movable> {
    *
    * @param generation the one that the next batch will have
    * @param leaving the servers to empty now
+   * @param rebuilding whether one of this server's groups has a lost server's listings to place
    * @param headroom the part of a core that each member can give to moves that can wait
    */
   public record Situation(
-      long generation, int[] candidates, List<Integer> leaving, float headroom) {}
+      long generation,
+      int[] candidates,
+      List<Integer> leaving,
+      boolean rebuilding,
+      float headroom) {}
 
   /** A listing and where it should go. */
   public record Planned<M>(M listing, int target) {}
@@ -80,7 +85,7 @@ public final class Planner<M extends Movable> {
   private final int group;
   private long pacedAtNanos;
   private boolean content;
-  private boolean levellingHeld;
+
   private long restNanos;
   private long restingSinceNanos;
 
@@ -95,11 +100,6 @@ public final class Planner<M extends Movable> {
   /** Whether the last look found nothing that needs relief, now or once paced moves are due. */
   public boolean isContent() {
     return content;
-  }
-
-  /** While a lost server's listings are being placed, totals that are uneven may yet even out. */
-  void holdLevelling(boolean held) {
-    levellingHeld = held;
   }
 
   /** Cuts a rest short, because writes are waiting. */
@@ -118,8 +118,10 @@ public final class Planner<M extends Movable> {
     if (nowNanos - restingSinceNanos < restNanos) {
       return List.of();
     }
-    int mostLevelling = now.leaving().isEmpty() && !levellingHeld ? allowance(now, nowNanos) : 0;
-    var wanted = new Relief.Batch(group, now.generation(), now.candidates(), mostLevelling);
+    int mostLevelling = now.leaving().isEmpty() ? allowance(now, nowNanos) : 0;
+    var wanted =
+        new Relief.Batch(
+            group, now.generation(), now.candidates(), mostLevelling, now.rebuilding());
     var relief = new Relief(loads, wanted, nowNanos);
     content = relief.isAllLevel();
     if (!relief.isWanted()) {

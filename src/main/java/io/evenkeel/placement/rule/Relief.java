@@ -66,8 +66,11 @@ public final class Relief {
    *
    * @param generation the one in which searches will see it
    * @param mostLevelling how many listings may move only to level the members' totals
+   * @param rebuilding whether a lost server's listings are being placed nearby. As in a load, that
+   *     levels words and totals by itself
    */
-  public record Batch(int group, long generation, int[] candidates, int mostLevelling) {}
+  public record Batch(
+      int group, long generation, int[] candidates, int mostLevelling, boolean rebuilding) {}
 
   /**
    * A member, and how many listings this leader should take from it, by slot.
@@ -97,7 +100,7 @@ public final class Relief {
     group = batch.group();
     generation = batch.generation();
     turn = nowNanos / TURN_NANOS;
-    levellingLeft = batch.mostLevelling();
+    levellingLeft = batch.rebuilding() ? 0 : batch.mostLevelling();
     synchronized (loads) {
       listId = loads.means().words().id();
       reliefLeft = Math.max(LEAST_BATCH, (int) loads.levels().mean[TOTAL] / BATCH_ONE_IN);
@@ -107,7 +110,7 @@ public final class Relief {
           targets.add(view);
         }
       }
-      boolean loading = loads.isLoading(nowNanos);
+      boolean loading = loads.isLoading(nowNanos) || batch.rebuilding();
       targets.forEach(view -> survey(view, loading));
     }
   }
