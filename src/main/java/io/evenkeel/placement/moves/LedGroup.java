@@ -30,9 +30,6 @@ final class LedGroup {
   /** While more are being read, the known listings are gone through again only this often. */
   private static final long REVISITED_EVERY_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** Hands a share to the member that replaces its server. See journal/rebuilding.md. */
-  private static final boolean WHOLE_SHARES = Boolean.getBoolean("evenkeel.wholeShares");
-
   final KnownListings known;
   final Holds holds;
   final Planner<Known> planner;
@@ -82,9 +79,7 @@ final class LedGroup {
     if (!situation.leaving().isEmpty()) {
       Planner.Replacer<Known> replacer =
           tools.steers()
-              ? WHOLE_SHARES
-                  ? planner.toHeir(situation, group.members().getLast())
-                  : planner.byRule(situation)
+              ? planner.byRule(situation)
               : listing -> Placer.byHash(Hashes.of(listing.id().id()), candidates);
       batch.addAll(planner.evacuate(situation, new Sweep(map, settled), replacer, now));
     }

@@ -153,17 +153,6 @@ public final class Planner<M extends Movable> {
         choice.replace(group, now.generation(), now.candidates(), listing.owner(), listing.words());
   }
 
-  /** The replacer that gives all to one member, while that is within a tenth of the mean. */
-  Replacer<M> toHeir(Situation now, int heir) {
-    boolean fits =
-        java.util.Arrays.binarySearch(now.candidates(), heir) >= 0 && choice.fullness(heir) < 1.1;
-    return fits
-        ? listing ->
-            choice.replace(
-                group, now.generation(), new int[] {heir}, listing.owner(), listing.words())
-        : byRule(now);
-  }
-
   /** Re-places, one by one, the next listings of the servers that are leaving. */
   public List<Planned<M>> evacuate(
       Situation now, Stock<M> stock, Replacer<M> replacer, long nowNanos) {

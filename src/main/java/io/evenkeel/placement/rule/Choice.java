@@ -29,14 +29,6 @@ public final class Choice {
     }
   }
 
-  /** A server's listings, as a part of the mean. */
-  public float fullness(int server) {
-    synchronized (loads) {
-      View view = loads.view(server);
-      return view == null ? Float.MAX_VALUE : view.counts[0] / loads.meanListings();
-    }
-  }
-
   /** Places anew a listing whose server is leaving. */
   public int replace(int group, long generation, int[] candidates, int server, long[] words) {
     WordChange listing = WordChange.adding(words);
