@@ -8,10 +8,10 @@ import java.util.function.DoubleSupplier;
 /**
  * A server's one budget for copies, moves and scrubs, as a part of one core. Thread-safe.
  *
- * <p>A timer that fires late on a busy machine has waited for a core, as searches then do too,
- * whichever process is using it. So the part falls with each such timer and creeps up with every
- * other, and comes to rest where one in six is late. The servers of one machine see the same
- * signal, and so share what it has to spare.
+ * <p>The part falls quickly while the machine is crowded, whichever process crowds it, and
+ * otherwise creeps up. So the servers of one machine share what it has to spare. The machine's idle
+ * time decides if there is little or much of it. In between, or if that is unknown, a timer that
+ * fires late counts as crowding: it has waited for a core, as searches then do too.
  *
  * <p>The jobs that are under way divide the part equally, so more groups never take more. While any
  * restores a lost copy, those that can wait nearly stop.
@@ -30,6 +30,11 @@ public final class Headroom {
 
   /** With so much of the machine idle, a late timer met a burst, such as the compiler's. */
   private static final double AMPLY_IDLE = 0.35;
+
+  /**
+   * With less, searches queue. Timers may not show it, since a thread that has slept goes first.
+   */
+  private static final double BARELY_IDLE = 0.2;
 
   private static final long IDLE_READ_EVERY_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -81,7 +86,7 @@ public final class Headroom {
   private final DoubleSupplier idlePart;
   private final Map<Job, Asked> jobs = new HashMap<>();
   private volatile float part = 1;
-  private boolean amplyIdle;
+  private double idle = Double.NaN;
   private long idleReadNanos;
   private boolean repairing;
   private long repairBeganNanos;
@@ -89,10 +94,12 @@ public final class Headroom {
 
   /** For a machine whose idle time is unknown. */
   public Headroom() {
-    this(() -> 0);
+    this(() -> Double.NaN);
   }
 
-  /** {@code idlePart} tells how much of the machine has been idle since it was last asked. */
+  /**
+   * {@code idlePart} tells how much of the machine has been idle since it was last asked, or NaN.
+   */
   public Headroom(DoubleSupplier idlePart) {
     this.idlePart = idlePart;
   }
@@ -100,16 +107,27 @@ public final class Headroom {
   /** Notes how long after its time a timer ran. The steps suit about twenty calls a second. */
   public synchronized void timerRan(long lateNanos, long nowNanos) {
     jobs.values().removeIf(asked -> nowNanos - asked.atNanos >= JOB_NANOS);
-    boolean crowded = lateNanos > LATE_NANOS && !isAmplyIdle(nowNanos);
+    readIdle(nowNanos);
+    boolean amplyIdle = idle >= AMPLY_IDLE;
+    boolean crowded = idle < BARELY_IDLE || (lateNanos > LATE_NANOS && !amplyIdle);
     part = Math.clamp(part * (crowded ? FALL : RISE), LEAST, 1);
   }
 
-  private boolean isAmplyIdle(long nowNanos) {
-    if (Math.abs(nowNanos - idleReadNanos) >= IDLE_READ_EVERY_NANOS) {
+  private void readIdle(long nowNanos) {
+    if (jobs.isEmpty()) {
+      idle = Double.NaN;
+    } else if (nowNanos - idleReadNanos >= IDLE_READ_EVERY_NANOS) {
       idleReadNanos = nowNanos;
-      amplyIdle = idlePart.getAsDouble() >= AMPLY_IDLE;
+      idle = idlePart.getAsDouble();
     }
-    return amplyIdle;
+  }
+
+  /** Idle time is read only while there are jobs, so the first starts slowly until it is known. */
+  private void beginReading(long nowNanos) {
+    idleReadNanos = nowNanos;
+    if (!Double.isNaN(idlePart.getAsDouble())) {
+      part = Math.min(part, 2 * LEAST);
+    }
   }
 
   /** The whole budget, from {@link #LEAST} to 1. */
@@ -123,6 +141,9 @@ public final class Headroom {
    * @param subject tells jobs of one kind apart, as a group's number does
    */
   public synchronized float share(Work work, long subject, Need need, long nowNanos) {
+    if (jobs.isEmpty()) {
+      beginReading(nowNanos);
+    }
     jobs.put(new Job(work, subject), new Asked(need, nowNanos));
     return switch (need) {
       case URGENT -> 1;

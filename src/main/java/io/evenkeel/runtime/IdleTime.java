@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * The part of their time for which this process's cores have been idle since the last call, from
- * Linux's {@code /proc/stat}. It is 0 where that is unknown, and under a CPU quota, where an idle
+ * Linux's {@code /proc/stat}. It is NaN where that is unknown, and under a CPU quota, where an idle
  * core may not be ours to use. For one thread at a time.
  */
 public final class IdleTime implements DoubleSupplier {
@@ -37,9 +37,9 @@ public final class IdleTime implements DoubleSupplier {
   public double getAsDouble() {
     try {
       BitSet allowed = allowedCores();
-      return allowed.cardinality() == cores ? idlePart(allowed) : 0;
+      return allowed.cardinality() == cores ? idlePart(allowed) : Double.NaN;
     } catch (IOException | UncheckedIOException _) {
-      return 0;
+      return Double.NaN;
     }
   }
 
@@ -68,7 +68,7 @@ public final class IdleTime implements DoubleSupplier {
         }
       }
     }
-    double part = (double) (idle - idleBefore) / Math.max(1, all - allBefore);
+    double part = (double) (idle - idleBefore) / (all - allBefore);
     idleBefore = idle;
     allBefore = all;
     return part;

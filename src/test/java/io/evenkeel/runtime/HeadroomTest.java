@@ -17,7 +17,7 @@ class HeadroomTest {
   private static final int TICKS_A_SECOND = 20;
   private static final long LATE = Duration.ofMillis(5).toNanos();
 
-  private double idle;
+  private double idle = Double.NaN;
   private long now;
   private final Headroom headroom = new Headroom(() -> idle);
 
@@ -42,20 +42,24 @@ class HeadroomTest {
   }
 
   @Test
-  void lateTimersCostNothingWhileMuchOfTheMachineIsIdle() {
+  void aJobStartsSlowlyAndThenFollowsTheMachinesIdleTimeWhateverItsTimersSay() {
     idle = 0.6;
-    tick(10 * TICKS_A_SECOND, LATE);
-    assertThat(headroom.part()).isEqualTo(1);
+    assertThat(moving(0)).isEqualTo(2 * Headroom.LEAST);
+    for (int second = 0; second < 9; second++) {
+      moving(0);
+      tick(TICKS_A_SECOND, LATE);
+    }
+    assertThat(moving(0)).isEqualTo(1);
 
-    idle = 0.2;
-    tick(2 * TICKS_A_SECOND, LATE);
-    assertThat(headroom.part()).isEqualTo(Headroom.LEAST);
+    idle = 0.1;
+    tick(2 * TICKS_A_SECOND, 0);
+    assertThat(moving(0)).isEqualTo(Headroom.LEAST);
   }
 
   @Test
-  void idleTimeIsThatOfTheAllowedCoresAndNoneUnderAQuota(@TempDir Path proc) throws IOException {
+  void idleTimeIsThatOfTheAllowedCoresAndUnknownUnderAQuota(@TempDir Path proc) throws IOException {
     var time = new IdleTime(proc, 2);
-    assertThat(time.getAsDouble()).as("with no such files").isZero();
+    assertThat(time.getAsDouble()).as("with no such files").isNaN();
     Files.writeString(
         Files.createDirectory(proc.resolve("self")).resolve("status"),
         "Name:\tjava\nCpus_allowed_list:\t1-2\n");
@@ -70,7 +74,7 @@ class HeadroomTest {
 
     Files.writeString(proc.resolve("stat"), stat.formatted(50));
     assertThat(time.getAsDouble()).isEqualTo(0.25);
-    assertThat(new IdleTime(proc, 1).getAsDouble()).isZero();
+    assertThat(new IdleTime(proc, 1).getAsDouble()).isNaN();
     Files.writeString(proc.resolve("stat"), stat.formatted(150));
     assertThat(time.getAsDouble()).isZero();
   }
