@@ -37,7 +37,7 @@ public final class Planner<M extends Movable> {
   private static final int MOST_BYTES = 1 << 20;
 
   private static final long FIRST_REST_NANOS = Duration.ofMillis(20).toNanos();
-  private static final long REFUSED_REST_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long SHORT_REST_NANOS = Duration.ofMillis(200).toNanos();
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(8).toNanos();
 
   /** The group's listings. */
@@ -109,7 +109,7 @@ public final class Planner<M extends Movable> {
 
   /** Notes that no move of the last batch was made. The same would be planned again at once. */
   public void refused(long nowNanos) {
-    restNanos = REFUSED_REST_NANOS;
+    restNanos = SHORT_REST_NANOS;
     restingSinceNanos = nowNanos;
   }
 
@@ -125,18 +125,17 @@ public final class Planner<M extends Movable> {
     var relief = new Relief(loads, wanted, nowNanos);
     content = relief.isAllLevel();
     if (!relief.isWanted()) {
-      restNanos = 0;
+      restNanos = now.rebuilding() ? SHORT_REST_NANOS : 0;
+      restingSinceNanos = nowNanos;
       return List.of();
     }
     var batch = new Batch<M>(listing -> relief.relieve(listing.owner(), listing.words()));
     Stock<M> searched = stock.in(relief::isWantedIn, relief.isPressing());
     searched.offer(relief::isWantedFrom, listing -> batch.plan(listing) && relief.isWanted());
     // An excess that no move can cure must not be searched for without end.
-    long longest =
-        !searched.hasUnread()
-            ? LONGEST_REST_NANOS
-            : relief.isPressing() ? FIRST_REST_NANOS : REFUSED_REST_NANOS;
-    restNanos = batch.moves.isEmpty() ? Math.clamp(2 * restNanos, FIRST_REST_NANOS, longest) : 0;
+    long least = relief.isPressing() ? FIRST_REST_NANOS : SHORT_REST_NANOS;
+    long longest = searched.hasUnread() ? least : LONGEST_REST_NANOS;
+    restNanos = batch.moves.isEmpty() ? Math.clamp(2 * restNanos, least, longest) : 0;
     restingSinceNanos = nowNanos;
     return batch.moves;
   }

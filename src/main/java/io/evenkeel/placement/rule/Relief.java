@@ -195,6 +195,10 @@ public final class Relief {
     for (int i = 0; i < levels.warm.size(); i++) {
       int slot = levels.warm.get(i);
       float scale = levels.scale(slot);
+      if (levels.aims[slot] == null
+          && view.counts[slot] + view.gains[slot] <= crowding * scale * (1 + LEAST_HOT)) {
+        continue;
+      }
       float part = Math.clamp(HOT_DEVIATIONS / (float) Math.sqrt(scale), LEAST_HOT, mostHot);
       float hot = crowding * scale * (1 + part);
       // The moves for a burst are decided with its writes, before any report shows them.
