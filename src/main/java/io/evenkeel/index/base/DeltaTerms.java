@@ -39,11 +39,16 @@ sealed class DeltaTerms extends BaseTerms permits UninvertedTerms {
 
   @Override
   public int touchTerms(int fromRank, int toRank) {
+    touchTerms(sorted(), fromRank, toRank);
+    return 0;
+  }
+
+  void touchTerms(int[] numbers, int from, int to) {
     int sum = 0;
-    for (int rank = fromRank; rank < toRank; rank++) {
-      sum += touchTerm(numberAt(rank));
+    for (int i = from; i < to; i++) {
+      sum += touchTerm(numbers[i]);
     }
-    return sum;
+    Fetch.keep(sum);
   }
 
   /** Brings in a term's entry. Its result means nothing. */
@@ -59,12 +64,16 @@ sealed class DeltaTerms extends BaseTerms permits UninvertedTerms {
 
   @Override
   public int numberAt(int rank) {
+    return sorted()[rank];
+  }
+
+  private int[] sorted() {
     int[] numbers = sorted;
     if (numbers == null) {
       numbers = order.of(this);
       sorted = numbers;
     }
-    return numbers[rank];
+    return numbers;
   }
 
   @Override

@@ -92,11 +92,26 @@ final class TermOrder {
     int[] merged = new int[older.length + newer.length];
     var a = new BytesRefBuilder();
     var b = new BytesRefBuilder();
+    boolean isDense = older.length < TOUCHED_AT_ONCE / 4 * newer.length;
+    int touched = 0;
     int taken = 0;
     for (int i = 0; i < newer.length; i++) {
       terms.term(newer[i], a);
       int low = taken;
-      for (int high = older.length; low < high; ) {
+      int high = taken;
+      // Its place is seldom far from the last, so it is sought from there in growing steps.
+      for (int step = 1; high < older.length; step *= 2) {
+        if (isDense && high >= touched) {
+          touched = Math.min(older.length, high + TOUCHED_AT_ONCE);
+          terms.touchTerms(older, high, touched);
+        }
+        if (terms.term(older[high], b).compareTo(a.get()) > 0) {
+          break;
+        }
+        low = high + 1;
+        high = Math.min(older.length, high + step);
+      }
+      while (low < high) {
         int middle = (low + high) >>> 1;
         if (terms.term(older[middle], b).compareTo(a.get()) < 0) {
           low = middle + 1;
