@@ -34,13 +34,10 @@ sealed class DeltaTerms extends BaseTerms permits UninvertedTerms {
 
   @Override
   public BytesRef termAt(int rank, BytesRefBuilder buffer) {
+    if (rank % TOUCHED_AT_ONCE == 0) {
+      touchTerms(sorted(), rank, Math.min(size(), rank + TOUCHED_AT_ONCE));
+    }
     return term(numberAt(rank), buffer);
-  }
-
-  @Override
-  public int touchTerms(int fromRank, int toRank) {
-    touchTerms(sorted(), fromRank, toRank);
-    return 0;
   }
 
   void touchTerms(int[] numbers, int from, int to) {
