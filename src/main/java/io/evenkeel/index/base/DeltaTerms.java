@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 sealed class DeltaTerms extends BaseTerms permits UninvertedTerms {
   private static final int TOUCHED_AT_ONCE = 128;
 
+  private final long region;
+  private final long places;
   private final TermOrder order;
   private final long termBytes;
   private volatile int @Nullable [] sorted;
@@ -23,6 +26,8 @@ sealed class DeltaTerms extends BaseTerms permits UninvertedTerms {
       TermOrder order,
       long termBytes) {
     super(field, region, slots, growth);
+    this.region = region;
+ places = region + field.places();
     this.order = order;
     this.termBytes = termBytes;
   }
@@ -35,23 +40,22 @@ sealed class DeltaTerms extends BaseTerms permits UninvertedTerms {
   @Override
   public BytesRef termAt(int rank, BytesRefBuilder buffer) {
     if (rank % TOUCHED_AT_ONCE == 0) {
-      touchTerms(sorted(), rank, Math.min(size(), rank + TOUCHED_AT_ONCE));
+      int[] numbers = sorted();
+ touchTerms(i -> numbers[i], rank, Math.min(size(), rank + TOUCHED_AT_ONCE));
     }
     return term(numberAt(rank), buffer);
   }
 
-  void touchTerms(int[] numbers, int from, int to) {
-    int sum = 0;
+  /** Brings in the entries of the terms that have some indexes. */
+  void touchTerms(IntUnaryOperator numberAt, int from, int to) {
+    long[] entries = new long[to - from];
     for (int i = from; i < to; i++) {
-      sum += touchTerm(numbers[i]);
+      entries[i - from] = numberAt.applyAsInt(i);
     }
-    Fetch.keep(sum);
-  }
-
-  /** Brings in a term's entry. Its result means nothing. */
-  int touchTerm(int number) {
-    long entry = entryIfAny(number);
-    return Memory.u8(entry) + Memory.u8(entry + 40);
+    for (int i = 0; i < entries.length; i++) {
+      entries[i] = Memory.u32(places + 4 * entries[i]);
+    }
+    Fetch.each(region, entries, entries.length);
   }
 
   @Override
@@ -88,11 +92,7 @@ sealed class DeltaTerms extends BaseTerms permits UninvertedTerms {
     int[] counts = new int[size()];
     for (int from = 0; from < counts.length; from += TOUCHED_AT_ONCE) {
       int to = Math.min(counts.length, from + TOUCHED_AT_ONCE);
-      int sum = 0;
-      for (int number = from; number < to; number++) {
-        sum += touchTerm(number);
-      }
-      Fetch.keep(sum);
+      touchTerms(number -> number, from, to);
       for (int number = from; number < to; number++) {
         counts[number] = listings(number);
       }

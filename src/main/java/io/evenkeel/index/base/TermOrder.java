@@ -47,7 +47,7 @@ final class TermOrder {
       int from = stretches.removeLast();
       for (int i = from; i < to; i++) {
         if ((i - from) % TOUCHED_AT_ONCE == 0) {
-          touch(terms, keys, i, Math.min(to, i + TOUCHED_AT_ONCE));
+          terms.touchTerms(at -> (int) keys[at] & NUMBER_MASK, i, Math.min(to, i + TOUCHED_AT_ONCE));
         }
         int number = (int) keys[i] & NUMBER_MASK;
         keys[i] = key(terms.term(number, term), shared) << NUMBER_BITS | number;
@@ -66,14 +66,6 @@ final class TermOrder {
     int[] numbers = new int[keys.length];
     Arrays.setAll(numbers, i -> (int) keys[i] & NUMBER_MASK);
     return numbers;
-  }
-
-  private static void touch(DeltaTerms terms, long[] keys, int from, int to) {
-    int sum = 0;
-    for (int i = from; i < to; i++) {
-      sum += terms.touchTerm((int) keys[i] & NUMBER_MASK);
-    }
-    Fetch.keep(sum);
   }
 
   /** Four bytes of a term, padded with zeros, and then how many of them and the next it has. */
@@ -103,7 +95,7 @@ final class TermOrder {
       for (int step = 1; high < older.length; step *= 2) {
         if (isDense && high >= touched) {
           touched = Math.min(older.length, high + TOUCHED_AT_ONCE);
-          terms.touchTerms(older, high, touched);
+          terms.touchTerms(at -> older[at], high, touched);
         }
         if (terms.term(older[high], b).compareTo(a.get()) > 0) {
           break;

@@ -66,7 +66,7 @@ public final class MergedTerms {
     }
 
     private void touch(int from, int to) {
-      int sum = field.touchTerms(from, to);
+      int sum = 0;
       for (int next = from; next < to; next++) {
         sum += count(field.numberAt(next));
       }
