@@ -6,6 +6,7 @@ import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.shelf.ChangeRate;
 import io.evenkeel.index.shelf.FoldPolicy;
 import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.runtime.Clock;
@@ -54,15 +55,22 @@ final class LocalIndex implements AutoCloseable {
     this.self = self;
     this.clock = clock;
     Path folder = folderOf(serversFolder, edition);
-    served = new Shelf(folder.resolve("served"), FoldPolicy.of(true, self), wake, clock.nowNanos());
+    served =
+        new Shelf(
+            folder.resolve("served"),
+            FoldPolicy.of(true, self),
+            new ChangeRate(clock.nowNanos()),
+            wake,
+            clock.nowNanos());
     try {
       Path parent = folder.resolve("standby");
       List<Path> paths =
           IntStream.range(0, STANDBY_SHELVES).mapToObj(i -> parent.resolve("" + i)).toList();
       deleteAllBut(parent, paths);
+      var rate = new ChangeRate(clock.nowNanos());
       for (Path path : paths) {
         FoldPolicy policy = FoldPolicy.of(false, self + standby.size());
-        standby.add(new Shelf(path, policy, wake, clock.nowNanos()));
+        standby.add(new Shelf(path, policy, rate, wake, clock.nowNanos()));
       }
     } catch (IOException | RuntimeException e) {
       close();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.Segment;
@@ -47,6 +48,18 @@ class KernelAgreementTest {
     var plans = new RandomPlans(random).withEveryKindOfQuery();
     Schema schema = Schema.parse(IndexedServer.indexInfo(1, Sample.MAPPINGS).definition());
     agree(schema, 14_000, _ -> Sample.random(random).json(), () -> plans.plan().query(), random);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void agreesOnPatternsThatStartWithAStar(long seed) {
+    var random = new Random(seed);
+    Schema schema = Schema.parse(IndexedServer.indexInfo(1, Sample.MAPPINGS).definition());
+    Supplier<String> piece = () -> "" + "w0123?*".charAt(random.nextInt(7));
+    Supplier<Node> queries =
+        () ->
+            new Node.Wildcard("body", "*" + String.join("", Sample.some(random.nextInt(4), piece)));
+    agree(schema, 2_400, _ -> Sample.random(random).json(), queries, random);
   }
 
   /** Most matches are ruled out by a bound on the functions, and never scored. */
@@ -257,7 +270,11 @@ class KernelAgreementTest {
     first.addAll(SmallIndex.deltas(schema, all.subList(large - 20, large)));
     List<LiveSegment> segments = new ArrayList<>(SmallIndex.folded(killEvery(53, first)));
     segments.addAll(SmallIndex.folded(SmallIndex.deltas(schema, all.subList(large, count - 200))));
-    segments.addAll(SmallIndex.deltas(schema, all.subList(count - 200, count)));
+    segments.addAll(
+        SmallIndex.deltas(
+            schema,
+            all.subList(count - 200, count),
+            () -> new Delta(segments.getFirst().segment())));
     List<LiveSegment> searched = killEvery(31, segments);
     var lucene =
         new LuceneReference(

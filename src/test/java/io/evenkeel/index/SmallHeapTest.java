@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.shelf.ChangeRate;
 import io.evenkeel.index.shelf.FoldPolicy;
 import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.map.IndexInfo;
@@ -191,7 +192,7 @@ class SmallHeapTest {
   }
 
   private static Shelf shelf(Path path) throws IOException {
-    return new Shelf(path, FoldPolicy.of(true, 1), () -> {}, 0);
+    return new Shelf(path, FoldPolicy.of(true, 1), new ChangeRate(0), () -> {}, 0);
   }
 
   private static Listing listing(int number, String members) {

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Segments made by hand from listings of group 0, which server 0 owns. Its bases stay mapped. */
 public final class SmallIndex {
@@ -39,10 +40,14 @@ public final class SmallIndex {
 
   /** As many deltas as the listings need. */
   public static List<LiveSegment> deltas(Schema schema, List<Listing> listings) {
+    return deltas(schema, listings, Delta::new);
+  }
+
+  static List<LiveSegment> deltas(Schema schema, List<Listing> listings, Supplier<Delta> empty) {
     List<Delta> deltas = new ArrayList<>();
     for (Listing listing : listings) {
       if (deltas.isEmpty() || deltas.getLast().fullness() >= 1) {
-        deltas.add(new Delta());
+        deltas.add(empty.get());
       }
       deltas.getLast().add(0, listing, schema.analyse(listing.source(), Integer.MAX_VALUE));
     }

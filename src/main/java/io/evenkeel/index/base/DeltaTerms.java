@@ -1,6 +1,8 @@
 package io.evenkeel.index.base;
 
+import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,7 @@ sealed class DeltaTerms extends BaseTerms permits UninvertedTerms {
       long termBytes) {
     super(field, region, slots, growth);
     this.region = region;
- places = region + field.places();
+    places = region + field.places();
     this.order = order;
     this.termBytes = termBytes;
   }
@@ -41,9 +43,22 @@ sealed class DeltaTerms extends BaseTerms permits UninvertedTerms {
   public BytesRef termAt(int rank, BytesRefBuilder buffer) {
     if (rank % TOUCHED_AT_ONCE == 0) {
       int[] numbers = sorted();
- touchTerms(i -> numbers[i], rank, Math.min(size(), rank + TOUCHED_AT_ONCE));
+      touchTerms(i -> numbers[i], rank, Math.min(size(), rank + TOUCHED_AT_ONCE));
     }
     return term(numberAt(rank), buffer);
+  }
+
+  @Override
+  public void findAll(Predicate<BytesRef> test, IntConsumer numbers) {
+    var buffer = new BytesRefBuilder();
+    for (int number = 0; number < size(); number++) {
+      if (number % TOUCHED_AT_ONCE == 0) {
+        touchTerms(next -> next, number, Math.min(size(), number + TOUCHED_AT_ONCE));
+      }
+      if (test.test(term(number, buffer))) {
+        numbers.accept(number);
+      }
+    }
   }
 
   /** Brings in the entries of the terms that have some indexes. */

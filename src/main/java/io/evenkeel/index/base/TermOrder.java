@@ -47,7 +47,8 @@ final class TermOrder {
       int from = stretches.removeLast();
       for (int i = from; i < to; i++) {
         if ((i - from) % TOUCHED_AT_ONCE == 0) {
-          terms.touchTerms(at -> (int) keys[at] & NUMBER_MASK, i, Math.min(to, i + TOUCHED_AT_ONCE));
+          terms.touchTerms(
+              at -> (int) keys[at] & NUMBER_MASK, i, Math.min(to, i + TOUCHED_AT_ONCE));
         }
         int number = (int) keys[i] & NUMBER_MASK;
         keys[i] = key(terms.term(number, term), shared) << NUMBER_BITS | number;

@@ -11,11 +11,15 @@ import java.util.IdentityHashMap;
 import java.util.function.IntConsumer;
 import org.apache.lucene.index.OrdTermState;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one search's queries on terms that the kernel has no clause for. */
@@ -32,6 +36,23 @@ public final class LuceneLeaves {
   /** Passes on the number of each term that fits a pattern, a range or a list. */
   public void expand(Node leaf, TermField field, Postings.Buffer buffer, IntConsumer numbers) {
     var query = (MultiTermQuery) matching.computeIfAbsent(leaf, LuceneQueries::matching);
+    if (leaf instanceof Node.Wildcard wildcard
+        && wildcard.pattern().startsWith("*")
+        && query instanceof AutomatonQuery pattern
+        && pattern.getCompiled().runAutomaton != null) {
+      // No term can be skipped, so their order is of no use.
+      ByteRunAutomaton automaton = pattern.getCompiled().runAutomaton;
+      BytesRef suffix = pattern.getCompiled().commonSuffixRef;
+      field.findAll(
+          term -> {
+            meter.spend(1);
+            return (suffix == null || StringHelper.endsWith(term, suffix))
+                && automaton.run(term.bytes, term.offset, term.length);
+          },
+          numbers);
+      return;
+    }
+
     try {
       TermsEnum terms = query.getTermsEnum(new FieldTerms(field, buffer, meter));
       while (terms.next() != null) {

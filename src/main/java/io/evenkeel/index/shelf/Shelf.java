@@ -35,11 +35,11 @@ public final class Shelf implements AutoCloseable {
   /** At this many changes a second, as in a bulk load, a delta is left to fill right up. */
   private static final double POURING_RATE = 400;
 
+  /** At this many with no searches, a delta gets neither postings nor backups. */
+  private static final double LOADING_RATE = 150;
+
   /** A delta is open for this long at least, unless it is full. */
   private static final long LEAST_DELTA_NANOS = Duration.ofSeconds(2).toNanos();
-
-  /** The rate of writes is a mean over about this long, so a pause does not end a bulk load. */
-  private static final double RATE_SECONDS = 2;
 
   /** A delta is only ever in a fold of up to this size, which may run beside a large one. */
   private static final int MOST_IN_SMALL_FOLD = 40_000;
@@ -64,9 +64,7 @@ public final class Shelf implements AutoCloseable {
   private Delta delta = new Delta();
   private Held open = new Held(LiveSegment.of(delta.view()));
   private long openSinceNanos;
-  private double changesPerSecond;
-  private int changesSinceRate;
-  private long rateAtNanos;
+  private final ChangeRate rate;
   private long baseChanges;
 
   /** Whether the last delta was sealed because it was full, as when writes pour in. */
@@ -80,13 +78,16 @@ public final class Shelf implements AutoCloseable {
   /**
    * Opens the bases in a folder, with every slot live.
    *
+   * @param rate which shelves that split one stream of writes share
    * @param wake is run, on any thread, when {@link #maintain} has something to do
    */
-  public Shelf(Path path, FoldPolicy policy, Runnable wake, long nowNanos) throws IOException {
-    this(path, policy, wake, nowNanos, DeltaRoom.OF_HEAP);
+  public Shelf(Path path, FoldPolicy policy, ChangeRate rate, Runnable wake, long nowNanos)
+      throws IOException {
+    this(path, policy, rate, wake, nowNanos, DeltaRoom.OF_HEAP);
   }
 
-  Shelf(Path path, FoldPolicy policy, Runnable wake, long nowNanos, DeltaRoom shared)
+  Shelf(
+      Path path, FoldPolicy policy, ChangeRate rate, Runnable wake, long nowNanos, DeltaRoom shared)
       throws IOException {
     room = shared.new Part();
     this.policy = policy;
@@ -95,7 +96,7 @@ public final class Shelf implements AutoCloseable {
     folder.openAll().forEach(base -> sealed.add(new Held(LiveSegment.of(base))));
     sortSealed();
     openSinceNanos = nowNanos;
-    rateAtNanos = nowNanos;
+    this.rate = rate;
   }
 
   /** The segments as they are now, largest first. Whoever keeps them must retain them. */
@@ -172,7 +173,7 @@ public final class Shelf implements AutoCloseable {
       remodel();
     }
     delta.add(group, listing, values);
-    changesSinceRate++;
+    rate.add(1);
     room.hold(sealedBytes + delta.weight());
     makeRoom();
     if (delta.fullness() >= 1 || room.isTooLarge()) {
@@ -222,7 +223,7 @@ public final class Shelf implements AutoCloseable {
     for (Held held : sealed) {
       killed += held.kill(id, hash, buffer, each);
     }
-    changesSinceRate += killed;
+    rate.add(killed);
     return killed > 0;
   }
 
@@ -233,7 +234,7 @@ public final class Shelf implements AutoCloseable {
       IntPredicate test = tests.apply(held.segment());
       killed += test == NO_SLOT ? 0 : held.kill(test);
     }
-    changesSinceRate += killed;
+    rate.add(killed);
     return killed > 0;
   }
 
@@ -244,13 +245,9 @@ public final class Shelf implements AutoCloseable {
 
   /** Takes in finished folds, and starts those that are due. Returns whether segments changed. */
   public boolean maintain(long nowNanos) throws IOException {
-    double seconds = (nowNanos - rateAtNanos) / 1e9;
-    double halfDecay = Math.exp(-seconds / 2 / RATE_SECONDS);
-    changesPerSecond = (changesPerSecond * halfDecay + changesSinceRate / RATE_SECONDS) * halfDecay;
-    changesSinceRate = 0;
-    rateAtNanos = nowNanos;
+    rate.update(nowNanos);
     deferring =
-        (!searched && changesPerSecond >= POURING_RATE)
+        (!searched && rate.perSecond() >= LOADING_RATE)
             || (deferring && !delta.invertSome(INVERTED_AT_ONCE));
     List<FoldJob> done = folds.stream().filter(FoldJob::isDone).toList();
     for (FoldJob fold : done) {
@@ -260,10 +257,10 @@ public final class Shelf implements AutoCloseable {
       baseChanges += held.backups.finishIfDone() ? 1 : 0;
     }
 
-    if (changesPerSecond < POURING_RATE) {
+    if (rate.perSecond() < POURING_RATE) {
       if (nowNanos - openSinceNanos >= LEAST_DELTA_NANOS && sealedDeltas().isEmpty() && isDue()) {
         seal(false, nowNanos);
-      } else {
+      } else if (!deferring) {
         open.backups.startIfDue(open().live(), folder, wake);
       }
     }
@@ -273,7 +270,7 @@ public final class Shelf implements AutoCloseable {
   private boolean isDue() {
     List<LiveSegment> bases = sealed.stream().map(Held::live).toList();
     return room.isTooLarge()
-        || (folds.isEmpty() && policy.isDue(open().live(), bases, changesPerSecond));
+        || (folds.isEmpty() && policy.isDue(open().live(), bases, rate.perSecond()));
   }
 
   private void seal(boolean full, long nowNanos) {
@@ -318,7 +315,7 @@ public final class Shelf implements AutoCloseable {
     boolean urgent = pouring && !deltas.isEmpty();
     if (folds.size() < (deltas.isEmpty() ? 1 : 2)
         || (urgent && folds.stream().noneMatch(FoldJob::isUrgent))) {
-      double ratio = policy.ratio(changesPerSecond);
+      double ratio = policy.ratio(rate.perSecond());
       int most = folds.isEmpty() && deltas.isEmpty() ? Segment.MAX_SLOTS : MOST_IN_SMALL_FOLD;
       List<LiveSegment> chosen = FoldPolicy.choose(deltas, bases, ratio, most);
       if (!chosen.isEmpty() && (urgent || folder.hasRoomToFold(chosen))) {

@@ -81,7 +81,7 @@ class DeltaRoomTest {
 
   private Shelf open() throws IOException {
     Path path = folder.resolve("shelf" + shelves.size());
-    shelves.add(new Shelf(path, FoldPolicy.of(true, 0), () -> {}, 0, room));
+    shelves.add(new Shelf(path, FoldPolicy.of(true, 0), new ChangeRate(0), () -> {}, 0, room));
     return shelves.getLast();
   }
 

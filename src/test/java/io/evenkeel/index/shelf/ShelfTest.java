@@ -43,7 +43,13 @@ class ShelfTest {
   /** Its base grows to 1,500 listings, 3,000, 4,500 and 6,750, and then by half each time. */
   @BeforeEach
   void open() throws IOException {
-    shelf = new Shelf(folder, new FoldPolicy(1500, 2, 100), foldsEnded::release, nowNanos);
+    shelf =
+        new Shelf(
+            folder,
+            new FoldPolicy(1500, 2, 100),
+            new ChangeRate(nowNanos),
+            foldsEnded::release,
+            nowNanos);
   }
 
   @AfterEach
