@@ -18,21 +18,22 @@ import java.util.List;
  *
  * @param deltaListings how many listings a delta takes at least before it is folded
  * @param calmRatio the ratio while few listings arrive
- * @param calmRate up to this many slots filled or killed a second are calm. Folding costs most at
- *     that rate: {@code calmRatio} listings for each
  */
-public record FoldPolicy(int deltaListings, double calmRatio, double calmRate) {
+public record FoldPolicy(int deltaListings, double calmRatio) {
   /** Every search reads these, so they are kept to one base and the delta. */
-  private static final FoldPolicy SERVED = new FoldPolicy(384, 24, 100);
+  private static final FoldPolicy SERVED = new FoldPolicy(384, 24);
 
   /**
    * These are read only to cover for a neighbour. They are two thirds of a server's memory, which a
    * lower ratio would let dead slots swell by more than a ninth.
    */
-  private static final FoldPolicy STANDBY = new FoldPolicy(512, 12, 25);
+  private static final FoldPolicy STANDBY = new FoldPolicy(512, 12);
 
   /** In a bulk load, eight bases of a size make one of the next. */
   private static final double LEAST_RATIO = 1 / 7.0;
+
+  /** Up to this many slots filled or killed a second are calm. */
+  private static final double CALM_RATE = 100;
 
   /** A fold holds one field's distinct terms, or all its numbers, on the heap. */
   static final long MOST_HEAP_BYTES =
@@ -50,12 +51,11 @@ public record FoldPolicy(int deltaListings, double calmRatio, double calmRate) {
   public static FoldPolicy of(boolean served, int server) {
     FoldPolicy usual = served ? SERVED : STANDBY;
     double spread = 0.75 + 0.5 * (server * 0.618034 % 1);
-    return new FoldPolicy(
-        (int) (usual.deltaListings * spread), usual.calmRatio * spread, usual.calmRate);
+    return new FoldPolicy((int) (usual.deltaListings * spread), usual.calmRatio * spread);
   }
 
   double ratio(double changesPerSecond) {
-    double calmness = calmRate / Math.max(calmRate, changesPerSecond);
+    double calmness = CALM_RATE / Math.max(CALM_RATE, changesPerSecond);
     return Math.max(LEAST_RATIO, calmRatio * calmness * calmness);
   }
 

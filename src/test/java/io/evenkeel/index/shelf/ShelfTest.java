@@ -46,7 +46,7 @@ class ShelfTest {
     shelf =
         new Shelf(
             folder,
-            new FoldPolicy(1500, 2, 100),
+            new FoldPolicy(1500, 2),
             new ChangeRate(nowNanos),
             foldsEnded::release,
             nowNanos);
