@@ -86,8 +86,9 @@ final class Askers {
     return total;
   }
 
+  /** How many have stated a demand, as those do not who ask a spare. */
   synchronized int count() {
-    return askers.size();
+    return (int) askers.values().stream().filter(each -> !each.demand.equals(Demand.NONE)).count();
   }
 
   private Asker askerOf(Frame frame) {

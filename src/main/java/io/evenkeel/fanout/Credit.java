@@ -87,7 +87,7 @@ public final class Credit {
 
   /** Notes that most servers have answered a frame which stated that demand. */
   synchronized void answered(Demand stated) {
-    answered = stated;
+    answered = stated.equals(Demand.NONE) ? answered : stated;
   }
 
   synchronized Load load() {

@@ -106,11 +106,15 @@ final class Exchange {
   /** Takes the reply for the merge. */
   void accept(Reply got) {
     reply = got;
-    glossary = glossary.with(got.glossary());
-    link.glossary = glossary;
+    learnGlossary(got);
     if (got.coverage().slowest() >= 0) { // A relay may have heard from nobody.
       gather.slowest = got.coverage().slowest();
     }
+  }
+
+  void learnGlossary(Reply got) {
+    glossary = glossary.with(got.glossary());
+    link.glossary = glossary;
   }
 
   /** Tells a receiver that has not replied that nobody waits any longer. */

@@ -138,7 +138,9 @@ public final class FanOut {
    */
   void submit(Backlog.Kind kind, Backlog.Ticket ticket) {
     int before = backlog.add(kind, ticket);
-    if (isRelay
+    Frame relayed = ticket.relayed();
+    if (relayed != null
+        && !relayed.demand().equals(Demand.NONE)
         && pace.completesTick(topology.sharedNanos(), lastTiers, peers.credit.relayed.count())) {
       loop.execute(this::sendWhatWaits);
     } else if (before == 0 || (before < lane.jobs && before + ticket.jobs().size() >= lane.jobs)) {
@@ -192,6 +194,7 @@ public final class FanOut {
       lastTiers = cut.tiers();
       lastOwners = Math.max(1, cut.owners().size());
     }
+    boolean drill = pace.isDrill(topology.sharedNanos(), lastTiers);
     Pace.Flight flight = pace.sent(loop.nowNanos(), batch.size(), batch.waitNanos());
     var gather = new Gather(peers, lane, batch, cut, flight, this::sendSoon);
     if (out.isEmpty()) {
@@ -199,6 +202,9 @@ public final class FanOut {
     }
     out.add(gather);
     gather.start();
+    if (drill) {
+      gather.drillSpares();
+    }
   }
 
   private void check() {

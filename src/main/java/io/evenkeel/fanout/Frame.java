@@ -45,7 +45,7 @@ record Frame(
         repeat);
   }
 
-  Frame asRepeat() {
+  Frame asRepeat(int countedSearches) {
     return new Frame(
         sender,
         request,
@@ -53,7 +53,7 @@ record Frame(
         indexId,
         costly,
         waitNanos,
-        searches,
+        countedSearches,
         demand,
         content,
         jobIds,

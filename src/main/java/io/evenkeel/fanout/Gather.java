@@ -84,7 +84,9 @@ final class Gather {
             lane == Lane.COSTLY,
             batch.waitNanos(),
             batch.searches,
-            peers.credit.demand(peers.loop.nowNanos()),
+            batch.isRelayed()
+                ? peers.credit.relayed.total()
+                : peers.credit.demand(peers.loop.nowNanos()),
             relayed ? Jobs.compressed(batch.packedJobs()) : Jobs.plain(batch.packedJobs()),
             relayed ? batch.jobIds(peers::newNumber) : new long[0],
             batch.repeat);
@@ -110,6 +112,12 @@ final class Gather {
     ranges.forEach(RangeAsk::askNext);
     firstRequests = ranges.size() + root.start(cut.shares());
     peers.budget.earn(ranges.isEmpty() ? weight * cut.owners().size() : ranges.size());
+  }
+
+  void drillSpares() {
+    if (!ranges.isEmpty() && !frame.costly() && !peers.areSaturated()) {
+      ranges.forEach(RangeAsk::drillSpare);
+    }
   }
 
   /** Whether the frame's first requests are being sent. */

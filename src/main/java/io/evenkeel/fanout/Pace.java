@@ -27,6 +27,8 @@ final class Pace {
   /** About twice what a request and its reply cost the asker, whose time counts too. */
   private static final long GAP_PER_REQUEST_NANOS = 150_000;
 
+  private static final int TICKS_PER_DRILL = 32;
+
   private static final long LONGEST_GAP_NANOS = 5 * TICK_NANOS;
 
   /** Nor is a gap longer than this part of the time that searches are willing to wait. */
@@ -58,6 +60,7 @@ final class Pace {
   private long longestNanos;
   private long sentAtNanos;
   private long overlappedAtNanos;
+  private long drilledTick;
 
   // Guarded by this.
   private long arrivalsTick;
@@ -98,6 +101,17 @@ final class Pace {
     }
     completedTick = tick;
     return true;
+  }
+
+  /**
+   * Whether the frame that leaves now is a {@linkplain RangeAsk#drillSpare drill}. All routers
+   * choose the same ticks, so the drills of one make one frame.
+   */
+  boolean isDrill(long sharedNanos, int tiers) {
+    long tick = nextTick(sharedNanos - TICK_NANOS / 5, tiers); // A timer runs a little late.
+    boolean due = tick % TICKS_PER_DRILL == 0 && tick != drilledTick;
+    drilledTick = due ? tick : drilledTick;
+    return due;
   }
 
   private static long nextTick(long sharedNanos, int tiers) {

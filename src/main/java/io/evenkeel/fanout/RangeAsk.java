@@ -3,6 +3,7 @@ package io.evenkeel.fanout;
 import io.evenkeel.fanout.Protocol.AskRange;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.index.Share;
+import io.evenkeel.query.result.Glossary;
 import io.evenkeel.runtime.Address;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,23 +37,51 @@ final class RangeAsk {
   void askNext() {
     Address relay =
         range.duty().routers().stream()
-            .filter(each -> !hasTried(each) && !peers.lateness.isLate(each))
+            .filter(this::isWorthTrying)
             .findFirst()
             .orElse(peers.calls.self());
     boolean first = tried.isEmpty();
     var exchange = new Exchange(gather, relay);
     tried.add(exchange);
     exchange.send(
-        first ? gather.frame : gather.frame.asRepeat(),
+        first ? gather.frame : gather.frame.asRepeat(gather.frame.searches()),
         first,
-        (frame, known) ->
-            new AskRange(
-                frame,
-                known,
-                range.duty().number(),
-                range.shares().getFirst().owner(),
-                range.shares().getLast().owner()),
+        this::request,
         got -> ended(exchange, got));
+  }
+
+  /**
+   * Asks the first spare too, and ignores its answers. So when it is needed, its code is compiled,
+   * its connections are open, and it has the servers' glossaries.
+   */
+  void drillSpare() {
+    range.duty().routers().stream()
+        .filter(this::isWorthTrying)
+        .findFirst()
+        .ifPresent(
+            spare -> {
+              var exchange = new Exchange(gather, spare);
+              exchange.send(
+                  gather.frame.asRepeat(0),
+                  false,
+                  this::request,
+                  got -> {
+                    if (got != null && !got.isRefusal()) {
+                      exchange.learnGlossary(got);
+                    }
+                  });
+              gather.sent.remove(exchange);
+            });
+  }
+
+  private AskRange request(Frame frame, Glossary.Known known) {
+    List<Share> shares = range.shares();
+    return new AskRange(
+        frame, known, range.duty().number(), shares.getFirst().owner(), shares.getLast().owner());
+  }
+
+  private boolean isWorthTrying(Address relay) {
+    return !hasTried(relay) && !peers.lateness.isLate(relay);
   }
 
   private boolean hasTried(Address relay) {
@@ -61,8 +90,7 @@ final class RangeAsk {
 
   private boolean hasSpare() {
     return !hasTried(peers.calls.self())
-        || range.duty().routers().stream()
-            .anyMatch(each -> !hasTried(each) && !peers.lateness.isLate(each));
+        || range.duty().routers().stream().anyMatch(this::isWorthTrying);
   }
 
   void check() {

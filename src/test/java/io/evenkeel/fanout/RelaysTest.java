@@ -171,6 +171,20 @@ class RelaysTest {
   }
 
   @Test
+  void aSpareIsKeptWarmAndThatCostsNoSearching() {
+    var rig = new FanOutRig(1, 4, RELAYED);
+    for (int search = 0; search < 1000; search++) {
+      var _ = rig.begin(search % 100);
+      rig.world.runFor(Duration.ofMillis(2));
+    }
+    rig.world.runFor(QUICKLY);
+
+    Address spare = rig.topology.belowRoot(4).getFirst().routers().get(1);
+    assertThat(rig.relays.get(spare.port()).messagesSent()).as("six frames").isEqualTo(6 * (4 + 1));
+    assertThat(rig.plansRun).isEqualTo(4 * 1000);
+  }
+
+  @Test
   void aKeptAnswerIsNotGivenOnceItsLeaseHasEnded() {
     var rig = new FanOutRig(1, 12, RELAYED);
     IntStream.range(0, 12).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(5)));
