@@ -42,6 +42,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 
 - [Plans that need nothing from the server](self-contained-plans.md)
 - [Making the kernel the index](kernel-as-index.md), and [the kernel as a cache](search-kernel.md) before it
+- [One base and one delta](one-base-and-one-delta.md)
 - [Vectors in the kernel](vectors.md)
 - [Finding phrases](phrases.md)
 - [Facets, places and ranges in the kernel](columns.md)

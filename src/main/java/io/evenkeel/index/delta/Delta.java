@@ -70,6 +70,7 @@ public final class Delta implements AutoCloseable {
   private long[] rows = {};
   private int size;
   private int invertedSlots;
+  private boolean halfInverted;
   private long uninvertedTokens;
   private @Nullable Segment searchable;
 
@@ -201,9 +202,14 @@ public final class Delta implements AutoCloseable {
 
   /** Inverts that many more slots, and returns whether there are none left. */
   public synchronized boolean invertSome(int more) {
+    if (halfInverted) {
+      throw new IllegalStateException("an earlier inversion of this delta failed");
+    }
+    halfInverted = true;
     invertedSlots = Math.min(size, invertedSlots + more);
     terms.values().forEach(field -> field.invertBelow(invertedSlots));
     uninvertedTokens = invertedSlots == size ? 0 : uninvertedTokens;
+    halfInverted = false;
     return invertedSlots == size;
   }
 
