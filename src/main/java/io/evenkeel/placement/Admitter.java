@@ -39,7 +39,9 @@ final class Admitter implements Placer {
   /** A move is usually logged within this time of its plan. */
   private static final Duration HOLD = Duration.ofMillis(25);
 
-  private final Loop loop;
+  private static final Duration UNUSED_PLAN_KEPT = Duration.ofMillis(500);
+
+ private final Loop loop;
   private final MapSource maps;
 
   private final MoveDriver moves;
@@ -47,7 +49,7 @@ final class Admitter implements Placer {
   private final Tickets tickets;
   private final Passes passes;
 
-  /** By attempt. */
+  /** By part. */
   private final Map<Object, Plan> plans = new ConcurrentHashMap<>();
 
   /** By the hash of the listing's id. */
@@ -87,7 +89,8 @@ final class Admitter implements Placer {
     }
     KnownListings known = moves.known(write.group());
     Waiter waiter = write.waiter();
-    Plan plan = plans.get(waiter.attempt());
+    Plan plan = plans.get(waiter.part());
+ if (plan != null && !plan.isReadyFor(waiter)) { return WAIT; }
     if (plan == null || !plan.covers(write.step())) {
       Unplaced unplaced = unplaced(write, write.step(), known);
       if (unplaced == null) {
@@ -100,14 +103,14 @@ final class Admitter implements Placer {
         return NO_ROOM;
       }
       plan = planFrom(unplaced, write, known);
+      plans.put(waiter.part(), plan);
       CompletableFuture<Void> claimed = plan.claim();
-      if (!claimed.isDone()) {
-        wakeAfter(claimed, plan, waiter);
+      if (!plan.isReadyFor(waiter)) {
+        abandonLater(claimed, waiter.part(), plan);
         return WAIT;
       }
-      plans.put(waiter.attempt(), plan);
     }
-    Intent intent = plan.take(write);
+Intent intent = plan.take(write);
     if (intent == null) {
       return PASS_OVER;
     }
@@ -124,24 +127,16 @@ final class Admitter implements Placer {
 
   @Override
   public void tried(Waiter waiter) {
-    Plan plan = plans.remove(waiter.attempt());
-    if (plan != null) {
-      plan.end(waiter);
+    Plan plan = plans.get(waiter.part());
+    if (plan != null && plan.isUsed()) {
+      plans.remove(waiter.part());
+      plan.end();
     }
   }
 
-  /** The try that follows may not come as far as the placer. */
-  private void wakeAfter(CompletableFuture<Void> claimed, Plan plan, Waiter waiter) {
-    var _ =
-        claimed
-            .thenRun(() -> plans.put(waiter.attempt(), plan))
-            .thenCompose(_ -> waiter.wake())
-            .thenRun(
-                () -> {
-                  if (plans.remove(waiter.attempt(), plan)) {
-                    plan.end(waiter);
-                  }
-                });
+  /** The attempt may have run out while the claims were answered, and its router may not renew it. */
+  private void abandonLater(CompletableFuture<Void> claimed, Object part, Plan plan) {
+    var _ = claimed.thenCompose(_ -> loop.after(UNUSED_PLAN_KEPT)).thenRun(() -> plans.computeIfPresent(part, (_, found) -> found.equals(plan) && plan.abandon() ? null : found));
   }
 
   private Plan planFrom(Unplaced first, Write write, KnownListings known) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where the writes of one part are to go, and the room that they have been granted. It lasts until
- * the end of the part's next try, and then gives back whatever was not logged. Thread-safe.
+ * the end of the first try that finds it ready, and then gives back whatever was not logged. Thread-safe.
  */
 final class Plan {
   /** A server forgets a grant long after this. */
@@ -58,7 +58,10 @@ final class Plan {
   /** By id. */
   private final Map<String, Entry> entries = new LinkedHashMap<>();
 
-  private boolean logged;
+  private @Nullable Waiter waiter;
+ private boolean ready;
+ private boolean used;
+ private boolean logged;
   private boolean cutShort;
 
   Plan(Clock clock, Tickets tickets, Passes passes, Placing placing) {
@@ -80,12 +83,12 @@ final class Plan {
     return !cutShort;
   }
 
-  /** Claims the room. It completes at once if none is needed, and never fails. */
+/** Claims the room. It completes at once if none must be asked for, and never fails. */
   synchronized CompletableFuture<Void> claim() {
-    return claim(List.copyOf(entries.values()), OTHER_MEMBERS);
+    return claim(List.copyOf(entries.values()), OTHER_MEMBERS).thenRun(this::claimed);
   }
 
-  private CompletableFuture<Void> claim(List<Entry> some, int retries) {
+    private CompletableFuture<Void> claim(List<Entry> some, int retries) {
     var asking = new ArrayList<Entry>();
     var asked = new ArrayList<Ticket>();
     for (Entry entry : some) {
@@ -100,6 +103,29 @@ final class Plan {
     return asked.isEmpty()
         ? CompletableFuture.completedFuture(null)
         : tickets.ask(asked).thenCompose(answers -> answered(asking, answers, retries));
+  }
+
+private synchronized void claimed() {
+    ready = true;
+    if (waiter != null) {
+      var _ = waiter.wake();
+    }
+  }
+
+  /** Whether the try can use it. If not, that is woken when it can. */
+  synchronized boolean isReadyFor(Waiter trying) {
+    waiter = trying;
+    used = ready;
+    return ready;
+  }
+
+  synchronized boolean isUsed() {
+    return used;
+  }
+
+  /** Gives all back, unless a try has come for it, and says whether it did. */
+  synchronized boolean abandon() { if (!used) { giveUp(entries.values()); }
+ return !used;
   }
 
   /** A part that would have to ask anyway leaves the passes to others. */
@@ -138,7 +164,7 @@ final class Plan {
     Entry entry = entries.get(step.op().id());
     boolean same =
         entry != null
-            && step.op().equals(entry.write.step().op())
+            && Arrays.equals(step.op().words(), entry.write.step().op().words()) && Arrays.equals(step.op().source(), entry.write.step().op().source())
             && subjectOf(step).equals(subjectOf(entry.write.step()))
             && Objects.equals(step.kept(), entry.write.step().kept())
             && step.leavesIn() <= entry.write.step().leavesIn()
@@ -165,9 +191,9 @@ final class Plan {
   }
 
   /** Gives back what was not taken. If that is all, the part waits for what stopped it. */
-  synchronized void end(Waiter waiter) {
+  synchronized void end() {
     giveUp(entries.values());
-    if (!logged && !waiter.isOver()) {
+    if (!logged && waiter != null && !waiter.isOver()) {
       placing.park(entries.values().stream().map(entry -> entry.write).toList(), cutShort, waiter);
     }
   }

@@ -87,8 +87,8 @@ public interface Placer {
 
   /** One try at a part, for as long as the part waits after it. Thread-safe. */
   interface Waiter {
-    /** The same for all tries at one attempt. */
-    Object attempt();
+    /** The same for all tries at one part, also after its router has renewed it. */
+ Object part();
 
     Rank rank();
 

@@ -15,7 +15,7 @@ public final class FakeWaiter implements Placer.Waiter {
   }
 
   @Override
-  public Object attempt() {
+  public Object part() {
     return this;
   }
 
