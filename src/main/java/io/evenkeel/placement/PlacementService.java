@@ -1,5 +1,7 @@
 package io.evenkeel.placement;
 
+import io.evenkeel.placement.bank.Beat;
+
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
@@ -63,7 +65,10 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   private static final long RECONSIDERED_EVERY_NANOS = Duration.ofMillis(50).toNanos();
 
-  /** An index keeps at most three of these threads busy, however slow its listings are. */
+  /** Placing a load levels its words, so moves are seldom looked for meanwhile. */
+ private static final long PLANNED_IN_A_LOAD_NANOS = Duration.ofSeconds(1).toNanos();
+
+ /** An index keeps at most three of these threads busy, however slow its listings are. */
   private static final int ANALYSTS = 12;
 
   /** The parts of a server that placement works with. It closes the threads itself. */
@@ -97,7 +102,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Banking banking;
   private final Teller teller;
   private final Answers answers;
-  private final Waits waits;
+  private final Beat plans;
+ private final Waits waits;
   private final Window window;
   private final Admitter admitter;
 
@@ -160,7 +166,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     inflow = new Inflow(counter, desk::landed);
     var leading = new Answers.Leading(moves::moved, waits::count);
     answers = new Answers(host.server(), counting, writes, host.maps(), loads, counter, leading);
-    window = new Window(planning);
+    plans = new Beat(planning, Duration.ofMinutes(1).toNanos(), moves::planSoon);
+ window = new Window(planning);
     var placing = new Placing(loads, counter.ledger(), shortages, waits, window);
     var passes =
         new Passes(
@@ -304,8 +311,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
         moves.hurry();
       }
     }
-    loads.digest();
-    moves.planSoon();
+    boolean rests = loads.isLoading(planning.nowNanos()) && loads.means().aims().isEmpty();
+ plans.after(rests ? PLANNED_IN_A_LOAD_NANOS : 0);
   }
 
   /** Its cost is in step with this server's own groups, unless a server has changed. */

@@ -25,6 +25,9 @@ public final class Ledger {
   public interface Counts {
     int count(long word);
 
+ /** No less than the count, and perhaps quicker to find. The slot is the word's, or -1. */
+ default int atMost(SteeredWords list, long word, int slot) { return count(word); }
+
     /** A new array, by slot. */
     int[] counts(SteeredWords list);
 
@@ -102,17 +105,18 @@ public final class Ledger {
   }
 
   private boolean meets(long need, boolean heedsClosed) {
-    return roomFor(need) > 0 && !(heedsClosed && !closed.isEmpty() && closed.contains(need));
+    return hasRoom(need, 1) && !(heedsClosed && !closed.isEmpty() && closed.contains(need));
   }
 
-  /** How many more claims with that need there is room for. */
-  int roomFor(long need) {
+/** Whether there is room for so many more claims with that need. */
+  boolean hasRoom(long need, int claims) {
     int slot = list.slotOf(Needs.wordOf(need));
+    int taken = claims + loans.lent(need, slot);
     if (Needs.isCredit(need)) {
-      return slot < 0 ? Integer.MAX_VALUE : credit[slot] - loans.lent(need, slot);
+      return slot < 0 || taken <= credit[slot];
     }
-    int cap = slot < 0 ? unlistedCap(need) : caps[slot];
-    return cap - counts.count(need) - heldGains.get(need, slot) - loans.lent(need, slot);
+    int most = (slot < 0 ? unlistedCap(need) : caps[slot]) - heldGains.get(need, slot) - taken;
+    return counts.atMost(list, need, slot) <= most || counts.count(need) <= most;
   }
 
   public Loans loans() {

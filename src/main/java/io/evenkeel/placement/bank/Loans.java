@@ -134,7 +134,7 @@ public final class Loans {
   public void check() {
     due |=
         unchecked.stream()
-            .anyMatch(each -> !each.needs(need -> ledger.roomFor(need) < 0, 1).isEmpty());
+            .anyMatch(each -> !each.needs(need -> !ledger.hasRoom(need, 0), 1).isEmpty());
     unchecked.clear();
   }
 

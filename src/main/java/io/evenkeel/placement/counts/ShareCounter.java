@@ -126,8 +126,9 @@ public final class ShareCounter implements Ledger.Counts {
     return counts.count(word);
   }
 
-  @Override
-  public int[] counts(SteeredWords list) {
+  @Override public int atMost(SteeredWords list, long word, int slot) { return counts.atMost(list, word, slot); }
+
+ @Override public int[] counts(SteeredWords list) {
     return counts.counts(list);
   }
 

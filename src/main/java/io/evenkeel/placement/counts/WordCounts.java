@@ -179,6 +179,12 @@ public final class WordCounts {
     return slot >= 0 ? listedTotals[slot] : rows.total(rows.find(word));
   }
 
+  /** A bound on the count of a word with that slot, or with -1. It reads no row. */
+  int atMost(SteeredWords list, long word, int slot) {
+    follow(list);
+    return slot >= 0 ? listedTotals[slot] : unlisted.bound(WordKeys.spaceOf(word));
+  }
+
   /** The counts by slot. */
   public int[] counts(SteeredWords list) {
     follow(list);

@@ -159,6 +159,7 @@ public final class Desk {
       lender.beWary();
       lender.recallIfDue();
     }
+    
     return new Answer(tickets, obstacles);
   }
 

@@ -27,8 +27,11 @@ public final class Window {
   /** The whole window, in the units of a listing's weight. */
   private static final int WHOLE = 1 << 20;
 
-  /** About what it takes a committed write to raise the caps. */
-  private static final Duration BANKING = Duration.ofMillis(30);
+/** What it takes a committed write to raise the caps, at best. */
+  private static final long LEAST_BANKING_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Refusals show that it takes longer. So much is added if all claims are refused. */
+  private static final long MOST_BANKING_NANOS = Duration.ofMillis(300).toNanos();
 
   /** A group that is slow to commit holds up the others for no longer. */
   private static final Duration LONGEST = Duration.ofMillis(500);
@@ -50,6 +53,10 @@ public final class Window {
       new PriorityQueue<>(Comparator.comparing(Waiter::rank));
   private final Map<Integer, Deque<Flight>> byGroup = new HashMap<>();
   private int used;
+
+ /** The part of about the last two windows that was given back. */
+ private double refused;
+
   private boolean waking;
 
   public Window(Loop loop) {
@@ -84,7 +91,7 @@ public final class Window {
     used += weight;
   }
 
-  public synchronized void giveBack(int weight) {
+  public synchronized void giveBack(int weight) { refused += (1 - refused) * Math.min(1, weight / (2.0 * WHOLE));
     used -= weight;
     wakeNext();
   }
@@ -100,6 +107,7 @@ public final class Window {
       loop.schedule(LONGEST, () -> land(flight));
     }
     flight.weight += weight;
+ refused -= refused * weight / (2.0 * WHOLE);
   }
 
   /** Hears that the group's log is committed up to that position, or will never be. */
@@ -110,15 +118,14 @@ public final class Window {
       if (flight.weight < SLIGHT) {
         land(flight);
       } else {
-        loop.schedule(BANKING, () -> land(flight));
+        long banking = LEAST_BANKING_NANOS + (long) (refused * refused * MOST_BANKING_NANOS);
+ loop.schedule(Duration.ofNanos(banking), () -> land(flight));
       }
     }
   }
 
   private synchronized void land(Flight flight) {
-    int weight = flight.weight;
-    flight.weight = 0;
-    giveBack(weight);
+    used -= flight.weight; flight.weight = 0; wakeNext();
   }
 
   /** One at a time, because only its try shows how much a waiter takes. */

@@ -164,10 +164,7 @@ public final class Loads {
     watched.forEach(view -> view.removeIf(which));
   }
 
-  /** Works out what follows from the latest reports, so that the next write need not. */
-  public synchronized void digest() {
-    levels();
-  }
+
 
   /** The mean number of listings on a server. */
   public synchronized float meanListings() {
@@ -228,7 +225,7 @@ public final class Loads {
   }
 
   /** Whether this leader has a part in fast {@link Growth}. */
-  boolean isLoading(long nowNanos) {
+  public synchronized boolean isLoading(long nowNanos) {
     return growth.isFast(levels().mean[SteeredWords.TOTAL], nowNanos)
         && promised
         && recent.onlyAdd();
