@@ -41,7 +41,7 @@ final class Admitter implements Placer {
 
   private static final Duration UNUSED_PLAN_KEPT = Duration.ofMillis(500);
 
- private final Loop loop;
+  private final Loop loop;
   private final MapSource maps;
 
   private final MoveDriver moves;
@@ -90,7 +90,9 @@ final class Admitter implements Placer {
     KnownListings known = moves.known(write.group());
     Waiter waiter = write.waiter();
     Plan plan = plans.get(waiter.part());
- if (plan != null && !plan.isReadyFor(waiter)) { return WAIT; }
+    if (plan != null && !plan.isReadyFor(waiter)) {
+      return WAIT;
+    }
     if (plan == null || !plan.covers(write.step())) {
       Unplaced unplaced = unplaced(write, write.step(), known);
       if (unplaced == null) {
@@ -110,7 +112,7 @@ final class Admitter implements Placer {
         return WAIT;
       }
     }
-Intent intent = plan.take(write);
+    Intent intent = plan.take(write);
     if (intent == null) {
       return PASS_OVER;
     }
@@ -134,9 +136,17 @@ Intent intent = plan.take(write);
     }
   }
 
-  /** The attempt may have run out while the claims were answered, and its router may not renew it. */
+  /**
+   * The attempt may have run out while the claims were answered, and its router may not renew it.
+   */
   private void abandonLater(CompletableFuture<Void> claimed, Object part, Plan plan) {
-    var _ = claimed.thenCompose(_ -> loop.after(UNUSED_PLAN_KEPT)).thenRun(() -> plans.computeIfPresent(part, (_, found) -> found.equals(plan) && plan.abandon() ? null : found));
+    var _ =
+        claimed
+            .thenCompose(_ -> loop.after(UNUSED_PLAN_KEPT))
+            .thenRun(
+                () ->
+                    plans.computeIfPresent(
+                        part, (_, found) -> found.equals(plan) && plan.abandon() ? null : found));
   }
 
   private Plan planFrom(Unplaced first, Write write, KnownListings known) {

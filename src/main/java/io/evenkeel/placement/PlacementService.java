@@ -1,7 +1,5 @@
 package io.evenkeel.placement;
 
-import io.evenkeel.placement.bank.Beat;
-
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
@@ -11,6 +9,7 @@ import io.evenkeel.map.Publications;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.bank.BankMessage;
+import io.evenkeel.placement.bank.Beat;
 import io.evenkeel.placement.bank.Orders;
 import io.evenkeel.placement.bank.Teller;
 import io.evenkeel.placement.counts.Inflow;
@@ -66,9 +65,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private static final long RECONSIDERED_EVERY_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Placing a load levels its words, so moves are seldom looked for meanwhile. */
- private static final long PLANNED_IN_A_LOAD_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long PLANNED_IN_A_LOAD_NANOS = Duration.ofSeconds(1).toNanos();
 
- /** An index keeps at most three of these threads busy, however slow its listings are. */
+  /** An index keeps at most three of these threads busy, however slow its listings are. */
   private static final int ANALYSTS = 12;
 
   /** The parts of a server that placement works with. It closes the threads itself. */
@@ -103,7 +102,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Teller teller;
   private final Answers answers;
   private final Beat plans;
- private final Waits waits;
+  private final Waits waits;
   private final Window window;
   private final Admitter admitter;
 
@@ -167,7 +166,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     var leading = new Answers.Leading(moves::moved, waits::count);
     answers = new Answers(host.server(), counting, writes, host.maps(), loads, counter, leading);
     plans = new Beat(planning, Duration.ofMinutes(1).toNanos(), moves::planSoon);
- window = new Window(planning);
+    window = new Window(planning);
     var placing = new Placing(loads, counter.ledger(), shortages, waits, window);
     var passes =
         new Passes(
@@ -312,7 +311,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       }
     }
     boolean rests = loads.isLoading(planning.nowNanos()) && loads.means().aims().isEmpty();
- plans.after(rests ? PLANNED_IN_A_LOAD_NANOS : 0);
+    plans.after(rests ? PLANNED_IN_A_LOAD_NANOS : 0);
   }
 
   /** Its cost is in step with this server's own groups, unless a server has changed. */

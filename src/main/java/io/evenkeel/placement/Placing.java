@@ -56,7 +56,7 @@ final class Placing {
     loads.note(write.change());
     int weight =
         write.needsWindow() && loads.isPromised()
-            ? Window.weightAmong(loads.commonestMean(write.change()))
+            ? Window.weightAmong(loads.listingsOf(write.step().op().indexId(), write.change()))
             : 0;
     window.take(weight);
     return new Intent(

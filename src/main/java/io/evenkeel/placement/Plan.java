@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where the writes of one part are to go, and the room that they have been granted. It lasts until
- * the end of the first try that finds it ready, and then gives back whatever was not logged. Thread-safe.
+ * the end of the first try that finds it ready, and then gives back whatever was not logged.
+ * Thread-safe.
  */
 final class Plan {
   /** A server forgets a grant long after this. */
@@ -59,9 +60,9 @@ final class Plan {
   private final Map<String, Entry> entries = new LinkedHashMap<>();
 
   private @Nullable Waiter waiter;
- private boolean ready;
- private boolean used;
- private boolean logged;
+  private boolean ready;
+  private boolean used;
+  private boolean logged;
   private boolean cutShort;
 
   Plan(Clock clock, Tickets tickets, Passes passes, Placing placing) {
@@ -83,19 +84,23 @@ final class Plan {
     return !cutShort;
   }
 
-/** Claims the room. It completes at once if none must be asked for, and never fails. */
+  /** Claims the room. It completes at once if none must be asked for, and never fails. */
   synchronized CompletableFuture<Void> claim() {
     return claim(List.copyOf(entries.values()), OTHER_MEMBERS).thenRun(this::claimed);
   }
 
-    private CompletableFuture<Void> claim(List<Entry> some, int retries) {
+  private CompletableFuture<Void> claim(List<Entry> some, int retries) {
     var asking = new ArrayList<Entry>();
     var asked = new ArrayList<Ticket>();
     for (Entry entry : some) {
       if (entry.intent != null
           && !entry.intent.claims().isEmpty()
           && !takesPass(entry, entry.intent)) {
-        entry.ticket = tickets.issue(subjectOf(entry.write.step()), entry.intent.claims());
+        entry.ticket =
+            tickets.issue(
+                subjectOf(entry.write.step()),
+                entry.intent.claims(),
+                entry.write.step().op().source() == null);
         asking.add(entry);
         asked.add(entry.ticket);
       }
@@ -105,7 +110,7 @@ final class Plan {
         : tickets.ask(asked).thenCompose(answers -> answered(asking, answers, retries));
   }
 
-private synchronized void claimed() {
+  private synchronized void claimed() {
     ready = true;
     if (waiter != null) {
       var _ = waiter.wake();
@@ -124,8 +129,11 @@ private synchronized void claimed() {
   }
 
   /** Gives all back, unless a try has come for it, and says whether it did. */
-  synchronized boolean abandon() { if (!used) { giveUp(entries.values()); }
- return !used;
+  synchronized boolean abandon() {
+    if (!used) {
+      giveUp(entries.values());
+    }
+    return !used;
   }
 
   /** A part that would have to ask anyway leaves the passes to others. */
@@ -164,7 +172,8 @@ private synchronized void claimed() {
     Entry entry = entries.get(step.op().id());
     boolean same =
         entry != null
-            && Arrays.equals(step.op().words(), entry.write.step().op().words()) && Arrays.equals(step.op().source(), entry.write.step().op().source())
+            && Arrays.equals(step.op().words(), entry.write.step().op().words())
+            && Arrays.equals(step.op().source(), entry.write.step().op().source())
             && subjectOf(step).equals(subjectOf(entry.write.step()))
             && Objects.equals(step.kept(), entry.write.step().kept())
             && step.leavesIn() <= entry.write.step().leavesIn()

@@ -81,6 +81,12 @@ final class Watcher {
     boolean recounted = before != null && before.report() == null;
     updateWatch();
     take(update);
+    var sizes = new HashMap<Long, Integer>();
+    latest
+        .values()
+        .forEach(
+            each -> each.listings().forEach((index, size) -> sizes.merge(index, size, Math::max)));
+    loads.indexSizes(sizes);
     return recounted;
   }
 

@@ -88,7 +88,7 @@ public interface Placer {
   /** One try at a part, for as long as the part waits after it. Thread-safe. */
   interface Waiter {
     /** The same for all tries at one part, also after its router has renewed it. */
- Object part();
+    Object part();
 
     Rank rank();
 

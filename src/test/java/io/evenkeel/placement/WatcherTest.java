@@ -106,6 +106,15 @@ class WatcherTest {
     assertThat(loads.meanListings()).isZero();
   }
 
+  @Test
+  void anIndexsSizeIsKnownThoughItsListingsHaveNoSteeredWord() {
+    watch(true);
+
+    report(9_000, 10_000, 0);
+
+    assertThat(loads.listingsOf(INDEX, WordChange.adding(new long[] {5}))).isEqualTo(10_000);
+  }
+
   private int[] place(int listings) {
     int[] placed = new int[SERVERS.size()];
     for (int i = 0; i < listings; i++) {

@@ -25,8 +25,10 @@ public final class Ledger {
   public interface Counts {
     int count(long word);
 
- /** No less than the count, and perhaps quicker to find. The slot is the word's, or -1. */
- default int atMost(SteeredWords list, long word, int slot) { return count(word); }
+    /** No less than the count, and perhaps quicker to find. The slot is the word's, or -1. */
+    default int atMost(SteeredWords list, long word, int slot) {
+      return count(word);
+    }
 
     /** A new array, by slot. */
     int[] counts(SteeredWords list);
@@ -108,7 +110,7 @@ public final class Ledger {
     return hasRoom(need, 1) && !(heedsClosed && !closed.isEmpty() && closed.contains(need));
   }
 
-/** Whether there is room for so many more claims with that need. */
+  /** Whether there is room for so many more claims with that need. */
   boolean hasRoom(long need, int claims) {
     int slot = list.slotOf(Needs.wordOf(need));
     int taken = claims + loans.lent(need, slot);

@@ -98,7 +98,7 @@ final class Backlog {
     analysts.execute(
         () -> {
           for (Part part : taken) {
-            part.words().takeWhile(_ -> !part.dropped).forEach(Words::get);
+            part.words().takeWhile(_ -> !part.dropped).forEach(Words::keys);
           }
           loop.execute(() -> analysed(indexId, queue, taken));
         });

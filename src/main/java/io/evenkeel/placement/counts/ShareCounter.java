@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -90,6 +91,7 @@ public final class ShareCounter implements Ledger.Counts {
   private ClusterMap published = ClusterMap.EMPTY;
 
   private long departedBy;
+  private Function<Change, long @Nullable []> deletedWords = _ -> null;
 
   /** {@code analysts} are the threads that may spend long on a listing. */
   public ShareCounter(
@@ -126,9 +128,13 @@ public final class ShareCounter implements Ledger.Counts {
     return counts.count(word);
   }
 
-  @Override public int atMost(SteeredWords list, long word, int slot) { return counts.atMost(list, word, slot); }
+  @Override
+  public int atMost(SteeredWords list, long word, int slot) {
+    return counts.atMost(list, word, slot);
+  }
 
- @Override public int[] counts(SteeredWords list) {
+  @Override
+  public int[] counts(SteeredWords list) {
     return counts.counts(list);
   }
 
@@ -175,6 +181,11 @@ public final class ShareCounter implements Ledger.Counts {
 
   public void onChange(Runnable task) {
     listener = task;
+  }
+
+  /** Says who may know the words of a listing that a change deletes, which spares its analysis. */
+  public void findDeletedWordsWith(Function<Change, long @Nullable []> finder) {
+    deletedWords = finder;
   }
 
   /** Names to the task the word space of each index that is deleted. */
@@ -253,7 +264,7 @@ public final class ShareCounter implements Ledger.Counts {
       if (!share.servesNone && index != null && position > share.countedAt.get(index.id())) {
         byIndex
             .computeIfAbsent(index.id(), _ -> new ArrayList<>())
-            .add(worded(change, Schema.parse(index.definition()), share.generation));
+            .add(worded(change, index, share.generation));
       }
     }
     return CompletableFuture.allOf(
@@ -263,8 +274,13 @@ public final class ShareCounter implements Ledger.Counts {
             .toArray(CompletableFuture[]::new));
   }
 
-  private Backlog.Worded worded(Change change, Schema schema, long generation) {
+  private Backlog.Worded worded(Change change, IndexInfo index, long generation) {
+    Schema schema = Schema.parse(index.definition());
     Words before = wordsOf(change.before(), schema, Change.UNANALYSED, generation);
+    // After a redefinition, a leader may know the words that an earlier edition gave the listing.
+    if (before != null && change.latest().deleted() && Edition.searched(index).number() == 0) {
+      before.know(deletedWords.apply(change));
+    }
     Words after = wordsOf(change.after(), schema, change.analysis(), generation);
     return new Backlog.Worded(change, before, change.isMove() && before != null ? before : after);
   }
@@ -397,7 +413,8 @@ public final class ShareCounter implements Ledger.Counts {
     }
     changes++;
     // An edit keeps most of its words, and their counts are left alone.
-    var lost = LongHashSet.from((before == null ? PlacementWords.NONE : before.get()).hashes());
+    long[] had = before == null ? PlacementWords.NONE.hashes() : before.keys();
+    var lost = after == null ? new LongHashSet() : LongHashSet.from(had);
     PlacementWords words = after == null ? PlacementWords.NONE : after.get();
     long[] hashes = words.hashes();
     int[] gainedAt = new int[hashes.length];
@@ -409,7 +426,7 @@ public final class ShareCounter implements Ledger.Counts {
       size += lost.isEmpty() || !lost.remove(hashes[i]) ? 1 : 0;
     }
     long[] gained = Arrays.copyOf(found, size);
-    var difference = new Claim(gained, lost.toArray());
+    var difference = new Claim(gained, after == null ? had : lost.toArray());
     for (long word : difference.lost()) {
       counts.remove(group, word);
     }

@@ -58,9 +58,11 @@ final class UnlistedTotals {
   }
 
   /** A total that no word of the space is above. */
- int bound(int space) { return spaceBounds[space]; }
+  int bound(int space) {
+    return spaceBounds[space];
+  }
 
- /** How many words of the space have at least that total, which must be positive. */
+  /** How many words of the space have at least that total, which must be positive. */
   int countFrom(int space, int least) {
     return IntStream.rangeClosed(least, spaceBounds[space]).map(at -> histograms[space][at]).sum();
   }

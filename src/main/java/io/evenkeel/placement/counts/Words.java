@@ -19,6 +19,7 @@ public final class Words {
   private final Listing listing;
   private final byte[] analysis;
   private volatile @Nullable PlacementWords found;
+  private long @Nullable [] told;
 
   /** {@code analysis} is the router's, or empty. */
   Words(Schema schema, Listing listing, byte[] analysis) {
@@ -29,7 +30,17 @@ public final class Words {
 
   /** Whether finding them takes an analysis, which can last for a second. */
   boolean areCostly() {
-    return analysis.length == 0;
+    return analysis.length == 0 && told == null;
+  }
+
+  /** Takes their keys from the leader, which has analysed the listing already. */
+  void know(long @Nullable [] keys) {
+    told = keys;
+  }
+
+  /** Any thread may ask. */
+  long[] keys() {
+    return told != null ? told : get().hashes();
   }
 
   /** Any thread may ask. */

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the leaders' claims on this server. Confined to the loop that counts its words. */
 public final class Desk {
@@ -50,6 +51,12 @@ public final class Desk {
   private final Map<Subject, List<Long>> ticketsOf = new HashMap<>();
   private final Refusals refusals;
   private final Lender lender;
+  private Map<Integer, Address> ledBy = Map.of();
+
+  /**
+   * An earlier claim may be a replaced leader's, for a dropped version whose number another has.
+   */
+  private long trustedFromNanos;
 
   public Desk(int self, Loop loop, Network network, Ledger ledger, BooleanSupplier countsAreExact) {
     this.self = self;
@@ -57,6 +64,7 @@ public final class Desk {
     refusals = new Refusals(loop);
     lender = new Lender(self, loop, network, ledger.loans());
     this.loop = loop;
+    trustedFromNanos = loop.nowNanos();
     this.ledger = ledger;
     this.countsAreExact = countsAreExact;
   }
@@ -77,6 +85,10 @@ public final class Desk {
 
   /** Takes the leader of each of this server's groups. */
   public void ledBy(Map<Integer, Address> leaders) {
+    if (!leaders.equals(ledBy)) {
+      trustedFromNanos = loop.nowNanos() + FORGOTTEN_NANOS;
+    }
+    ledBy = leaders;
     lender.ledBy(leaders);
   }
 
@@ -117,12 +129,9 @@ public final class Desk {
 
     var ends = new ArrayList<Runnable>();
     for (Change change : changes) {
-      Listing before = change.before();
       Listing now = change.latest();
-      long seqNo = before == null ? -1 : before.seqNo();
-      var subject = new Subject(now.indexId(), now.hash(), seqNo, change.isMove());
       // Other writes that were meant for the same version can no longer use their tickets.
-      List<Long> tickets = change.after() == null ? null : ticketsOf.remove(subject);
+      List<Long> tickets = change.after() == null ? null : ticketsOf.remove(subjectOf(change));
 
       for (long ticket : tickets == null ? List.<Long>of() : tickets) {
         Granted ended = granted.remove(ticket);
@@ -143,6 +152,24 @@ public final class Desk {
     lender.landed(group, position, counted.thenRun(() -> ends.forEach(Runnable::run)));
   }
 
+  private static Subject subjectOf(Change change) {
+    Listing before = change.before();
+    Listing now = change.latest();
+    return new Subject(
+        now.indexId(), now.hash(), before == null ? -1 : before.seqNo(), change.isMove());
+  }
+
+  /** The words of the listing that a change deletes, if a claim has named them. */
+  public long @Nullable [] deletedWords(Change change) {
+    for (long ticket : ticketsOf.getOrDefault(subjectOf(change), List.of())) {
+      Granted found = granted.get(ticket);
+      if (found != null && found.item.deletes() && found.atNanos - trustedFromNanos > 0) {
+        return found.item.claim().lost();
+      }
+    }
+    return null;
+  }
+
   private Answer answer(Ask ask) {
     var tickets = new ArrayList<Long>();
     var obstacles = new ArrayList<Obstacle>();
@@ -159,7 +186,7 @@ public final class Desk {
       lender.beWary();
       lender.recallIfDue();
     }
-    
+
     return new Answer(tickets, obstacles);
   }
 

@@ -19,8 +19,8 @@ public final class Protocol {
    */
   public record Subject(long indexId, long idHash, long seqNo, boolean move) {}
 
-  /** One claim, under a number that no other has. */
-  public record Item(long ticket, Subject subject, Claim claim) {}
+  /** One claim, under a number that no other has. If it {@code deletes}, it has all the words. */
+  public record Item(long ticket, Subject subject, Claim claim, boolean deletes) {}
 
   /** Asks for room. Earlier items have the first call on it. */
   public record Ask(Address leader, List<Item> items) implements Request<Answer> {

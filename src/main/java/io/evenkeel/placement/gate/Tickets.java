@@ -28,7 +28,7 @@ public final class Tickets {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** The claims that one change needs, by server. It may need none. */
-  public record Ticket(long number, Subject subject, Map<Integer, Claim> claims) {}
+  public record Ticket(long number, Subject subject, Map<Integer, Claim> claims, boolean deletes) {}
 
   /** What came of asking. A server that did not answer granted nothing. */
   public static final class Answers {
@@ -76,7 +76,11 @@ public final class Tickets {
   }
 
   public Ticket issue(Subject subject, Map<Integer, Claim> claims) {
-    return new Ticket(numbers.getAndIncrement(), subject, claims);
+    return issue(subject, claims, /* deletes= */ false);
+  }
+
+  public Ticket issue(Subject subject, Map<Integer, Claim> claims, boolean deletes) {
+    return new Ticket(numbers.getAndIncrement(), subject, claims, deletes);
   }
 
   /** Asks all their servers at once. It never fails. */
@@ -118,7 +122,7 @@ public final class Tickets {
           (server, claim) ->
               byServer
                   .computeIfAbsent(server, _ -> new ArrayList<>())
-                  .add(new Item(ticket.number, ticket.subject, claim)));
+                  .add(new Item(ticket.number, ticket.subject, claim, ticket.deletes)));
     }
     byServer.forEach(send);
   }

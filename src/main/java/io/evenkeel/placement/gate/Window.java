@@ -27,7 +27,7 @@ public final class Window {
   /** The whole window, in the units of a listing's weight. */
   private static final int WHOLE = 1 << 20;
 
-/** What it takes a committed write to raise the caps, at best. */
+  /** What it takes a committed write to raise the caps, at best. */
   private static final long LEAST_BANKING_NANOS = Duration.ofMillis(20).toNanos();
 
   /** Refusals show that it takes longer. So much is added if all claims are refused. */
@@ -54,8 +54,8 @@ public final class Window {
   private final Map<Integer, Deque<Flight>> byGroup = new HashMap<>();
   private int used;
 
- /** The part of about the last two windows that was given back. */
- private double refused;
+  /** The part of about the last two windows that was given back. */
+  private double refused;
 
   private boolean waking;
 
@@ -91,7 +91,8 @@ public final class Window {
     used += weight;
   }
 
-  public synchronized void giveBack(int weight) { refused += (1 - refused) * Math.min(1, weight / (2.0 * WHOLE));
+  public synchronized void giveBack(int weight) {
+    refused += (1 - refused) * Math.min(1, weight / (2.0 * WHOLE));
     used -= weight;
     wakeNext();
   }
@@ -107,7 +108,7 @@ public final class Window {
       loop.schedule(LONGEST, () -> land(flight));
     }
     flight.weight += weight;
- refused -= refused * weight / (2.0 * WHOLE);
+    refused -= refused * weight / (2.0 * WHOLE);
   }
 
   /** Hears that the group's log is committed up to that position, or will never be. */
@@ -119,13 +120,15 @@ public final class Window {
         land(flight);
       } else {
         long banking = LEAST_BANKING_NANOS + (long) (refused * refused * MOST_BANKING_NANOS);
- loop.schedule(Duration.ofNanos(banking), () -> land(flight));
+        loop.schedule(Duration.ofNanos(banking), () -> land(flight));
       }
     }
   }
 
   private synchronized void land(Flight flight) {
-    used -= flight.weight; flight.weight = 0; wakeNext();
+    used -= flight.weight;
+    flight.weight = 0;
+    wakeNext();
   }
 
   /** One at a time, because only its try shows how much a waiter takes. */

@@ -6,6 +6,7 @@ import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class Loads {
   private final IntObjectHashMap<View> byServer = new IntObjectHashMap<>();
   private List<View> watched = List.of();
   private int servers = 1;
+  private Map<Long, Integer> indexSizes = Map.of();
 
   private volatile boolean promised;
   private Means means = Means.NONE;
@@ -164,17 +166,23 @@ public final class Loads {
     watched.forEach(view -> view.removeIf(which));
   }
 
-
-
   /** The mean number of listings on a server. */
   public synchronized float meanListings() {
     return levels().mean[SteeredWords.TOTAL];
   }
 
-  /** The mean of the commonest word that a change adds. */
-  public synchronized float commonestMean(WordChange change) {
+  /** Takes the most listings that a watched server has of each index, by its id. */
+  public synchronized void indexSizes(Map<Long, Integer> sizes) {
+    indexSizes = sizes;
+  }
+
+  /**
+   * About how many listings of a change's index a server has. Its words can tell sooner than
+   * reports.
+   */
+  public synchronized float listingsOf(long indexId, WordChange change) {
     float[] bySlot = means.bySlot();
-    float most = 0;
+    float most = indexSizes.getOrDefault(indexId, 0);
     for (int slot : change.resolve(means.words()).gained) {
       most = slot == SteeredWords.TOTAL ? most : Math.max(most, bySlot[slot]);
     }

@@ -361,9 +361,13 @@ public final class Admissions {
       return Admissions.this.admit(this, waiter);
     }
 
-    @Override public Object part() { return part.request(); }
+    @Override
+    public Object part() {
+      return part.request();
+    }
 
- @Override public void decline(Obstacle obstacle) {
+    @Override
+    public void decline(Obstacle obstacle) {
       endJob();
       boolean queued = obstacle == Obstacle.UNEVEN && part.bulk() && squeezedIn > squeezedInBefore;
       var verdict = new Verdict.Declined(part.request(), queued ? Obstacle.QUEUED : obstacle);

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Parked {
   /** One attempt at one part. */
   interface Attempt {
- /** Names the part. */
- Object part();
+    /** Names the part. */
+    Object part();
 
     /** Returns null if it is admitted, and {@link Obstacle#UNEVEN} if it is to wait. */
     @Nullable Obstacle admit(Placer.Waiter waiter);
@@ -81,7 +81,9 @@ final class Parked {
 
     private final class Try implements Placer.Waiter {
       @Override
-      public Object part() { return attempt.part(); }
+      public Object part() {
+        return attempt.part();
+      }
 
       @Override
       public Placer.Rank rank() {

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -101,11 +102,28 @@ class DeskTest {
     assertThat(granted(4, 5)).containsExactly(4L);
   }
 
+  @Test
+  void onlyTheClaimOfADeleteTellsAListingsWords() {
+    var listing = new Listing(1, 1, "a", new byte[0], 1, false, 4, 1, 0, Owner.of(0));
+    var change = new Change(listing, new Listing(1, 1, "a", null, 2, false, 5, 1, 0, Owner.of(0)));
+    var subject = new Subject(1, 1, 4, false);
+    var edit = new Item(1, subject, Claim.losing(new long[] {2}), false);
+    var delete = new Item(2, subject, Claim.losing(new long[] {2, 3}), true);
+
+    var _ =
+        calls.call(node.self(), new Ask(node.self(), List.of(edit, delete)), Duration.ofSeconds(1));
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(desk.deletedWords(change)).containsExactly(2, 3);
+    desk.ledBy(Map.of(0, node.self()));
+    assertThat(desk.deletedWords(change)).isNull();
+  }
+
   /** Asks room for new listings, each with its ticket's number as the hash of its id. */
   private List<Long> granted(long... tickets) {
     List<Item> items =
         Arrays.stream(tickets)
-            .mapToObj(n -> new Item(n, new Subject(1, n, -1, false), GAIN))
+            .mapToObj(n -> new Item(n, new Subject(1, n, -1, false), GAIN, false))
             .toList();
     var answer = calls.call(node.self(), new Ask(node.self(), items), Duration.ofSeconds(1));
     world.runFor(Duration.ofSeconds(1));

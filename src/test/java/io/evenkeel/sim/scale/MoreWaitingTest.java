@@ -1,6 +1,5 @@
 package io.evenkeel.sim.scale;
 
-import io.evenkeel.testing.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,7 +35,6 @@ class MoreWaitingTest {
   }
 
   @Test
-  @KnownBug(value = "overhead-grows", sometimes = true)
   void moreWaitingWritesSlowNoLoad() {
     load.keeps("copies written/s");
   }
