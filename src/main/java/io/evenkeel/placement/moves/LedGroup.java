@@ -27,8 +27,10 @@ import java.util.function.Predicate;
 /** One group that this server leads: it gives the planner the group's listings. */
 final class LedGroup {
 
-  /** While more are being read, the known listings are gone through again only this often. */
-  private static final long REVISITED_EVERY_NANOS = Duration.ofMillis(500).toNanos();
+  /** After going through all known listings and wanting more, it waits this many times as long. */
+  private static final int REVISIT_REST = 40;
+
+  private static final long LONGEST_REVISIT_REST_NANOS = Duration.ofMillis(500).toNanos();
 
   final KnownListings known;
   final Holds holds;
@@ -198,18 +200,18 @@ final class LedGroup {
 
     @Override
     public void offer(IntPredicate wantedFrom, Predicate<Known> visitor) {
-      long now = tools.loop().nowNanos();
-      boolean revisits = now - revisitAtNanos >= 0;
-      if (!revisits
-          || indexes.stream()
-              .allMatch(
-                  index ->
-                      known.movable(index.id(), wantedFrom, settled).stream().allMatch(visitor))) {
-        indexes.forEach(index -> offerStored(index, wantedFrom, visitor));
+      long start = tools.loop().nowNanos();
+      if (start - revisitAtNanos < 0) {
+        unread = true;
+      } else if (indexes.stream()
+          .allMatch(
+              index -> known.movable(index.id(), wantedFrom, settled).stream().allMatch(visitor))) {
+        long took = tools.loop().nowNanos() - start;
+        revisitAtNanos = start + Math.min(REVISIT_REST * took, LONGEST_REVISIT_REST_NANOS);
+      } else {
+        return;
       }
-      if (revisits || !unread) {
-        revisitAtNanos = unread ? now + REVISITED_EVERY_NANOS : now;
-      }
+      indexes.forEach(index -> offerStored(index, wantedFrom, visitor));
     }
 
     private void offerStored(IndexInfo index, IntPredicate wantedFrom, Predicate<Known> visitor) {

@@ -56,7 +56,7 @@ public final class Planner<M extends Movable> {
       return this;
     }
 
-    /** Whether the last offer stopped short of listings that it has never read. */
+    /** Whether the last offer left out listings that it will soon have. */
     default boolean hasUnread() {
       return false;
     }
