@@ -228,8 +228,9 @@ final class Indexer implements AutoCloseable {
     if (rest > 0 || current.index().isBehind()) {
       return rest > 0 ? rest : Long.MAX_VALUE;
     }
+    long cpuBefore = Platform.threadCpuNanos();
     boolean worked = current.reconcile(map, clock, started + SLICE_NANOS);
-    rests.worked(started, clock.nowNanos());
+    rests.worked(Platform.threadCpuNanos() - cpuBefore, clock.nowNanos());
     return worked ? 0 : Long.MAX_VALUE;
   }
 

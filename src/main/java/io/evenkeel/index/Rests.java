@@ -13,6 +13,9 @@ import java.util.List;
  */
 public final class Rests {
 
+  /** A server that is filling serves few listings, so its searches leave this much of a core. */
+  private static final float LEAST_WHILE_FILLING = 1 / 4f;
+
   private final int self;
   private final long indexId;
   private final Headroom headroom;
@@ -26,9 +29,10 @@ public final class Rests {
     sliceEndedNanos = nowNanos;
   }
 
-  public void worked(long fromNanos, long toNanos) {
-    sliceNanos = toNanos - fromNanos;
-    sliceEndedNanos = toNanos;
+  /** Notes a slice's CPU time. A wait for a core is no cost to others. */
+  public void worked(long cpuNanos, long nowNanos) {
+    sliceNanos = cpuNanos;
+    sliceEndedNanos = nowNanos;
   }
 
   /** How long until the next slice for those groups, which is not positive if it is due. */
@@ -40,6 +44,9 @@ public final class Rests {
             .min(Comparator.naturalOrder())
             .orElse(Need.ELECTIVE);
     float share = headroom.share(Headroom.Work.INDEXING, indexId, need, nowNanos);
+    if (self < map.servers().size() && map.server(self).fillsNow()) {
+      share = Math.max(share, LEAST_WHILE_FILLING / Math.max(1, map.indexes().size()));
+    }
     return Headroom.restNanos(sliceNanos, share) - (nowNanos - sliceEndedNanos);
   }
 

@@ -18,6 +18,15 @@ class RestsTest {
   private final Headroom headroom = new Headroom();
   private final Rests rests = new Rests(SELF, 1, headroom, 0);
   private long now;
+  private boolean filling;
+
+  @Test
+  void aServerThatIsFillingTakesAQuarterOfABusyCore() {
+    starve();
+    filling = true;
+
+    assertThat(partWorked(60, List.of(1, 2, 3))).isEqualTo(0.25);
+  }
 
   @Test
   void withCoresToSpareThereIsNoRest() {
@@ -60,11 +69,12 @@ class RestsTest {
     ClusterMap example = Layout.example(4, 1, 3, 1);
     var replicas = inSync.stream().map(id -> example.server(id).replica()).toList();
     var group = new Group(0, 1, 1, List.of(SELF, 1, 2), replicas, inSync, 1, inSync, 0);
-    var map = new ClusterMap(1, example.servers(), List.of(group), List.of(), List.of());
+    var servers = example.servers().stream().map(each -> each.withFilling(filling)).toList();
+    var map = new ClusterMap(1, servers, List.of(group), List.of(), List.of());
     long start = now;
     long worked = 0;
     while (now - start < Duration.ofSeconds(seconds).toNanos()) {
-      rests.worked(now, now + SLICE_NANOS);
+      rests.worked(SLICE_NANOS, now + SLICE_NANOS);
       now += SLICE_NANOS;
       worked += SLICE_NANOS;
       now += Math.max(0, rests.untilDueNanos(List.of(0), map, now));

@@ -133,7 +133,7 @@ final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.
       index(listings, false);
       group.toReconcile -= listings;
       show(group);
-      rests.worked(startNanos, indexer.nowNanos());
+      rests.worked(indexer.nowNanos() - startNanos, indexer.nowNanos());
       List<Integer> waiting =
           groups.keySet().stream().filter(id -> groups.get(id).toReconcile > 0).toList();
       long restNanos = rests.untilDueNanos(waiting, maps.current(), indexer.nowNanos());
