@@ -9,6 +9,7 @@ import java.util.Arrays;
  */
 final class Best extends Scoring {
   private static final int PAIR = 2;
+ 
 
   private final AnyOf any;
   private final float part;
@@ -142,7 +143,8 @@ final class Best extends Scoring {
   void offerBestOfMany(Slots candidates, int count, Collector collector) {
     int mark = scratch.sets.mark();
     Slots led = scratch.sets.take();
-    int leaders = part == 0 || any.choices.length == PAIR ? any.choices.length : 1;
+    boolean twoFields = any.choices.length == PAIR && any.choices[0] instanceof TermScores && any.choices[1] instanceof TermScores;
+ int leaders = part == 0 || twoFields || any.choices.length == 1 ? any.choices.length : 0;
     for (int i = 0; i < leaders && !(any.choices[i].ceiling < collector.bar()); i++) {
       led.setAnd(candidates, any.matched[i]);
       any.choices[i].offerBest(led, led.count(), collector);
@@ -150,7 +152,7 @@ final class Best extends Scoring {
     // An optional choice leaves matches that score 0, which count until there is a bar.
     if (leaders < any.choices.length || collector.bar() <= 0) {
       collector.offerNarrowing(this, candidates);
-    } else if (part != 0 && leaders == PAIR) {
+    } else if (part != 0 && twoFields) {
       led.setAnd(candidates, any.matched[0]);
       led.setAnd(led, any.matched[1]);
       // In a sum either choice will do. Otherwise it must be the one that scores more.

@@ -21,7 +21,11 @@ final class BestFirst {
   /** Terms that give less than one part in so many of the ceiling split nothing. */
   private static final int SLIGHT = 32;
 
-  private final TermScores scores;
+  // More terms, or fewer matches for each term, would be split into too many small pieces.
+ private static final int MOST_SPLIT = 32;
+ private static final int PER_TERM = 20;
+
+ private final TermScores scores;
   private final Collector collector;
   private final Scratch scratch;
   private final @Nullable ImpactOrder order;
@@ -59,7 +63,8 @@ final class BestFirst {
       return;
     }
     var mark = scratch.mark();
-    if (collector.areFew(count, set)) {
+    int undecided = Long.bitCount(open);
+ if (collector.areFew(count, set) || undecided > MOST_SPLIT || count < undecided * PER_TERM) {
       offerAll(held | open, set);
     } else if (open != 0 && scores.ceiling(open) > ceiling / SLIGHT) {
       splitByNext(held, open, set, count);

@@ -46,10 +46,7 @@ final class Bm25Clause extends Scoring {
     int mark = scratch.ints.mark();
     int[] presences = scratch.ints.take();
     occurrences.presences(slots, count, presences);
-    float[] byNorm = scratch.lengthFactors(averageLength);
-    for (int i = 0; i < count; i++) {
-      out[i] = scoreOf(weight, presences[i], byNorm);
-    }
+    scoreAll(weight, presences, count, scratch.lengthFactors(averageLength), out);
     scratch.ints.release(mark);
   }
 
@@ -93,4 +90,6 @@ final class Bm25Clause extends Scoring {
   static float scoreOf(float weight, int presence, float[] byNorm) {
     return Bm25.score(weight, Postings.frequency(presence), byNorm[Postings.norm(presence)]);
   }
+
+  static void scoreAll(float weight, int[] presences, int count, float[] byNorm, float[] out) { for (int i = 0; i < count; i++) { out[i] = scoreOf(weight, presences[i], byNorm); } }
 }

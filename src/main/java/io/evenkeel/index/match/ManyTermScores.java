@@ -25,33 +25,29 @@ final class ManyTermScores extends Scoring {
   public void score(int[] slots, int count, float[] out) {
     var mark = scratch.mark();
     var asked = new ListedSlots(slots, count, scratch);
-    Slots having = scratch.sets.take();
-    Batch batch = scratch.batches.take();
     double[] sums = scratch.termSums;
     Arrays.fill(sums, 0, count, 0);
-    for (int term = 0; term < terms.length; term++) {
-      if ((terms[term].runs() & asked.set.runs) != 0) {
-        terms[term].match(asked.set, having);
-        for (long runs = having.runs; runs != 0; ) {
-          runs = batch.fill(having, runs);
-          add(term, batch, asked, sums);
-        }
-        scratch.budget.spend(Long.bitCount(asked.set.runs));
-      }
-    }
-    for (int i = 0; i < count; i++) {
-      out[i] = (float) sums[i];
-    }
+    for (int term = 0; term < terms.length; term++) { add(terms[term], weights[term], averageLength, asked, scratch); }
+    for (int i = 0; i < count; i++) { out[i] = (float) sums[i]; }
     scratch.release(mark);
   }
 
-  private void add(int term, Batch batch, ListedSlots asked, double[] sums) {
-    int[] presences = scratch.presences;
+  /** Adds a term's scores to the scratch's sums. It takes time only for the slots that have it. */
+  static void add(Postings term, float weight, float averageLength, ListedSlots asked, Scratch scratch) {
+    if ((term.runs() & asked.set.runs) == 0) { return; }
+    var mark = scratch.mark();
+    Slots having = scratch.sets.take();
+    Batch batch = scratch.batches.take();
     float[] byNorm = scratch.lengthFactors(averageLength);
-    terms[term].presences(batch.slots, batch.count, presences);
-    for (int i = 0; i < batch.count; i++) {
-      sums[asked.indexOf(batch.slots[i])] +=
-          Bm25Clause.scoreOf(weights[term], presences[i], byNorm);
+    term.match(asked.set, having);
+    for (long runs = having.runs; runs != 0; ) {
+      runs = batch.fill(having, runs);
+      term.presences(batch.slots, batch.count, scratch.presences);
+      for (int i = 0; i < batch.count; i++) {
+        scratch.termSums[asked.indexOf(batch.slots[i])] += Bm25Clause.scoreOf(weight, scratch.presences[i], byNorm);
+      }
     }
+    scratch.budget.spend(Long.bitCount(asked.set.runs));
+    scratch.release(mark);
   }
 }

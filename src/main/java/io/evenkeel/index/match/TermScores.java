@@ -14,6 +14,11 @@ final class TermScores extends Scoring {
   /** So few slots are quicker scored by all the terms together. */
   private static final int FEW = 6;
 
+  // For so many slots, several terms that are each in under one slot in so many go by postings.
+  private static final int MANY = 128;
+  private static final int SEVERAL = 6;
+  private static final int RARE = 4;
+
   /** From the weightiest down. */
   final Postings[] terms;
 
@@ -98,14 +103,36 @@ final class TermScores extends Scoring {
 
   @Override
   public void score(int[] slots, int count, float[] out) {
-
+    if (terms.length == 1) {
+      terms[0].presences(slots, count, scratch.presences);
+      Bm25Clause.scoreAll(weights[0], scratch.presences, count, scratch.lengthFactors(averageLength), out);
+      return;
+    }
     double[] sums = scratch.termSums;
-    for (int term = 0; term < terms.length; term++) {
-      add(term, slots, count, term == 0 ? Scratch.ZEROS : sums, sums);
+    for (long left = addRare(everyTerm(), slots, count); left != 0; left &= left - 1) {
+      add(Slots.lowest(left), slots, count, left == everyTerm() ? Scratch.ZEROS : sums, sums);
     }
-    for (int i = 0; i < count; i++) {
-      out[i] = (float) sums[i];
+    for (int i = 0; i < count; i++) { out[i] = (float) sums[i]; }
+  }
+
+  /**
+   * If many slots lack several of the chosen terms, it starts the sums with those terms, from their
+   * postings. It returns the terms that are left to be looked up slot by slot.
+   */
+  private long addRare(long chosen, int[] slots, int count) {
+    long rare = 0;
+    for (long left = all || count < MANY ? 0 : chosen; left != 0; left &= left - 1) {
+      rare |= terms[Slots.lowest(left)].count() < field.slots() / RARE ? Long.lowestOneBit(left) : 0;
     }
+    if (Long.bitCount(rare) < SEVERAL) { return chosen; }
+    var mark = scratch.mark();
+    var asked = new ListedSlots(slots, count, scratch);
+    Arrays.fill(scratch.termSums, 0, count, 0);
+    for (long left = rare; left != 0; left &= left - 1) {
+      ManyTermScores.add(terms[Slots.lowest(left)], weights[Slots.lowest(left)], averageLength, asked, scratch);
+    }
+    scratch.release(mark);
+    return chosen & ~rare;
   }
 
   private void add(int term, int[] slots, int count, double[] before, double[] sums) {
@@ -124,8 +151,9 @@ final class TermScores extends Scoring {
    */
   int keepReaching(float target, long chosen, int[] slots, int count) {
     double[] sums = scratch.termSums;
-    int kept = count;
-    for (long left = chosen; left != 0 && kept > FEW; left &= left - 1) {
+    long others = addRare(chosen, slots, count);
+ int kept = others == chosen ? count : keep(target / Sum.SLACK - ceiling(others), sums, slots, count);
+ for (long left = others; left != 0 && kept > FEW; left &= left - 1) {
       add(Slots.lowest(left), slots, kept, left == chosen ? Scratch.ZEROS : sums, sums);
       kept = keep(target / Sum.SLACK - ceiling(left & (left - 1)), sums, slots, kept);
     }
@@ -147,8 +175,7 @@ final class TermScores extends Scoring {
   public void keepReaching(float target, Slots slots) {
     super.keepReaching(target, slots);
     if (!slots.isEmpty() && target > 0 && Float.isFinite(ceiling)) {
-      if (!all) {
-        keepWithNeededTerms(target, slots);
+      if (!all && ceilings[terms.length - 1] < target) { keepWithNeededTerms(target, slots);
       }
       int mark = scratch.ints.mark();
       new BlockMaxima(this, everyTerm(), slots, 0).keepReaching(target);
@@ -156,20 +183,20 @@ final class TermScores extends Scoring {
     }
   }
 
-  /** A slot needs one of the weightiest terms, and any term without which the others fall short. */
+  /** A slot is judged by its weightiest term, and needs each later one that the rest cannot spare. */
   private void keepWithNeededTerms(float target, Slots slots) {
-    int leaders = 1;
-    while (leaders < terms.length && ceiling(everyTerm() & (-1L << leaders)) >= target) {
-      leaders++;
+    int mark = scratch.sets.mark();
+    Slots reaching = scratch.sets.take();
+    Slots led = scratch.sets.take();
+    reaching.clear();
+    for (long from = everyTerm(); from != 0 && ceiling(from) >= target; from &= from - 1) {
+      terms[Slots.lowest(from)].match(slots, led);
+      for (int term = Slots.lowest(from) + 1; term < terms.length && ceiling(from ^ (1L << term)) < target; term++) { terms[term].match(led, led); }
+      reaching.or(led);
+      scratch.budget.spend(Long.bitCount(slots.runs));
     }
-    if (leaders > 1 && leaders < terms.length) {
-      AnyTerm.of(Arrays.copyOf(terms, leaders), 0, scratch).match(slots, slots);
-    }
-    for (int term = 0;
-        term < terms.length && ceiling(everyTerm() ^ (1L << term)) < target;
-        term++) {
-      terms[term].match(slots, slots);
-    }
+    slots.set(reaching);
+    scratch.sets.release(mark);
   }
 
   /** A listing has a keyword once, and keywords have no length. */
