@@ -9,7 +9,6 @@ import java.util.Arrays;
  */
 final class Best extends Scoring {
   private static final int PAIR = 2;
- 
 
   private final AnyOf any;
   private final float part;
@@ -143,8 +142,11 @@ final class Best extends Scoring {
   void offerBestOfMany(Slots candidates, int count, Collector collector) {
     int mark = scratch.sets.mark();
     Slots led = scratch.sets.take();
-    boolean twoFields = any.choices.length == PAIR && any.choices[0] instanceof TermScores && any.choices[1] instanceof TermScores;
- int leaders = part == 0 || twoFields || any.choices.length == 1 ? any.choices.length : 0;
+    boolean twoFields =
+        any.choices.length == PAIR
+            && any.choices[0] instanceof TermScores
+            && any.choices[1] instanceof TermScores;
+    int leaders = part == 0 || twoFields || any.choices.length == 1 ? any.choices.length : 0;
     for (int i = 0; i < leaders && !(any.choices[i].ceiling < collector.bar()); i++) {
       led.setAnd(candidates, any.matched[i]);
       any.choices[i].offerBest(led, led.count(), collector);

@@ -22,10 +22,10 @@ final class BestFirst {
   private static final int SLIGHT = 32;
 
   // More terms, or fewer matches for each term, would be split into too many small pieces.
- private static final int MOST_SPLIT = 32;
- private static final int PER_TERM = 20;
+  private static final int MOST_SPLIT = 32;
+  private static final int PER_TERM = 20;
 
- private final TermScores scores;
+  private final TermScores scores;
   private final Collector collector;
   private final Scratch scratch;
   private final @Nullable ImpactOrder order;
@@ -64,7 +64,7 @@ final class BestFirst {
     }
     var mark = scratch.mark();
     int undecided = Long.bitCount(open);
- if (collector.areFew(count, set) || undecided > MOST_SPLIT || count < undecided * PER_TERM) {
+    if (collector.areFew(count, set) || undecided > MOST_SPLIT || count < undecided * PER_TERM) {
       offerAll(held | open, set);
     } else if (open != 0 && scores.ceiling(open) > ceiling / SLIGHT) {
       splitByNext(held, open, set, count);

@@ -91,5 +91,9 @@ final class Bm25Clause extends Scoring {
     return Bm25.score(weight, Postings.frequency(presence), byNorm[Postings.norm(presence)]);
   }
 
-  static void scoreAll(float weight, int[] presences, int count, float[] byNorm, float[] out) { for (int i = 0; i < count; i++) { out[i] = scoreOf(weight, presences[i], byNorm); } }
+  static void scoreAll(float weight, int[] presences, int count, float[] byNorm, float[] out) {
+    for (int i = 0; i < count; i++) {
+      out[i] = scoreOf(weight, presences[i], byNorm);
+    }
+  }
 }

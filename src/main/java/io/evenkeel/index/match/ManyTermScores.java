@@ -27,14 +27,21 @@ final class ManyTermScores extends Scoring {
     var asked = new ListedSlots(slots, count, scratch);
     double[] sums = scratch.termSums;
     Arrays.fill(sums, 0, count, 0);
-    for (int term = 0; term < terms.length; term++) { add(terms[term], weights[term], averageLength, asked, scratch); }
-    for (int i = 0; i < count; i++) { out[i] = (float) sums[i]; }
+    for (int term = 0; term < terms.length; term++) {
+      add(terms[term], weights[term], averageLength, asked, scratch);
+    }
+    for (int i = 0; i < count; i++) {
+      out[i] = (float) sums[i];
+    }
     scratch.release(mark);
   }
 
   /** Adds a term's scores to the scratch's sums. It takes time only for the slots that have it. */
-  static void add(Postings term, float weight, float averageLength, ListedSlots asked, Scratch scratch) {
-    if ((term.runs() & asked.set.runs) == 0) { return; }
+  static void add(
+      Postings term, float weight, float averageLength, ListedSlots asked, Scratch scratch) {
+    if ((term.runs() & asked.set.runs) == 0) {
+      return;
+    }
     var mark = scratch.mark();
     Slots having = scratch.sets.take();
     Batch batch = scratch.batches.take();
@@ -44,7 +51,8 @@ final class ManyTermScores extends Scoring {
       runs = batch.fill(having, runs);
       term.presences(batch.slots, batch.count, scratch.presences);
       for (int i = 0; i < batch.count; i++) {
-        scratch.termSums[asked.indexOf(batch.slots[i])] += Bm25Clause.scoreOf(weight, scratch.presences[i], byNorm);
+        scratch.termSums[asked.indexOf(batch.slots[i])] +=
+            Bm25Clause.scoreOf(weight, scratch.presences[i], byNorm);
       }
     }
     scratch.budget.spend(Long.bitCount(asked.set.runs));

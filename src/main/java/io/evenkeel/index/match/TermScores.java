@@ -105,14 +105,17 @@ final class TermScores extends Scoring {
   public void score(int[] slots, int count, float[] out) {
     if (terms.length == 1) {
       terms[0].presences(slots, count, scratch.presences);
-      Bm25Clause.scoreAll(weights[0], scratch.presences, count, scratch.lengthFactors(averageLength), out);
+      Bm25Clause.scoreAll(
+          weights[0], scratch.presences, count, scratch.lengthFactors(averageLength), out);
       return;
     }
     double[] sums = scratch.termSums;
     for (long left = addRare(everyTerm(), slots, count); left != 0; left &= left - 1) {
       add(Slots.lowest(left), slots, count, left == everyTerm() ? Scratch.ZEROS : sums, sums);
     }
-    for (int i = 0; i < count; i++) { out[i] = (float) sums[i]; }
+    for (int i = 0; i < count; i++) {
+      out[i] = (float) sums[i];
+    }
   }
 
   /**
@@ -122,14 +125,18 @@ final class TermScores extends Scoring {
   private long addRare(long chosen, int[] slots, int count) {
     long rare = 0;
     for (long left = all || count < MANY ? 0 : chosen; left != 0; left &= left - 1) {
-      rare |= terms[Slots.lowest(left)].count() < field.slots() / RARE ? Long.lowestOneBit(left) : 0;
+      rare |=
+          terms[Slots.lowest(left)].count() < field.slots() / RARE ? Long.lowestOneBit(left) : 0;
     }
-    if (Long.bitCount(rare) < SEVERAL) { return chosen; }
+    if (Long.bitCount(rare) < SEVERAL) {
+      return chosen;
+    }
     var mark = scratch.mark();
     var asked = new ListedSlots(slots, count, scratch);
     Arrays.fill(scratch.termSums, 0, count, 0);
     for (long left = rare; left != 0; left &= left - 1) {
-      ManyTermScores.add(terms[Slots.lowest(left)], weights[Slots.lowest(left)], averageLength, asked, scratch);
+      ManyTermScores.add(
+          terms[Slots.lowest(left)], weights[Slots.lowest(left)], averageLength, asked, scratch);
     }
     scratch.release(mark);
     return chosen & ~rare;
@@ -152,8 +159,9 @@ final class TermScores extends Scoring {
   int keepReaching(float target, long chosen, int[] slots, int count) {
     double[] sums = scratch.termSums;
     long others = addRare(chosen, slots, count);
- int kept = others == chosen ? count : keep(target / Sum.SLACK - ceiling(others), sums, slots, count);
- for (long left = others; left != 0 && kept > FEW; left &= left - 1) {
+    int kept =
+        others == chosen ? count : keep(target / Sum.SLACK - ceiling(others), sums, slots, count);
+    for (long left = others; left != 0 && kept > FEW; left &= left - 1) {
       add(Slots.lowest(left), slots, kept, left == chosen ? Scratch.ZEROS : sums, sums);
       kept = keep(target / Sum.SLACK - ceiling(left & (left - 1)), sums, slots, kept);
     }
@@ -175,7 +183,8 @@ final class TermScores extends Scoring {
   public void keepReaching(float target, Slots slots) {
     super.keepReaching(target, slots);
     if (!slots.isEmpty() && target > 0 && Float.isFinite(ceiling)) {
-      if (!all && ceilings[terms.length - 1] < target) { keepWithNeededTerms(target, slots);
+      if (!all && ceilings[terms.length - 1] < target) {
+        keepWithNeededTerms(target, slots);
       }
       int mark = scratch.ints.mark();
       new BlockMaxima(this, everyTerm(), slots, 0).keepReaching(target);
@@ -183,7 +192,9 @@ final class TermScores extends Scoring {
     }
   }
 
-  /** A slot is judged by its weightiest term, and needs each later one that the rest cannot spare. */
+  /**
+   * A slot is judged by its weightiest term, and needs each later one that the rest cannot spare.
+   */
   private void keepWithNeededTerms(float target, Slots slots) {
     int mark = scratch.sets.mark();
     Slots reaching = scratch.sets.take();
@@ -191,7 +202,11 @@ final class TermScores extends Scoring {
     reaching.clear();
     for (long from = everyTerm(); from != 0 && ceiling(from) >= target; from &= from - 1) {
       terms[Slots.lowest(from)].match(slots, led);
-      for (int term = Slots.lowest(from) + 1; term < terms.length && ceiling(from ^ (1L << term)) < target; term++) { terms[term].match(led, led); }
+      for (int term = Slots.lowest(from) + 1;
+          term < terms.length && ceiling(from ^ (1L << term)) < target;
+          term++) {
+        terms[term].match(led, led);
+      }
       reaching.or(led);
       scratch.budget.spend(Long.bitCount(slots.runs));
     }
