@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The index under test, and all that differs between the engines. Thread-safe. */
 public final class Target implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
-  private static final int TRIES = 5;
+  private static final int TRIES = 30;
 
   private final Endpoint endpoint;
   private final ClusterClient client;
