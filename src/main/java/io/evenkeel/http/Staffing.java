@@ -6,11 +6,14 @@ import java.time.Duration;
 final class Staffing {
   static final Duration PERIOD = Duration.ofMillis(100);
 
-  /** The part of its time that a thread may be busy. Beyond it, requests begin to queue. */
-  private static final double BUSIEST = 0.75;
+  /** The part of its time that a thread may be busy. Beyond it, its passes begin to run late. */
+  private static final double BUSIEST = 0.9;
 
-  /** A thread is given up if the rest would have been no busier than this for that many periods. */
-  private static final double EASY = 0.55;
+  /**
+   * A thread is given up if the rest would have been no busier than this for that many periods.
+   * They will be less so, since fewer threads do the same work in less time.
+   */
+  private static final double EASY = 0.8;
 
   private static final int EASY_PERIODS = 20;
 
