@@ -19,7 +19,8 @@ final class Urls {
     if (raw.indexOf('#') >= 0) {
       throw new IllegalArgumentException("a [#] must be sent as [%23]");
     }
-    String url = raw.chars().allMatch(c -> c < 0x80) ? raw : escapeBytes(raw);
+    boolean ascii = ByteBufUtil.utf8Bytes(raw) == raw.length();
+    String url = ascii ? raw : escapeBytes(raw);
     if (url.indexOf('%') >= 0) {
       byte[] bytes = QueryStringDecoder.decodeComponent(url, ISO_8859_1).getBytes(ISO_8859_1);
       if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), UTF_8)) {

@@ -20,8 +20,10 @@ public record NestedHits(
     List<NestedHits> within) {
   /** The most hits that these lists can show for one listing. */
   static long most(List<NestedHits> lists) {
-    double hits =
-        lists.stream().mapToDouble(each -> each.list().size() * (1.0 + most(each.within()))).sum();
+    double hits = 0;
+    for (NestedHits each : lists) {
+      hits += each.list().size() * (1.0 + most(each.within()));
+    }
     return (long) Math.min(hits, Integer.MAX_VALUE);
   }
 }

@@ -20,6 +20,7 @@ import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.query.render.Highlighter;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.json.Options;
@@ -241,7 +242,7 @@ public record SearchParser(
     int size = options.integer("size", kind == Hits.PAGE ? 10 : 3, 0, Integer.MAX_VALUE);
     checkWindow((long) from + size, kind == Hits.PAGE ? MAX_WINDOW : MAX_INNER_WINDOW);
     List<SortField> sort = new SortParser(context).parse(options.list("sort"));
-    List<SortKey> keys = sort.isEmpty() ? List.of() : sort.stream().map(SortField::key).toList();
+    List<SortKey> keys = Lists.map(sort, SortField::key);
     boolean tracked = options.flag("track_scores", false) || keys.isEmpty();
     boolean wantsScores = tracked || keys.stream().anyMatch(SortKey.Score.class::isInstance);
     // As in OpenSearch, a sort by score shows scores unasked, but not in top_hits.

@@ -5,6 +5,7 @@ import io.evenkeel.http.Errors;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
 import java.io.IOException;
 import java.util.List;
 
@@ -35,14 +36,13 @@ public record Shards(int total, int successful, List<Failure> failures) {
   public static Shards searched(int total, List<ServerInfo> missing) {
     return new Shards(
         total,
-        missing.stream()
-            .map(
-                server ->
-                    new Failure(
-                        server.id(),
-                        server.name(),
-                        "neither the server nor its neighbours answered for its listings in time"))
-            .toList());
+        Lists.map(
+            missing,
+            server ->
+                new Failure(
+                    server.id(),
+                    server.name(),
+                    "neither the server nor its neighbours answered for its listings in time")));
   }
 
   private static int idOf(String name, ClusterMap map) {

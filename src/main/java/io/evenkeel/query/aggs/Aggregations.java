@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.result.AggPartial;
+import io.evenkeel.runtime.Lists;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ public final class Aggregations {
   }
 
   public List<AggPlan> plans() {
-    return all.stream().map(named -> named.aggregation().plan()).toList();
+    return Lists.map(all, named -> named.aggregation().plan());
   }
 
   /** Writes a field per aggregation. {@code results} is empty if no listing matched. */

@@ -4,11 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.value.DateMath;
 import io.evenkeel.schema.value.NumberKind;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.util.NumericUtils;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads the {@code range} and {@code date_range} aggregations. A range excludes its end. */
 final class RangeBuckets {
   private static final int MAX_RANGES = 1000;
+  private static final Comparator<Range> BY_BOUNDS =
+      Comparator.comparingDouble(Range::from).thenComparingDouble(Range::to);
 
   private record Range(@Nullable String key, double from, double to) {}
 
@@ -38,17 +42,14 @@ final class RangeBuckets {
     if (given.isEmpty() || given.size() > MAX_RANGES) {
       throw options.error("needs from 1 to " + MAX_RANGES + " [ranges]");
     }
-    List<Range> ranges =
-        given.stream()
-            .map(reader::range)
-            .sorted(Comparator.comparingDouble(Range::from).thenComparingDouble(Range::to))
-            .toList();
+    List<Range> ranges = new ArrayList<>(Lists.map(given, reader::range));
+    ranges.sort(BY_BOUNDS);
     boolean keyed = options.flag("keyed", false);
     return new FixedBuckets(
         type,
-        plan(field, ranges.stream().map(reader::stored).toList(), subs.plans()),
+        plan(field, Lists.map(ranges, reader::stored), subs.plans()),
         keyed ? FixedBuckets.Layout.KEYED : FixedBuckets.Layout.ARRAY,
-        ranges.stream().map(range -> reader.label(range, keyed)).toList(),
+        Lists.map(ranges, range -> reader.label(range, keyed)),
         subs);
   }
 

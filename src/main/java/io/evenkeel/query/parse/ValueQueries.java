@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.Mapped;
@@ -109,7 +110,7 @@ final class ValueQueries {
     }
     return switch (field.type()) {
       case FieldType.Text _, FieldType.Exact _ ->
-          Nodes.termSet(field.path(), values.stream().map(value -> termOf(field, value)).toList());
+          Nodes.termSet(field.path(), Lists.map(values, value -> termOf(field, value)));
       case FieldType.Numeric type -> numbers(field.path(), type.kind(), values);
       case FieldType.Date type -> dates(field.path(), context.dates(type.format()), values);
       case FieldType.Geo _ ->

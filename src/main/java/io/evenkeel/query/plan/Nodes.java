@@ -1,5 +1,6 @@
 package io.evenkeel.query.plan;
 
+import io.evenkeel.runtime.Lists;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -124,7 +125,7 @@ public final class Nodes {
   }
 
   private static List<Node> unscored(List<Node> nodes) {
-    return nodes.stream().map(Nodes::unscored).toList();
+    return Lists.map(nodes, Nodes::unscored);
   }
 
   private static void addChoices(Node node, List<Node> choices, boolean flatten) {
