@@ -209,7 +209,7 @@ public final class FanOut {
 
   private void check() {
     List.copyOf(out).forEach(Gather::check);
-    peers.updateCredit(lastTiers > 0);
+    peers.updateCredit(lastTiers > 0, lastTiers > 0 ? topology.routers() - 1 : Integer.MAX_VALUE);
     sendSoon();
     out.removeIf(gather -> gather.done);
     if (!out.isEmpty()) {

@@ -151,7 +151,7 @@ final class Peers {
   }
 
   /** Passes on what the servers have lately said of their load. */
-  void updateCredit(boolean fromRelays) {
+  void updateCredit(boolean fromRelays, int mostOtherRouters) {
     long now = loop.nowNanos();
     if (hasNewLoads) {
       hasNewLoads = false;
@@ -162,7 +162,7 @@ final class Peers {
                   .filter(link -> link.load.isKnown() && now - link.loadAtNanos < loadLastsNanos)
                   .map(link -> link.load)
                   .toList(),
-              fromRelays));
+              fromRelays).among(mostOtherRouters));
     }
   }
 

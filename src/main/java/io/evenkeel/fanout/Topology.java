@@ -64,7 +64,11 @@ public final class Topology {
     this.directOwners = directOwners;
   }
 
-  long sharedNanos() {
+  int routers() {
+return roster.get().all().size();
+}
+
+long sharedNanos() {
     return shared.nowNanos();
   }
 
