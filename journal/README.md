@@ -67,7 +67,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Hedging on and off](hedging.md)
 - [Servers that are alive but cannot keep up](slow-servers.md)
 - [Admission by credit from the servers](admission-by-credit.md), and [a limit for each router](overload.md) before it
-- [Relays or flat fan-out](relays.md)
+- [Routers as relays, on one tick](routers-as-relays.md), and [servers as relays](relays.md) before it
 
 ## Indexing
 

@@ -88,3 +88,11 @@ searches/s, restarted for each of two alternating runs:
 
 The limit went to 20 ms. The factor stayed at two, for the sake of clients that wait for each answer, so the longer gap comes only when frames take 10 ms.
 With `timeout=50ms` it then cost over a tenth of the answers in overload, so a gap is also at most a fifth of the timeout.
+
+## By the servers' load (63ee9ad0)
+
+A gap of twice a frame's time feeds on itself, since a longer gap makes a larger and slower frame. It also counts the network's delay as work. On four servers at 8,000 searches a second,
+a fixed gap of at most 4 ms cut p50 to 0.84 and p99 to 0.82, for 8% more server CPU. But near the peak, with a 3 ms round trip, short gaps took p99 from 94 to 178 ms in a noisy run.
+
+So the gap now follows how busy the servers' search threads say they are. We first averaged that over 2 s, as the capacity is. After a step in load, a simulated server then got 517 frames
+in the first second, so it is now averaged over 250 ms. The new rule has not been timed by itself on real processes.

@@ -23,14 +23,19 @@ record Load(float capacity, float busyThreads, Demand others) {
   }
 
   /**
- * The same, if there are at most that many other routers. One that changes its root or relay is
- * counted by way of both for a while, so any excess is taken to be such repeats.
- */
-Load among(int otherRouters) {
-return others.routers() <= otherRouters ? this : new Load(capacity, busyThreads, new Demand(others.perSecond() * otherRouters / others.routers(), otherRouters));
-}
+   * The same, if there are at most that many other routers. One that changes its root or relay is
+   * counted by way of both for a while, so any excess is taken to be such repeats.
+   */
+  Load among(int otherRouters) {
+    return others.routers() <= otherRouters
+        ? this
+        : new Load(
+            capacity,
+            busyThreads,
+            new Demand(others.perSecond() * otherRouters / others.routers(), otherRouters));
+  }
 
-boolean isKnown() {
+  boolean isKnown() {
     return !equals(UNKNOWN);
   }
 

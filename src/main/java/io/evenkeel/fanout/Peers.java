@@ -158,11 +158,13 @@ final class Peers {
       links.values().removeIf(link -> now - link.heardAtNanos > FORGOTTEN_NANOS);
       credit.heard(
           Load.ofBottleneck(
-              links.values().stream()
-                  .filter(link -> link.load.isKnown() && now - link.loadAtNanos < loadLastsNanos)
-                  .map(link -> link.load)
-                  .toList(),
-              fromRelays).among(mostOtherRouters));
+                  links.values().stream()
+                      .filter(
+                          link -> link.load.isKnown() && now - link.loadAtNanos < loadLastsNanos)
+                      .map(link -> link.load)
+                      .toList(),
+                  fromRelays)
+              .among(mostOtherRouters));
     }
   }
 

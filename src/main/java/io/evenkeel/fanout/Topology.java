@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which routers are roots and relays. Every router works that out alike from the roster, so nobody
  * hands duties out. Any router does what it is asked, and disagreement only makes more frames.
- * Thread-safe. See journal/relays.md.
+ * Thread-safe. See journal/routers-as-relays.md.
  */
 public final class Topology {
   /** With more owners than this, even a few routers divide them. */
@@ -65,10 +65,10 @@ public final class Topology {
   }
 
   int routers() {
-return roster.get().all().size();
-}
+    return roster.get().all().size();
+  }
 
-long sharedNanos() {
+  long sharedNanos() {
     return shared.nowNanos();
   }
 

@@ -29,8 +29,9 @@ final class Admission {
   private static final int QUEUES_UNTIL_STANDING = 20;
 
   /**
-   * Until they shed while the servers are full, all routers together take this many searches however slow those are. A pool of
-   * clients that wait for their answers can cause no overload, and would gain nothing by a refusal.
+   * Until they shed while the servers are full, all routers together take this many searches
+   * however slow those are. A pool of clients that wait for their answers can cause no overload,
+   * and would gain nothing by a refusal.
    */
   private static final int POOL = 256;
 
@@ -148,7 +149,10 @@ final class Admission {
                 ? grant.perSecond()
                 : QUEUES_PER_BURST * grant.ifAlone());
     double pool = shedding && grant.isSaturated() ? 0 : grant.part() * POOL;
-limit = Math.min(MOST_RUNNING, Math.max(pool, shedding ? Math.min(paidFor, ownRate * queueSeconds) : paidFor));
+    limit =
+        Math.min(
+            MOST_RUNNING,
+            Math.max(pool, shedding ? Math.min(paidFor, ownRate * queueSeconds) : paidFor));
     limitPerSecond =
         shedding || timingOut
             ? USABLE_TIMEOUT * Math.min(grant.perSecond(), ownRate)

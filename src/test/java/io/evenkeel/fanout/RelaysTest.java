@@ -185,25 +185,33 @@ class RelaysTest {
   }
 
   @Test
-void routersThatKeepChangingTheirRootsAndRelaysStillGetAnEqualPartEach() {
-var rig = new FanOutRig(1, 12, 9);
-IntStream.range(0, 12).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(100)));
-List<FanOut> askers = rig.relays.stream().map(node -> new FanOut(node, node.calls(), rig.maps, Lane.CHEAP, rig.topology)).toList();
-for (int round = 0; round < 40; round++) {
-var stalled = rig.relays.stream().filter(_ -> rig.world.random().nextInt(3) == 0).toList();
-for (int i = 0; i < 9; i++) {
-long deadline = rig.relays.get(i).nowNanos() + FanOut.LONGEST_WAIT.toNanos();
-var _ = askers.get(i).search(Job.inFull(Plan.of(Node.ALL, i)), rig.indexId, rig.map, Scope.ALL, deadline);
-assertThat(askers.get(i).credit().grant(rig.relays.get(i).nowNanos()).part()).isGreaterThan(0.11);
-}
-stalled.forEach(SimNode::pause);
-rig.world.runFor(Duration.ofMillis(80));
-stalled.forEach(SimNode::resume);
-}
-}
+  void routersThatKeepChangingTheirRootsAndRelaysStillGetAnEqualPartEach() {
+    var rig = new FanOutRig(1, 12, 9);
+    IntStream.range(0, 12).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(100)));
+    List<FanOut> askers =
+        rig.relays.stream()
+            .map(node -> new FanOut(node, node.calls(), rig.maps, Lane.CHEAP, rig.topology))
+            .toList();
+    for (int round = 0; round < 40; round++) {
+      var stalled = rig.relays.stream().filter(_ -> rig.world.random().nextInt(3) == 0).toList();
+      for (int i = 0; i < 9; i++) {
+        long deadline = rig.relays.get(i).nowNanos() + FanOut.LONGEST_WAIT.toNanos();
+        var _ =
+            askers
+                .get(i)
+                .search(
+                    Job.inFull(Plan.of(Node.ALL, i)), rig.indexId, rig.map, Scope.ALL, deadline);
+        assertThat(askers.get(i).credit().grant(rig.relays.get(i).nowNanos()).part())
+            .isGreaterThan(0.11);
+      }
+      stalled.forEach(SimNode::pause);
+      rig.world.runFor(Duration.ofMillis(80));
+      stalled.forEach(SimNode::resume);
+    }
+  }
 
-@Test
-void aKeptAnswerIsNotGivenOnceItsLeaseHasEnded() {
+  @Test
+  void aKeptAnswerIsNotGivenOnceItsLeaseHasEnded() {
     var rig = new FanOutRig(1, 12, RELAYED);
     IntStream.range(0, 12).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(5)));
     rig.world.after(Duration.ofMillis(3), rig.relayOf(0)::pause);

@@ -159,21 +159,21 @@ class AdmissionTest {
   }
 
   @Test
-void oneRefusalShrinksNoPoolWhileTheServersHaveTimeToSpare() {
-admission = admission(100, 0, 0);
-for (; shed < 10; nowMillis += 20) {
-arrive(1);
-}
-for (; nowMillis < 8000; nowMillis += 20) {
-finish(1);
-arrive(1);
-}
+  void oneRefusalShrinksNoPoolWhileTheServersHaveTimeToSpare() {
+    admission = admission(100, 0, 0);
+    for (; shed < 10; nowMillis += 20) {
+      arrive(1);
+    }
+    for (; nowMillis < 8000; nowMillis += 20) {
+      finish(1);
+      arrive(1);
+    }
 
-assertThat(shed).isEqualTo(10);
-}
+    assertThat(shed).isEqualTo(10);
+  }
 
-@Test
-void anOverloadOfLongAgoShedsNoBurst() {
+  @Test
+  void anOverloadOfLongAgoShedsNoBurst() {
     admission = admission(CAPACITY * 1000, 49, 1_000_000);
     nowMillis += 3000;
     arrive(1500);
