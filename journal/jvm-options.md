@@ -105,6 +105,22 @@ After a restart, compiling took 35 to 60% of a server's CPU for a minute. The sa
 | Higher thresholds for the optimizing compiler | 28 | 314, and a third more in indexing and the network |
 | No tiered compilation | 21 | 312 |
 
+### What is still compiled after two minutes
+
+Two servers with 10,000 listings in all restarted together, and were offered 3,000 searches and 60 writes a second, on three busy cores. After the first 100 s, JFR showed 413 optimizing compilations on one of them in about 80 s.
+Of those, 380 were a method's first, and they took 73% of the time. So the cause is mostly code that runs once for a write, a frame or a tick, and needs minutes to be called 5,000 times. Deoptimizing is the lesser part.
+The longest were `Parked.Entry.tryNow` (92 kB of code), `Groups.tick` and `Delta.add`, which is compiled again when a new class first reaches it.
+
+| Options on one server | Its compiler's CPU, s | The other's, with ours |
+|---|--:|--:|
+| About a fifth of the optimizing compiler's thresholds, over 160 s | 44 | 38 |
+| No inlining of streams, futures, executors, codecs or changes to maps, over 120 s | 27 | 32 |
+| The same, with the servers swapped | 39 | 38 |
+| `FreqInlineSize=120`, `-UseProfiledLoopPredicate`, over 120 s | 29 | 40 |
+
+The swap shows that the other rows flatter the option by about a tenth. Lower thresholds do not end the compiling sooner, and the list of methods gains about 7%, which is within the noise.
+The last row is the one to follow up. Its searches took 4% longer, and it was not tried on a full index. None is used.
+
 ## Class-data sharing: not used
 
 An archive of the classes that a real cluster loads was tried twice, on seven nodes.

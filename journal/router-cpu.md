@@ -78,6 +78,38 @@ young generation to 80 MB and paused 16 to 56 ms every 0.3 s.
 
 ZGC is the next thing to try where the tail matters more than a router's CPU.
 
+## A third pass (552cf62a)
+
+With twelve servers and 14,000 searches a second, a router took 115 µs a search, 67 of them on its I/O threads. The target is now 50, and is still missed.
+
+**Method.** One router without TLS, two servers with 10,000 listings in all, no writes, and frames held 7 ms apart, as busy servers have them. Nearly all hits were cached.
+Variants were switched inside the running process, in random order, for a second each. Each figure is the median CPU of the five kinds of thread that a search passes.
+The load average was 90 to 170, and a variant's quartiles are 5 to 25 µs apart. With a fixed load, one process fell from 123 µs to 70 within seconds, so compare only within a column.
+
+| µs a search | 8,000/s, 11 turns | 11,000/s, 6 turns | 8,000/s, 20 turns |
+|---|--:|--:|--:|
+| **One I/O thread, passes 2 ms apart, short lists without streams** | 98 | 83 | 122 |
+| Two I/O threads | | 85 | |
+| Three | | 87 | 139 |
+| One, with streams | 103 | 81 | 119 |
+| Three, with streams | 111 | | |
+| Passes 4 ms apart, which adds 3.4 ms to the median | 97 | | |
+| Reads 4 ms apart and writes 1 ms, which adds 1.6 ms | 98 | | |
+| That, with the search loop looking up cached hits itself | 98 | | |
+| That, with the render thread napping 1 ms | 93 | | |
+
+**Fuller I/O threads: 4 to 17 µs, where one does the work of three.** A thread was added at 75% busy, and given up only if the rest would have been under 55%.
+Each thread makes the others less efficient, so those of a burst could stay for good. The figures are now 90% and 80%. One thread in place of three adds 1 to 3 ms to the median,
+and 2 to 10 ms to p99. The table's numbers of threads were forced; how many the new rule picks with twelve servers was not measured.
+
+**No streams on short lists: 1.4%.** Those places fell from 2.6% of the profile to 1.2%, which the timings above cannot show. Their commit's 3% was an estimate.
+
+**A wrong guess: larger batches.** Past about 16 requests in a pass, a larger one saves nothing that we could measure. So the last four rows were dropped; the nap's row gains only 0.4 µs on the thread that naps.
+The parallel collector, default inlining and a longer allocation prefetch, all together in a second router, took 7% off the I/O thread and 0 to 3% off the sum. That router was still compiling after 80 s.
+
+Not built, for their small parts of the profile: a cache of parsed aggregations and `_source` (2.6%, and an aggregation can depend on the time, the query and the statistics),
+asking the kernel for a request's age only for writes (1.9%, and it must be asked before the first read), and counting memory by thread (0.7%).
+
 ## Threads
 
 A small page is rendered on a render thread, and anything else on a [virtual thread that takes turns](request-costs.md). So no
