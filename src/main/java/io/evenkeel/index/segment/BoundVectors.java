@@ -23,6 +23,8 @@ public final class BoundVectors {
   private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
   private static final int[] LANE_BITS = IntStream.range(0, LANES).map(i -> 1 << i).toArray();
 
+  private static final boolean NARROW = ColumnVectors.NARROW;
+
   private BoundVectors() {}
 
   /** Gives the words of a set one bound, and rules out the other words of its runs. */
@@ -96,8 +98,11 @@ public final class BoundVectors {
     for (int halvings = 1; halvings <= 9; halvings++) {
       int step = Math.max(0, ceiling - floor) >> halvings;
       int reaching = 0;
-      for (int i = 0; i < WORDS; i += LANES) {
-        reaching += IntVector.fromArray(INTS, highest, i).compare(GE, cut + step).trueCount();
+      for (int i = 0; i < WORDS; i += NARROW ? 1 : LANES) {
+        reaching +=
+            NARROW
+                ? ~(highest[i] - cut - step) >>> 31
+                : IntVector.fromArray(INTS, highest, i).compare(GE, cut + step).trueCount();
       }
       cut += step & (wanted - 1 - reaching) >> 31;
     }
@@ -113,7 +118,11 @@ public final class BoundVectors {
     for (long left = runs; left != 0; left &= left - 1) {
       int run = Slots.lowest(left);
       long summary = 0;
-      for (int i = 0; i < WORDS; i += LANES) {
+      for (int i = 0; NARROW && i < WORDS; i++) {
+        int bound = bounds[(run << 6) + i];
+        summary |= (long) (~((bound - least) | (~bound + limit)) >>> 31) << i;
+      }
+      for (int i = 0; !NARROW && i < WORDS; i += LANES) {
         var some = IntVector.fromArray(INTS, bounds, (run << 6) + i);
         summary |= some.sub(least).or(some.not().add(limit)).compare(GE, 0).toLong() << i;
       }

@@ -2,11 +2,13 @@ package io.evenkeel.index.segment;
 
 import static java.nio.ByteOrder.nativeOrder;
 import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.OR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_S2I;
 
@@ -47,6 +49,11 @@ public final class ColumnVectors {
   private static final float[] SINE = {
     -1f / 39_916_800, 1f / 362_880, -1f / 5_040, 1f / 120, -1f / 6, 1
   };
+
+  /** With four ints to a vector the processor may lack AVX, and Java then imitates masks. */
+  static final boolean NARROW = INTS.length() == 4;
+
+  private static final int[] FOUR_BITS = {1, 2, 4, 8};
 
   private ColumnVectors() {}
 
@@ -106,8 +113,30 @@ public final class ColumnVectors {
       acrossSine = acrossSine.mul(across);
       var haversine =
           downSine.mul(down).mul(cosine).mul(acrossSine.mul(acrossSine)).add(upSine.mul(upSine));
-      found |= haversine.lt(limit).toLong() << i;
-      secondFound |= haversine.lt(secondLimit).toLong() << i;
+      if (NARROW) {
+        var bits = IntVector.fromArray(INTS, FOUR_BITS, 0);
+        found |=
+            (long)
+                    haversine
+                        .sub(limit)
+                        .reinterpretAsInts()
+                        .lanewise(ASHR, 31)
+                        .and(bits)
+                        .reduceLanes(OR)
+                << i;
+        secondFound |=
+            (long)
+                    haversine
+                        .sub(secondLimit)
+                        .reinterpretAsInts()
+                        .lanewise(ASHR, 31)
+                        .and(bits)
+                        .reduceLanes(OR)
+                << i;
+      } else {
+        found |= haversine.lt(limit).toLong() << i;
+        secondFound |= haversine.lt(secondLimit).toLong() << i;
+      }
     }
     second[0] = secondFound;
     return found;
@@ -218,8 +247,11 @@ public final class ColumnVectors {
   /** A bit for each of 64 counts that is above the floor. */
   public static long above(int[] counts, int at, int floor) {
     long found = 0;
-    for (int i = 0; i < Long.SIZE; i += COUNTS_AT_ONCE) {
-      found |= IntVector.fromArray(INTS, counts, at + i).compare(GT, floor).toLong() << i;
+    for (int i = 0; i < Long.SIZE; i += NARROW ? 1 : COUNTS_AT_ONCE) {
+      found |=
+          NARROW
+              ? ((long) floor - counts[at + i]) >>> 63 << i
+              : IntVector.fromArray(INTS, counts, at + i).compare(GT, floor).toLong() << i;
     }
     return found;
   }
