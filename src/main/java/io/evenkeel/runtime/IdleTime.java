@@ -7,17 +7,20 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The part of their time for which this process's cores have been idle since the last call, from
- * Linux's {@code /proc/stat}. It is NaN where that is unknown, and under a CPU quota, where an idle
- * core may not be ours to use. For one thread at a time.
+ * Linux's {@code /proc/stat}. Work that {@linkplain Background gives way} counts as idle time. It
+ * is NaN where that is unknown, and under a CPU quota, where an idle core may not be ours to use.
+ * For one thread at a time.
  */
 public final class IdleTime implements DoubleSupplier {
   private static final String ALLOWED = "Cpus_allowed_list:";
 
   // The columns of a core's line. Those from the last on are counted in earlier ones too.
+  private static final int NICE = 2;
   private static final int IDLE = 4;
   private static final int WAITING_FOR_DISK = 5;
   private static final int GUEST = 9;
@@ -63,7 +66,10 @@ public final class IdleTime implements DoubleSupplier {
       for (String line : lines.skip(1).takeWhile(each -> each.startsWith("cpu")).toList()) {
         String[] columns = line.split(" ", -1);
         if (allowed.get(Integer.parseInt(columns[0].substring("cpu".length())))) {
-          idle += Long.parseLong(columns[IDLE]) + Long.parseLong(columns[WAITING_FOR_DISK]);
+          idle +=
+              IntStream.of(NICE, IDLE, WAITING_FOR_DISK)
+                  .mapToLong(at -> Long.parseLong(columns[at]))
+                  .sum();
           all += Arrays.stream(columns, 1, GUEST).mapToLong(Long::parseLong).sum();
         }
       }

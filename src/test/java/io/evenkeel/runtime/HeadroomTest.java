@@ -73,7 +73,7 @@ class HeadroomTest {
     """;
 
     Files.writeString(proc.resolve("stat"), stat.formatted(50));
-    assertThat(time.getAsDouble()).isEqualTo(0.25);
+    assertThat(time.getAsDouble()).isEqualTo(0.35);
     assertThat(new IdleTime(proc, 1).getAsDouble()).isNaN();
     Files.writeString(proc.resolve("stat"), stat.formatted(150));
     assertThat(time.getAsDouble()).isZero();
