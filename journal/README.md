@@ -20,6 +20,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Placement's runs at the first release](placement-runs-0.1.md)
 - [The promise in a first load, and while a server fills](bulk-load-and-filling.md)
 - [Making fills and rebuilds cheap, and making them wait](yielding.md)
+- [Copies first, one budget, and ownerless tombstones](rebuilding.md)
 
 ## Writes and failures
 
