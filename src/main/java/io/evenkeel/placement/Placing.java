@@ -1,5 +1,7 @@
 package io.evenkeel.placement;
 
+import java.util.function.IntPredicate;
+
 import io.evenkeel.placement.Intent.Unplaced;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.bank.Ledger;
@@ -40,12 +42,12 @@ final class Placing {
     choice = new Choice(loads);
   }
 
-  /** Returns null if there is no such server. */
-  @Nullable Intent place(Unplaced write) {
+  /** Returns null if there is no such server among those that pass the test. */
+ @Nullable Intent place(Unplaced write, IntPredicate among) {
     int[] open = serversFor(write);
     int size = 0;
     for (int server : open) {
-      if (obstacleOn(server, write, 1) == null) {
+      if (among.test(server) && obstacleOn(server, write, 1) == null) {
         open[size++] = server;
       }
     }

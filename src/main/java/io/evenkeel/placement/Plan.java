@@ -1,5 +1,8 @@
 package io.evenkeel.placement;
 
+import java.util.Collections;
+import io.evenkeel.placement.gate.Protocol;
+
 import io.evenkeel.placement.Intent.Unplaced;
 import io.evenkeel.placement.bank.Allowance;
 import io.evenkeel.placement.bank.Claim;
@@ -33,8 +36,8 @@ final class Plan {
   /** A server forgets a grant long after this. */
   private static final long LEASE_NANOS = Duration.ofSeconds(4).toNanos();
 
-  /** A new listing that is refused asks so many other members. */
-  private static final int OTHER_MEMBERS = 2;
+/** A new listing that is refused asks the other members, and then those that had some room. */
+ private static final int RETRIES = 4;
 
   private static final class Entry {
     final Unplaced write;
@@ -45,9 +48,13 @@ final class Plan {
     @Nullable Ticket ticket;
     Passes.@Nullable Pass pass;
 
-    Entry(Unplaced write) {
-      this.write = write;
-    }
+    /** The members that have refused it as a choice, and the room that they had. */
+    final Map<Integer, Integer> refusedBy = new LinkedHashMap<>();
+
+    Protocol.Purpose purpose;
+
+    Entry(Unplaced write) { this.write = write;
+      purpose = write.step().op().source() == null ? Protocol.Purpose.DELETE : write.step().kept() == null ? Protocol.Purpose.CHOICE : Protocol.Purpose.OTHER; }
   }
 
   private final Clock clock;
@@ -78,15 +85,25 @@ final class Plan {
     cutShort = !entries.isEmpty() && placing.isFullFor(write);
     if (!cutShort) {
       var entry = new Entry(write);
-      entry.intent = placing.place(write);
+      entry.intent = place(entry);
       entries.put(write.step().op().id(), entry);
     }
     return !cutShort;
   }
 
+  private @Nullable Intent place(Entry entry) {
+    Intent untried = placing.place(entry.write, server -> !entry.refusedBy.containsKey(server));
+    if (untried != null || entry.refusedBy.isEmpty() || entry.write.step().kept() != null) {
+      return untried;
+    }
+    entry.purpose = Protocol.Purpose.OTHER;
+    int most = Collections.max(entry.refusedBy.values());
+    return placing.place(entry.write, server -> entry.refusedBy.getOrDefault(server, 0) == most);
+  }
+
   /** Claims the room. It completes at once if none must be asked for, and never fails. */
   synchronized CompletableFuture<Void> claim() {
-    return claim(List.copyOf(entries.values()), OTHER_MEMBERS).thenRun(this::claimed);
+    return claim(List.copyOf(entries.values()), RETRIES).thenRun(this::claimed);
   }
 
   private CompletableFuture<Void> claim(List<Entry> some, int retries) {
@@ -100,7 +117,7 @@ final class Plan {
             tickets.issue(
                 subjectOf(entry.write.step()),
                 entry.intent.claims(),
-                entry.write.step().op().source() == null);
+                entry.purpose);
         asking.add(entry);
         asked.add(entry.ticket);
       }
@@ -139,7 +156,7 @@ final class Plan {
   /** A part that would have to ask anyway leaves the passes to others. */
   private boolean takesPass(Entry entry, Intent intent) {
     Claim claim = intent.claims().get(intent.server());
-    if (claim != null && intent.claims().size() == 1 && entries.size() <= Allowance.MOST) {
+    if (claim != null && intent.claims().size() == 1 && entries.size() <= Allowance.MOST && !cutShort) {
       long generation = intent.step().ownerOn(intent.server()).generation();
       entry.pass = passes.issue(intent.server(), claim, entry.write.group(), generation);
     }
@@ -153,11 +170,12 @@ final class Plan {
       Ticket ticket = Objects.requireNonNull(entry.ticket);
       if (!answers.granted(ticket)) {
         entry.ticket = answers.mayHoldRoom(ticket) ? ticket : null;
-        refused.add(entry);
+        entry.refusedBy.put(Objects.requireNonNull(entry.intent).server(), answers.room(ticket));
+ refused.add(entry);
       }
     }
     giveUp(refused);
-    refused.forEach(entry -> entry.intent = retries > 0 ? placing.place(entry.write) : null);
+    refused.forEach(entry -> entry.intent = retries > 0 ? place(entry) : null);
     return claim(refused, retries - 1);
   }
 
@@ -212,8 +230,8 @@ final class Plan {
       tickets.cancel(some.stream().flatMap(entry -> Stream.ofNullable(entry.ticket)).toList());
       placing.withdraw(some.stream().flatMap(entry -> Stream.ofNullable(entry.intent)).toList());
       for (Entry entry : some) {
-        entry.ticket = null;
-        entry.intent = null;
+        if (entry.pass != null) { passes.cancel(entry.pass); }
+ entry.pass = null; entry.ticket = null; entry.intent = null;
       }
     }
   }

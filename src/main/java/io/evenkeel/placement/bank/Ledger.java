@@ -121,6 +121,17 @@ public final class Ledger {
     return counts.atMost(list, need, slot) <= most || counts.count(need) <= most;
   }
 
+  /** How many listings with these words there is room for, up to {@code most}. */
+  public int roomFor(long[] words, int most) {
+    int room = most;
+    for (long word : words) {
+      while (room > 0 && !hasRoom(word, room)) {
+        room--;
+      }
+    }
+    return room;
+  }
+
   public Loans loans() {
     return loans;
   }

@@ -38,6 +38,12 @@ public final class Desk {
    */
   private static final long FORGOTTEN_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /**
+   * The room that is kept for listings which all their members would rather not take. A bulk ends
+   * only with its last listing, so a load stalls if even one in a thousand must wait for moves.
+   */
+  private static final int SPARED = 1;
+
   private record Granted(Item item, long atNanos) {}
 
   private final int self;
@@ -163,7 +169,7 @@ public final class Desk {
   public long @Nullable [] deletedWords(Change change) {
     for (long ticket : ticketsOf.getOrDefault(subjectOf(change), List.of())) {
       Granted found = granted.get(ticket);
-      if (found != null && found.item.deletes() && found.atNanos - trustedFromNanos > 0) {
+      if (found != null && found.item.purpose() == Protocol.Purpose.DELETE && found.atNanos - trustedFromNanos > 0) {
         return found.item.claim().lost();
       }
     }
@@ -174,11 +180,16 @@ public final class Desk {
     var tickets = new ArrayList<Long>();
     var obstacles = new ArrayList<Obstacle>();
     for (Item item : ask.items()) {
+      int room = item.purpose() == Protocol.Purpose.CHOICE && !granted.containsKey(item.ticket()) ? ledger.roomFor(item.claim().gained(), SPARED + 1) : 0;
+      if (room > 0 && room <= SPARED) {
+        obstacles.add(new Obstacle(item.ticket(), List.of(), room));
+        continue;
+      }
       List<Long> unmet = granted.containsKey(item.ticket()) ? List.of() : grant(item);
       if (unmet.isEmpty()) {
         tickets.add(item.ticket());
       } else {
-        obstacles.add(new Obstacle(item.ticket(), unmet));
+        obstacles.add(new Obstacle(item.ticket(), unmet, 0));
         refusals.add(unmet, ask.leader());
       }
     }
@@ -187,6 +198,8 @@ public final class Desk {
       lender.recallIfDue();
     }
 
+    
+    
     return new Answer(tickets, obstacles);
   }
 

@@ -19,8 +19,17 @@ public final class Protocol {
    */
   public record Subject(long indexId, long idHash, long seqNo, boolean move) {}
 
-  /** One claim, under a number that no other has. If it {@code deletes}, it has all the words. */
-  public record Item(long ticket, Subject subject, Claim claim, boolean deletes) {}
+/** What a claim is for. */
+  public enum Purpose {
+    /** A new listing that has other members to try. It is not given the last of a word's room. */
+    CHOICE,
+    /** Its claim has all the listing's words. */
+    DELETE,
+    OTHER
+  }
+
+  /** One claim, under a number that no other has. */
+  public record Item(long ticket, Subject subject, Claim claim, Purpose purpose) {}
 
   /** Asks for room. Earlier items have the first call on it. */
   public record Ask(Address leader, List<Item> items) implements Request<Answer> {
@@ -39,8 +48,13 @@ public final class Protocol {
     }
   }
 
-  /** The {@linkplain io.evenkeel.placement.bank.Needs needs} for which a claim was refused. */
-  public record Obstacle(long ticket, List<Long> needs) {}
+/**
+   * Why a claim was refused.
+   *
+   * @param needs {@linkplain io.evenkeel.placement.bank.Needs those} that cannot be met
+   * @param room if all can, the few such claims that would fit
+   */
+  public record Obstacle(long ticket, List<Long> needs, int room) {}
 
   /** The tickets that were granted, and what was in the way of the others. */
   public record Answer(List<Long> granted, List<Obstacle> obstacles) {}

@@ -28,14 +28,19 @@ public final class Tickets {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** The claims that one change needs, by server. It may need none. */
-  public record Ticket(long number, Subject subject, Map<Integer, Claim> claims, boolean deletes) {}
+  public record Ticket(long number, Subject subject, Map<Integer, Claim> claims, Protocol.Purpose purpose) {}
 
   /** What came of asking. A server that did not answer granted nothing. */
   public static final class Answers {
     private final Map<Long, Integer> grants = new HashMap<>();
     private final Map<Long, Set<Long>> obstacles = new HashMap<>();
 
-    public boolean granted(Ticket ticket) {
+    private final Map<Long, Integer> rooms = new HashMap<>();
+
+ /** How many such claims would have fitted, if it was refused only as a choice. Otherwise 0. */
+ public int room(Ticket ticket) { return rooms.getOrDefault(ticket.number, 0); }
+
+ public boolean granted(Ticket ticket) {
       return grants.getOrDefault(ticket.number, 0) == ticket.claims.size();
     }
 
@@ -54,6 +59,7 @@ public final class Tickets {
         answer.granted().forEach(ticket -> grants.merge(ticket, 1, Integer::sum));
         for (Protocol.Obstacle each : answer.obstacles()) {
           obstacles.computeIfAbsent(each.ticket(), _ -> new HashSet<>()).addAll(each.needs());
+ rooms.put(each.ticket(), each.room());
         }
       }
     }
@@ -76,11 +82,11 @@ public final class Tickets {
   }
 
   public Ticket issue(Subject subject, Map<Integer, Claim> claims) {
-    return issue(subject, claims, /* deletes= */ false);
+    return issue(subject, claims, Protocol.Purpose.OTHER);
   }
 
-  public Ticket issue(Subject subject, Map<Integer, Claim> claims, boolean deletes) {
-    return new Ticket(numbers.getAndIncrement(), subject, claims, deletes);
+  public Ticket issue(Subject subject, Map<Integer, Claim> claims, Protocol.Purpose purpose) {
+    return new Ticket(numbers.getAndIncrement(), subject, claims, purpose);
   }
 
   /** Asks all their servers at once. It never fails. */
@@ -122,7 +128,7 @@ public final class Tickets {
           (server, claim) ->
               byServer
                   .computeIfAbsent(server, _ -> new ArrayList<>())
-                  .add(new Item(ticket.number, ticket.subject, claim, ticket.deletes)));
+                  .add(new Item(ticket.number, ticket.subject, claim, ticket.purpose)));
     }
     byServer.forEach(send);
   }

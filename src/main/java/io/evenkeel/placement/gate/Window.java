@@ -119,7 +119,7 @@ public final class Window {
       if (flight.weight < SLIGHT) {
         land(flight);
       } else {
-        long banking = LEAST_BANKING_NANOS + (long) (refused * refused * MOST_BANKING_NANOS);
+        long banking = LEAST_BANKING_NANOS + (long) (Math.pow(refused, 3) * MOST_BANKING_NANOS);
         loop.schedule(Duration.ofNanos(banking), () -> land(flight));
       }
     }

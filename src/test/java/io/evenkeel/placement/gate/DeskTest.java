@@ -107,8 +107,8 @@ class DeskTest {
     var listing = new Listing(1, 1, "a", new byte[0], 1, false, 4, 1, 0, Owner.of(0));
     var change = new Change(listing, new Listing(1, 1, "a", null, 2, false, 5, 1, 0, Owner.of(0)));
     var subject = new Subject(1, 1, 4, false);
-    var edit = new Item(1, subject, Claim.losing(new long[] {2}), false);
-    var delete = new Item(2, subject, Claim.losing(new long[] {2, 3}), true);
+    var edit = new Item(1, subject, Claim.losing(new long[] {2}), Protocol.Purpose.OTHER);
+    var delete = new Item(2, subject, Claim.losing(new long[] {2, 3}), Protocol.Purpose.DELETE);
 
     var _ =
         calls.call(node.self(), new Ask(node.self(), List.of(edit, delete)), Duration.ofSeconds(1));
@@ -119,11 +119,22 @@ class DeskTest {
     assertThat(desk.deletedWords(change)).isNull();
   }
 
+  @Test
+  void theLastRoomIsKeptFromAListingThatHasOtherMembersToTry() {
+    var choice = new Item(1, new Subject(1, 1, -1, false), GAIN, Protocol.Purpose.CHOICE);
+
+    var answer = calls.call(node.self(), new Ask(node.self(), List.of(choice)), Duration.ofSeconds(1));
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(answer.join().obstacles()).containsExactly(new Protocol.Obstacle(1, List.of(), 2));
+    assertThat(granted(2, 3)).containsExactly(2L, 3L);
+  }
+
   /** Asks room for new listings, each with its ticket's number as the hash of its id. */
   private List<Long> granted(long... tickets) {
     List<Item> items =
         Arrays.stream(tickets)
-            .mapToObj(n -> new Item(n, new Subject(1, n, -1, false), GAIN, false))
+            .mapToObj(n -> new Item(n, new Subject(1, n, -1, false), GAIN, Protocol.Purpose.OTHER))
             .toList();
     var answer = calls.call(node.self(), new Ask(node.self(), items), Duration.ofSeconds(1));
     world.runFor(Duration.ofSeconds(1));
