@@ -14,6 +14,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Making writes wait for balance](waiting-for-balance.md), and [the one rule](one-rule-for-waiting.md) that replaced it
 - [Claims on each server's room](claims-on-room.md), which replaced that, and what a move costs
 - [Ending the collapse of writes](ending-the-collapse-of-writes.md), and [refusing only those that do not fit](write-queues.md)
+- [A bank in place of the census](the-bank.md)
 - [What checks each promise](what-checks-what.md)
 - [Orders that must not follow the groups](order-of-ties.md)
 - [A slow server serves less](shedding-listings.md)

@@ -1,7 +1,5 @@
 package io.evenkeel.placement;
 
-import java.util.function.IntPredicate;
-
 import io.evenkeel.placement.Intent.Unplaced;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.bank.Ledger;
@@ -17,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +42,7 @@ final class Placing {
   }
 
   /** Returns null if there is no such server among those that pass the test. */
- @Nullable Intent place(Unplaced write, IntPredicate among) {
+  @Nullable Intent place(Unplaced write, IntPredicate among) {
     int[] open = serversFor(write);
     int size = 0;
     for (int server : open) {

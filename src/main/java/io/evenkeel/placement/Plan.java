@@ -1,12 +1,10 @@
 package io.evenkeel.placement;
 
-import java.util.Collections;
-import io.evenkeel.placement.gate.Protocol;
-
 import io.evenkeel.placement.Intent.Unplaced;
 import io.evenkeel.placement.bank.Allowance;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.gate.Passes;
+import io.evenkeel.placement.gate.Protocol;
 import io.evenkeel.placement.gate.Protocol.Subject;
 import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.gate.Tickets.Ticket;
@@ -19,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +35,8 @@ final class Plan {
   /** A server forgets a grant long after this. */
   private static final long LEASE_NANOS = Duration.ofSeconds(4).toNanos();
 
-/** A new listing that is refused asks the other members, and then those that had some room. */
- private static final int RETRIES = 4;
+  /** A new listing that is refused asks the other members, and then those that had some room. */
+  private static final int RETRIES = 4;
 
   private static final class Entry {
     final Unplaced write;
@@ -53,8 +52,13 @@ final class Plan {
 
     Protocol.Purpose purpose;
 
-    Entry(Unplaced write) { this.write = write;
-      purpose = write.step().op().source() == null ? Protocol.Purpose.DELETE : write.step().kept() == null ? Protocol.Purpose.CHOICE : Protocol.Purpose.OTHER; }
+    Entry(Unplaced write) {
+      this.write = write;
+      purpose =
+          write.step().op().source() == null
+              ? Protocol.Purpose.DELETE
+              : write.step().kept() == null ? Protocol.Purpose.CHOICE : Protocol.Purpose.OTHER;
+    }
   }
 
   private final Clock clock;
@@ -114,10 +118,7 @@ final class Plan {
           && !entry.intent.claims().isEmpty()
           && !takesPass(entry, entry.intent)) {
         entry.ticket =
-            tickets.issue(
-                subjectOf(entry.write.step()),
-                entry.intent.claims(),
-                entry.purpose);
+            tickets.issue(subjectOf(entry.write.step()), entry.intent.claims(), entry.purpose);
         asking.add(entry);
         asked.add(entry.ticket);
       }
@@ -156,7 +157,10 @@ final class Plan {
   /** A part that would have to ask anyway leaves the passes to others. */
   private boolean takesPass(Entry entry, Intent intent) {
     Claim claim = intent.claims().get(intent.server());
-    if (claim != null && intent.claims().size() == 1 && entries.size() <= Allowance.MOST && !cutShort) {
+    if (claim != null
+        && intent.claims().size() == 1
+        && entries.size() <= Allowance.MOST
+        && !cutShort) {
       long generation = intent.step().ownerOn(intent.server()).generation();
       entry.pass = passes.issue(intent.server(), claim, entry.write.group(), generation);
     }
@@ -171,7 +175,7 @@ final class Plan {
       if (!answers.granted(ticket)) {
         entry.ticket = answers.mayHoldRoom(ticket) ? ticket : null;
         entry.refusedBy.put(Objects.requireNonNull(entry.intent).server(), answers.room(ticket));
- refused.add(entry);
+        refused.add(entry);
       }
     }
     giveUp(refused);
@@ -230,8 +234,12 @@ final class Plan {
       tickets.cancel(some.stream().flatMap(entry -> Stream.ofNullable(entry.ticket)).toList());
       placing.withdraw(some.stream().flatMap(entry -> Stream.ofNullable(entry.intent)).toList());
       for (Entry entry : some) {
-        if (entry.pass != null) { passes.cancel(entry.pass); }
- entry.pass = null; entry.ticket = null; entry.intent = null;
+        if (entry.pass != null) {
+          passes.cancel(entry.pass);
+        }
+        entry.pass = null;
+        entry.ticket = null;
+        entry.intent = null;
       }
     }
   }

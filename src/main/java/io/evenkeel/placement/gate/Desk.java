@@ -169,7 +169,9 @@ public final class Desk {
   public long @Nullable [] deletedWords(Change change) {
     for (long ticket : ticketsOf.getOrDefault(subjectOf(change), List.of())) {
       Granted found = granted.get(ticket);
-      if (found != null && found.item.purpose() == Protocol.Purpose.DELETE && found.atNanos - trustedFromNanos > 0) {
+      if (found != null
+          && found.item.purpose() == Protocol.Purpose.DELETE
+          && found.atNanos - trustedFromNanos > 0) {
         return found.item.claim().lost();
       }
     }
@@ -180,7 +182,10 @@ public final class Desk {
     var tickets = new ArrayList<Long>();
     var obstacles = new ArrayList<Obstacle>();
     for (Item item : ask.items()) {
-      int room = item.purpose() == Protocol.Purpose.CHOICE && !granted.containsKey(item.ticket()) ? ledger.roomFor(item.claim().gained(), SPARED + 1) : 0;
+      int room =
+          item.purpose() == Protocol.Purpose.CHOICE && !granted.containsKey(item.ticket())
+              ? ledger.roomFor(item.claim().gained(), SPARED + 1)
+              : 0;
       if (room > 0 && room <= SPARED) {
         obstacles.add(new Obstacle(item.ticket(), List.of(), room));
         continue;
@@ -198,8 +203,6 @@ public final class Desk {
       lender.recallIfDue();
     }
 
-    
-    
     return new Answer(tickets, obstacles);
   }
 

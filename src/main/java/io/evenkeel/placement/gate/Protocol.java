@@ -19,7 +19,7 @@ public final class Protocol {
    */
   public record Subject(long indexId, long idHash, long seqNo, boolean move) {}
 
-/** What a claim is for. */
+  /** What a claim is for. */
   public enum Purpose {
     /** A new listing that has other members to try. It is not given the last of a word's room. */
     CHOICE,
@@ -48,7 +48,7 @@ public final class Protocol {
     }
   }
 
-/**
+  /**
    * Why a claim was refused.
    *
    * @param needs {@linkplain io.evenkeel.placement.bank.Needs those} that cannot be met

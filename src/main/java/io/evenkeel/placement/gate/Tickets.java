@@ -28,7 +28,8 @@ public final class Tickets {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** The claims that one change needs, by server. It may need none. */
-  public record Ticket(long number, Subject subject, Map<Integer, Claim> claims, Protocol.Purpose purpose) {}
+  public record Ticket(
+      long number, Subject subject, Map<Integer, Claim> claims, Protocol.Purpose purpose) {}
 
   /** What came of asking. A server that did not answer granted nothing. */
   public static final class Answers {
@@ -37,10 +38,12 @@ public final class Tickets {
 
     private final Map<Long, Integer> rooms = new HashMap<>();
 
- /** How many such claims would have fitted, if it was refused only as a choice. Otherwise 0. */
- public int room(Ticket ticket) { return rooms.getOrDefault(ticket.number, 0); }
+    /** How many such claims would have fitted, if it was refused only as a choice. Otherwise 0. */
+    public int room(Ticket ticket) {
+      return rooms.getOrDefault(ticket.number, 0);
+    }
 
- public boolean granted(Ticket ticket) {
+    public boolean granted(Ticket ticket) {
       return grants.getOrDefault(ticket.number, 0) == ticket.claims.size();
     }
 
@@ -59,7 +62,7 @@ public final class Tickets {
         answer.granted().forEach(ticket -> grants.merge(ticket, 1, Integer::sum));
         for (Protocol.Obstacle each : answer.obstacles()) {
           obstacles.computeIfAbsent(each.ticket(), _ -> new HashSet<>()).addAll(each.needs());
- rooms.put(each.ticket(), each.room());
+          rooms.put(each.ticket(), each.room());
         }
       }
     }

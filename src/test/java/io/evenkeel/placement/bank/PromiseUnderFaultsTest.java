@@ -33,26 +33,26 @@ class PromiseUnderFaultsTest {
   /** With 4,999 words that stand still, the rarest tracked word is one of those that change. */
   @ParameterizedTest(name = "seed {0}, {1} servers, from {2}, beside {3}")
   @CsvSource({
-    "1, 3, 0, 0, 20000",
-    "2, 3, 35, 0, 20000",
-    "3, 3, 100, 0, 20000",
-    "4, 3, 300, 0, 20000",
+    "1, 3, 0, 0, 40000",
+    "2, 3, 35, 0, 40000",
+    "3, 3, 100, 0, 40000",
+    "4, 3, 300, 0, 40000",
     "5, 3, 90, 4999, 3000",
     "6, 3, 90, 4999, 3000",
-    "7, 30, 35, 0, 20000",
-    "8, 30, 100, 0, 20000"
+    "7, 30, 35, 0, 40000",
+    "8, 30, 100, 0, 40000"
   })
   void thePromiseHolds(long seed, int size, int start, int otherWords, int steps) {
     random = new SplittableRandom(seed);
     tracked = otherWords > 0 ? Tally.TRACKED_WORDS - otherWords : WORDS;
     int[][] counts = new int[size][1 + WORDS + otherWords];
     for (int[] own : counts) {
-      Arrays.fill(own, 100_000);
+      Arrays.fill(own, 1_000_000);
       Arrays.fill(own, 0, 1 + WORDS, start);
     }
     servers = new Servers(seed, counts);
     servers.world.weather(
-        new SimWorld.Weather(Duration.ofMillis(5), 0.1, Duration.ofMillis(400), 0.02, 0.1));
+        new SimWorld.Weather(Duration.ofMillis(5), 0.1, Duration.ofMillis(400), 0.05, 0.125));
     double worst = 0;
     for (int added = 0; added < 3; added++) {
       double gains = 0;
@@ -69,9 +69,9 @@ class PromiseUnderFaultsTest {
 
   private void step(double gains) {
     int dice = random.nextInt(200);
-    if (dice < 1 && random.nextInt(4) == 0) {
+    if (dice < 1) {
       restart(anyServer());
-    } else if (dice < 1) {
+    } else if (dice < 2) {
       servers.open(anyServer());
     } else if (dice < 50) {
       write(random.nextDouble() < gains);

@@ -121,13 +121,15 @@ class DeskTest {
 
   @Test
   void theLastRoomIsKeptFromAListingThatHasOtherMembersToTry() {
+    granted(9);
     var choice = new Item(1, new Subject(1, 1, -1, false), GAIN, Protocol.Purpose.CHOICE);
 
-    var answer = calls.call(node.self(), new Ask(node.self(), List.of(choice)), Duration.ofSeconds(1));
+    var answer =
+        calls.call(node.self(), new Ask(node.self(), List.of(choice)), Duration.ofSeconds(1));
     world.runFor(Duration.ofSeconds(1));
 
-    assertThat(answer.join().obstacles()).containsExactly(new Protocol.Obstacle(1, List.of(), 2));
-    assertThat(granted(2, 3)).containsExactly(2L, 3L);
+    assertThat(answer.join().obstacles()).containsExactly(new Protocol.Obstacle(1, List.of(), 1));
+    assertThat(granted(2, 3)).containsExactly(2L);
   }
 
   /** Asks room for new listings, each with its ticket's number as the hash of its id. */
