@@ -9,7 +9,7 @@ public final class Growth {
   /** That is so while the listings grow by this part within that time. */
   private static final double PART = 0.005;
 
-  private static final long WITHIN_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long WITHIN_NANOS = Duration.ofSeconds(2).toNanos();
 
   private double grownTo = Double.POSITIVE_INFINITY;
   private boolean fast;

@@ -50,6 +50,12 @@ final class StuckWords {
   /** Judging takes another trip through the tree. */
   private static final long JUDGED_EVERY_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * Sums move in steps, so a shorter look takes rising words for stuck ones. The moves that are then
+   * forced count on two servers, and take the room that a load needs.
+   */
+  private static final long RISING_WITHIN_NANOS = Duration.ofMillis(1_500).toNanos();
+
   /** In a longer gap between two reviews, the root or a server stood still. */
   private static final long LONGEST_STEP_NANOS = Duration.ofMillis(1_500).toNanos();
 
@@ -112,7 +118,9 @@ final class StuckWords {
   private long reviewedAtNanos;
   private long judgedAtNanos;
   private final Growth growth = new Growth();
-  private @Nullable State last;
+  private @Nullable State before;
+ private @Nullable State last;
+ private long lastAtNanos;
 
   /** While {@code coordinated} is false nothing can move, which is no fault of any word. */
   StuckWords(Tree tree, Loop loop, Duration timeout, BooleanSupplier coordinated) {
@@ -151,13 +159,17 @@ final class StuckWords {
 
   /** The same, but for those that a load is making room for: it has just raised their sums. */
   void holdUnlessRising(Collection<Long> holders, State state) {
-    State before = last;
-    last = state;
+    if (last == null || loop.nowNanos() - lastAtNanos >= RISING_WITHIN_NANOS) {
+      before = last;
+      last = state;
+      lastAtNanos = loop.nowNanos();
+    }
+    State earlier = before;
     boolean loading =
         growth.isFast((double) state.tally().sums()[SteeredWords.TOTAL], loop.nowNanos());
     hold(
         holders.stream()
-            .filter(word -> !loading || before == null || state.sum(word) <= before.sum(word))
+            .filter(word -> !loading || (earlier != null && state.sum(word) <= earlier.sum(word)))
             .toList());
     if (!holders.isEmpty() && !loading) {
       // An untracked word that is over its limit keeps the floor up, and so holds the others'
