@@ -145,7 +145,7 @@ final class Leader {
                 group,
                 Map.of(move.target(), claim),
                 group.nextGeneration(),
-                Ledger::claimForMove)) {
+                /* move= */ true)) {
               granted.add(move);
             }
           }
@@ -277,7 +277,7 @@ final class Leader {
       return true;
     }
     Map<Integer, Claim> claims = change.claims(owner, group.hasPassed(owner.generation()));
-    if (!claim(group, claims, owner.generation(), Ledger::claim)) {
+    if (!claim(group, claims, owner.generation(), /* move= */ false)) {
       return false;
     }
     loads.note(change);
@@ -292,11 +292,12 @@ final class Leader {
       GroupRun group,
       Map<Integer, Claim> claims,
       long generation,
-      BiFunction<Ledger, Claim, List<Long>> how) {
+      boolean move) {
     var granted = new HashMap<Integer, Claim>();
     for (var each : claims.entrySet()) {
       if (loads.binds(each.getKey())) {
-        unmet = how.apply(ledgers.get(each.getKey()), each.getValue());
+        Ledger ledger = ledgers.get(each.getKey());
+ unmet = move ? ledger.claimForMove(each.getValue()) : ledger.claim(each.getValue());
         if (!unmet.isEmpty()) {
           granted.forEach((server, claim) -> ledgers.get(server).cancel(claim));
           return false;
@@ -306,7 +307,7 @@ final class Leader {
     }
     granted.forEach(
         (server, claim) ->
-            group.onLanding(() -> ledgers.get(server).landed(claim, group.id, generation)));
+            group.onLanding(move ? () -> ledgers.get(server).moveLanded(claim, group.id, generation) : () -> ledgers.get(server).landed(claim, group.id, generation)));
     return true;
   }
 

@@ -1,5 +1,8 @@
 package io.evenkeel.placement.bank;
 
+import com.carrotsearch.hppc.IntLongHashMap;
+import java.util.function.Predicate;
+
 import com.carrotsearch.hppc.LongHashSet;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.WordKeys;
@@ -47,6 +50,13 @@ public final class Ledger {
   private final Held heldGains = new Held();
   private final Held heldLosses = new Held();
   private final List<Passing> passing = new ArrayList<>();
+
+  /** The claims of moves that have landed, and that no map here has yet. */
+  private final List<Passing> arriving = new ArrayList<>();
+
+  /** By group, a generation whose moves the counts have. */
+  private final IntLongHashMap countedGenerations = new IntLongHashMap();
+
   private final Deque<Settling> settling = new ArrayDeque<>();
   private volatile IntToLongFunction passed = _ -> 0;
 
@@ -166,9 +176,24 @@ public final class Ledger {
     }
   }
 
+  /** The same for a move. It holds its room until the counts have its listing, and no longer. */
+  public void moveLanded(Claim claim, int group, long generation) {
+    if (generation <= countedGenerations.get(group) || hasPassed(group, generation)) {
+      cancel(claim);
+    } else {
+      arriving.add(new Passing(group, generation, claim, Claim.NOTHING));
+    }
+  }
+
+  private void arrived(Predicate<Passing> which) {
+    arriving.stream().filter(which).forEach(move -> cancel(move.held));
+    arriving.removeIf(which);
+  }
+
   /** Notes that the counts have gained a listing's words by a move, or lost them. */
   public void moved(Claim counted, int group, long generation) {
-    if (!counted.isEmpty()) {
+ if (!counted.isEmpty()) {
+ if (countedGenerations.put(group, generation) != generation) { arrived(move -> move.group == group && move.generation <= generation); }
       var held = counted.reversed();
       hold(held, 1);
       passing.add(new Passing(group, generation, held, counted));
@@ -184,6 +209,7 @@ public final class Ledger {
   void pass(long mapVersion, IntToLongFunction generations) {
     passed = generations;
     passedVersion = mapVersion;
+ arrived(move -> hasPassed(move.group, move.generation));
     passing.removeIf(
         move -> {
           boolean over = hasPassed(move.group, move.generation);

@@ -121,6 +121,7 @@ final class StuckWords {
   private @Nullable State before;
  private @Nullable State last;
  private long lastAtNanos;
+ private boolean loading;
 
   /** While {@code coordinated} is false nothing can move, which is no fault of any word. */
   StuckWords(Tree tree, Loop loop, Duration timeout, BooleanSupplier coordinated) {
@@ -164,12 +165,12 @@ final class StuckWords {
       last = state;
       lastAtNanos = loop.nowNanos();
     }
-    State earlier = before;
-    boolean loading =
+    
+    loading =
         growth.isFast((double) state.tally().sums()[SteeredWords.TOTAL], loop.nowNanos());
     hold(
         holders.stream()
-            .filter(word -> !loading || (earlier != null && state.sum(word) <= earlier.sum(word)))
+            .filter(word -> !isRising(word, state))
             .toList());
     if (!holders.isEmpty() && !loading) {
       // An untracked word that is over its limit keeps the floor up, and so holds the others'
@@ -184,7 +185,9 @@ final class StuckWords {
     }
   }
 
-  private Stream<Long> jamming() {
+  private boolean isRising(long word, State state) { return loading && (before == null || state.sum(word) > before.sum(word)); }
+
+ private Stream<Long> jamming() {
     return words.keySet().stream().filter(word -> listed(word).jams());
   }
 
@@ -252,7 +255,7 @@ final class StuckWords {
     words.forEach(
         (word, stuck) -> {
           int slot = state.counted().slotOf(word);
-          long movingNanos = moving && (due || stuck.isHeld()) ? step : 0;
+          long movingNanos = moving && (due || stuck.isHeld()) && !isRising(word, state) ? step : 0;
           stuck.see(
               tally.max()[slot],
               tally.sums()[slot],

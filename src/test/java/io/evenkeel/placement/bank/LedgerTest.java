@@ -286,6 +286,20 @@ class LedgerTest {
             it -> it instanceof BankMessage.Bulletin down && down.terms().steps().length > 0);
   }
 
+  @Test
+  void aListingThatHasMovedHereIsCountedHereOnce() {
+    Servers servers = withCounts(39, 0, 0);
+    Ledger ledger = servers.ledgers.getFirst();
+    ledger.claimForMove(GAIN);
+    ledger.moveLanded(GAIN, 0, 1);
+    assertThat(ledger.roomFor(GAIN.gained(), 9)).isOne();
+
+    Servers.apply(servers.counts[0], GAIN);
+    ledger.moved(GAIN, 0, 1);
+
+    assertThat(servers.claimAll(0, GAIN)).isOne();
+  }
+
   private static Servers withCounts(int... ofOneWord) {
     var servers =
         new Servers(

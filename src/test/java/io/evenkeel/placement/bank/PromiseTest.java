@@ -108,7 +108,7 @@ class PromiseTest {
         arrival,
         () -> {
           servers.ledgers.get(to).moved(arrival, 0, at);
-          servers.ledgers.get(to).landed(arrival, 0, at);
+          servers.ledgers.get(to).moveLanded(arrival, 0, at);
         });
   }
 
