@@ -44,7 +44,8 @@ A first load in the scale simulator, in new listings a second for each server, o
 | The window slows with refusals; cheaper claims and planning | 48 | 120, 222, 265, 228, 221, 205 |
 | The same | 288 | 95, 143, 112, 8 |
 | The last room is kept for listings with no other choice | 48 | 115, 205, 244, 214, 203 |
-| The same | 288 | 86, 122 |
+| The same | 288 | 86, 122, 140, 4, 5, 22 |
+| [No forced moves for rising words, and arrivals counted once](bugs/first-load-crawls.md) | 288 | Not finished |
 
 On 36 simulated servers of 50,000 listings at 20 writes a second each, passes cut a server's asks to one in the three seconds that were sampled, and to under one in two seconds over the run.
 

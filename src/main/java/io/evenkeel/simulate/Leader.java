@@ -23,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import org.apache.datasketches.frequencies.FrequentLongsSketch;
 
@@ -142,10 +141,7 @@ final class Leader {
           for (var move : batch) {
             Claim claim = Claim.gaining(move.listing().words());
             if (claim(
-                group,
-                Map.of(move.target(), claim),
-                group.nextGeneration(),
-                /* move= */ true)) {
+                group, Map.of(move.target(), claim), group.nextGeneration(), /* move= */ true)) {
               granted.add(move);
             }
           }
@@ -288,16 +284,12 @@ final class Leader {
   }
 
   /** Takes all the room or none. */
-  private boolean claim(
-      GroupRun group,
-      Map<Integer, Claim> claims,
-      long generation,
-      boolean move) {
+  private boolean claim(GroupRun group, Map<Integer, Claim> claims, long generation, boolean move) {
     var granted = new HashMap<Integer, Claim>();
     for (var each : claims.entrySet()) {
       if (loads.binds(each.getKey())) {
         Ledger ledger = ledgers.get(each.getKey());
- unmet = move ? ledger.claimForMove(each.getValue()) : ledger.claim(each.getValue());
+        unmet = move ? ledger.claimForMove(each.getValue()) : ledger.claim(each.getValue());
         if (!unmet.isEmpty()) {
           granted.forEach((server, claim) -> ledgers.get(server).cancel(claim));
           return false;
@@ -307,7 +299,10 @@ final class Leader {
     }
     granted.forEach(
         (server, claim) ->
-            group.onLanding(move ? () -> ledgers.get(server).moveLanded(claim, group.id, generation) : () -> ledgers.get(server).landed(claim, group.id, generation)));
+            group.onLanding(
+                move
+                    ? () -> ledgers.get(server).moveLanded(claim, group.id, generation)
+                    : () -> ledgers.get(server).landed(claim, group.id, generation)));
     return true;
   }
 

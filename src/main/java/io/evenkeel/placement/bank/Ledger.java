@@ -1,8 +1,6 @@
 package io.evenkeel.placement.bank;
 
 import com.carrotsearch.hppc.IntLongHashMap;
-import java.util.function.Predicate;
-
 import com.carrotsearch.hppc.LongHashSet;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.WordKeys;
@@ -12,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
  * One server's room: its caps and credit, and the claims that it has granted. What it has paid into
@@ -192,8 +191,10 @@ public final class Ledger {
 
   /** Notes that the counts have gained a listing's words by a move, or lost them. */
   public void moved(Claim counted, int group, long generation) {
- if (!counted.isEmpty()) {
- if (countedGenerations.put(group, generation) != generation) { arrived(move -> move.group == group && move.generation <= generation); }
+    if (!counted.isEmpty()) {
+      if (countedGenerations.put(group, generation) != generation) {
+        arrived(move -> move.group == group && move.generation <= generation);
+      }
       var held = counted.reversed();
       hold(held, 1);
       passing.add(new Passing(group, generation, held, counted));
@@ -209,7 +210,7 @@ public final class Ledger {
   void pass(long mapVersion, IntToLongFunction generations) {
     passed = generations;
     passedVersion = mapVersion;
- arrived(move -> hasPassed(move.group, move.generation));
+    arrived(move -> hasPassed(move.group, move.generation));
     passing.removeIf(
         move -> {
           boolean over = hasPassed(move.group, move.generation);

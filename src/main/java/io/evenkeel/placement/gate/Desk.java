@@ -146,7 +146,11 @@ public final class Desk {
           Claim claim = ended.item.claim();
           ends.add(
               () -> {
-                if (change.isMove()) { ledger.moveLanded(claim, group, generation); } else { ledger.landed(claim, group, generation); }
+                if (change.isMove()) {
+                  ledger.moveLanded(claim, group, generation);
+                } else {
+                  ledger.landed(claim, group, generation);
+                }
                 announce(claim.reversed());
               });
         }

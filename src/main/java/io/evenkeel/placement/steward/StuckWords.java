@@ -51,8 +51,8 @@ final class StuckWords {
   private static final long JUDGED_EVERY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
-   * Sums move in steps, so a shorter look takes rising words for stuck ones. The moves that are then
-   * forced count on two servers, and take the room that a load needs.
+   * Sums move in steps, so a shorter look takes rising words for stuck ones. The moves that are
+   * then forced count on two servers, and take the room that a load needs.
    */
   private static final long RISING_WITHIN_NANOS = Duration.ofMillis(1_500).toNanos();
 
@@ -119,9 +119,9 @@ final class StuckWords {
   private long judgedAtNanos;
   private final Growth growth = new Growth();
   private @Nullable State before;
- private @Nullable State last;
- private long lastAtNanos;
- private boolean loading;
+  private @Nullable State last;
+  private long lastAtNanos;
+  private boolean loading;
 
   /** While {@code coordinated} is false nothing can move, which is no fault of any word. */
   StuckWords(Tree tree, Loop loop, Duration timeout, BooleanSupplier coordinated) {
@@ -165,13 +165,9 @@ final class StuckWords {
       last = state;
       lastAtNanos = loop.nowNanos();
     }
-    
-    loading =
-        growth.isFast((double) state.tally().sums()[SteeredWords.TOTAL], loop.nowNanos());
-    hold(
-        holders.stream()
-            .filter(word -> !isRising(word, state))
-            .toList());
+
+    loading = growth.isFast((double) state.tally().sums()[SteeredWords.TOTAL], loop.nowNanos());
+    hold(holders.stream().filter(word -> !isRising(word, state)).toList());
     if (!holders.isEmpty() && !loading) {
       // An untracked word that is over its limit keeps the floor up, and so holds the others'
       // credit.
@@ -185,9 +181,11 @@ final class StuckWords {
     }
   }
 
-  private boolean isRising(long word, State state) { return loading && (before == null || state.sum(word) > before.sum(word)); }
+  private boolean isRising(long word, State state) {
+    return loading && (before == null || state.sum(word) > before.sum(word));
+  }
 
- private Stream<Long> jamming() {
+  private Stream<Long> jamming() {
     return words.keySet().stream().filter(word -> listed(word).jams());
   }
 

@@ -1,5 +1,6 @@
 package io.evenkeel.sim.scale;
 
+import io.evenkeel.testing.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -7,10 +8,12 @@ import org.junit.jupiter.api.Test;
 /** A server's counts in an overloaded cluster, and when four times as many requests press on it. */
 class MoreWaitingTest {
   private static Growth load;
+  private static Map<String, Double> pressed;
 
   @BeforeAll
   static void load() {
-    load = new Growth(loadedBy(3), loadedBy(12));
+    pressed = loadedBy(12, "TWO_CHOICE");
+    load = new Growth(loadedBy(3, "TWO_CHOICE"), pressed);
   }
 
   @Test
@@ -39,9 +42,15 @@ class MoreWaitingTest {
     load.keeps("copies written/s");
   }
 
+  @Test
+  @KnownBug("first-load-crawls")
+  void aFirstLoadIsNearlyAsQuickAsHashing() {
+    new Growth(loadedBy(12, "HASH"), pressed).keeps("copies written/s");
+  }
+
   /** In a first load nearly all writes wait for balance. They have all arrived by the last step. */
-  private static Map<String, Double> loadedBy(int loaders) {
-    String cluster = "--servers 12 --routers 3 --listings 0";
+  private static Map<String, Double> loadedBy(int loaders, String placement) {
+    String cluster = "--servers 12 --routers 3 --listings 0 --placement " + placement;
     return ScaleSim.run(cluster + " --seconds 1,2 --loaders " + loaders).getLast();
   }
 }
