@@ -46,6 +46,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Making the kernel the index](kernel-as-index.md), and [the kernel as a cache](search-kernel.md) before it
 - [One base and one delta](one-base-and-one-delta.md)
 - [Vectors in the kernel](vectors.md)
+- [Packed plans and best-first ranking](best-first.md)
 - [Finding phrases](phrases.md)
 - [Facets, places and ranges in the kernel](columns.md)
 - [Reading mapped memory](reading-mapped-memory.md)
