@@ -6,6 +6,7 @@ import io.evenkeel.sim.SimNode;
 import java.time.Duration;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,9 +56,12 @@ class StutteringTest {
     return rig.covers;
   }
 
-  /** Stops a third of the servers for a moment. */
+  /** Stops a third of the servers and relays for a moment. */
   private static void stutter(FanOutRig rig, Random random) {
-    var stalled = rig.servers.stream().filter(_ -> random.nextInt(3) == 0).toList();
+    var stalled =
+        Stream.concat(rig.servers.stream(), rig.relays.stream())
+            .filter(_ -> random.nextInt(3) == 0)
+            .toList();
     stalled.forEach(SimNode::pause);
     rig.world.runFor(STUTTER);
     stalled.forEach(SimNode::resume);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.replication.PeerMessage.Append;
+import io.evenkeel.runtime.Address;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,12 +13,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One-way cuts among six servers, which are searched through relays. */
 class OneWayCutsTest {
-  /** In seeds 9, 24 and 48, no one relay of a range can reach a member of every group. */
+  /** Four of a relay's links to servers are cut one way too. Clients use the other router. */
   @ParameterizedTest
   @ValueSource(longs = {9, 13, 24, 48, 56})
   void everySearchIsCompleteWhileEveryGroupHasAMemberThatCanAnswer(long seed) {
     var run = new Outages(seed, 6, 1, 24).settle();
     var wide = new WideSearches(run.cluster, run.tally, 1);
+    Address router = run.cluster.routers.removeLast().address;
     run.runMillis(3000);
 
     for (int step = 0; step < 200; step++) {
@@ -25,6 +27,12 @@ class OneWayCutsTest {
         run.world.cut(
             run.cluster.any(run.cluster.servers).address,
             run.cluster.any(run.cluster.servers).address);
+      }
+      if (step % 20 == 10 && step < 80) {
+
+        Address server = run.cluster.any(run.cluster.servers).address;
+        boolean outward = step % 40 == 10;
+        run.world.cut(outward ? router : server, outward ? server : router);
       }
       var _ = wide.search();
       assertThat(run.unansweredMillisOf(100)).isZero();
