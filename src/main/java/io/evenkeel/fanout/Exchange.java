@@ -113,7 +113,8 @@ final class Exchange {
   }
 
   void learnGlossary(Reply got) {
-    glossary = glossary.with(got.glossary());
+    // Requests that were out together would otherwise each start a copy of their own.
+    glossary = (glossary.isCopyOf(got.glossary()) ? glossary : link.glossary).with(got.glossary());
     link.glossary = glossary;
   }
 

@@ -6,6 +6,7 @@ import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.result.AnswerRoom;
+import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.wire.ByteWriter;
@@ -111,9 +112,10 @@ public final class Relay {
     for (int place : places) {
       own.writeRaw(all, offsets[place], offsets[place + 1] - offsets[place]);
     }
+    var answers = new PackedAnswers(own.toByteArray(), merged.answers().glossary());
     return new Reply(
-        own.toByteArray(),
-        merged.answers().glossary().beyond(ask.known()),
+        answers.bytes(),
+        answers.supplement(ask.known()),
         merged.leftOut(),
         merged.coverage(),
         mapWait.maps().current().version(),

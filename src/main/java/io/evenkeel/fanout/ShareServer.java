@@ -305,7 +305,7 @@ public final class ShareServer {
     List<Share> refused = ask.shares().stream().filter(each -> !searched.contains(each)).toList();
     return new Reply(
         answers.bytes(),
-        answers.glossary().beyond(ask.known()),
+        answers.supplement(ask.known()),
         refused,
         new Coverage(List.of(), false, mapWait.redefinedBy(asOf), self),
         mapWait.maps().current().version(),

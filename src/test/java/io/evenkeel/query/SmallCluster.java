@@ -85,7 +85,7 @@ final class SmallCluster {
       writer.write(server.search(sent));
       writer.end();
       PackedAnswers answers = writer.finish();
-      Glossary.Supplement values = answers.glossary().beyond(Glossary.Known.NOTHING);
+      Glossary.Supplement values = answers.supplement(Glossary.Known.NOTHING);
       inputs.add(new AnswerMerger.Input(answers.bytes(), new PeerGlossary().with(values)));
     }
     return new AnswerMerger().merge(inputs, new int[] {plan.topN()}).read(0, plan);

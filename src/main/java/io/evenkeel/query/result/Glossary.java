@@ -3,14 +3,17 @@ package io.evenkeel.query.result;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.wire.ByteWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Numbers the facet values that one node sends, in the order of their first use. It only grows, so
- * an asker says how much of it it has, and the reply brings the rest. The node keeps nothing for
- * each asker, and a lost reply loses nothing. Thread-safe.
+ * an asker says how much of it it has, and the reply brings more. The node keeps nothing for each
+ * asker, and a lost reply loses nothing. Thread-safe.
  */
 public final class Glossary {
   // Each asker holds a copy, and a router may ask 256 servers.
@@ -18,6 +21,8 @@ public final class Glossary {
   private static final int FULL_BYTES = 1 << 20;
 
   private static final int LENGTH_BITS = 10;
+  private static final int INSTALMENT_BYTES = 4 << 10;
+
   private static final AtomicInteger SERIALS = new AtomicInteger();
 
   /** The first {@code count} values of the glossary with that id. */
@@ -25,13 +30,13 @@ public final class Glossary {
     public static final Known NOTHING = new Known(0, 0);
   }
 
-  /** The values from number {@code from} on, each as its length and its UTF-8 bytes. */
-  public record Supplement(long id, int from, byte[] values) {
-    public static final Supplement NONE = new Supplement(0, 0, new byte[0]);
+  /** Values in order, each as its number, its length and its UTF-8 bytes. */
+  public record Supplement(long id, byte[] values) {
+    public static final Supplement NONE = new Supplement(0, new byte[0]);
 
     /** How much larger it is than a whole glossary, as it can be after a large answer. */
     public int excessBytes() {
-      return Math.max(0, values.length - FULL_BYTES - 2 * FULL_VALUES);
+      return Math.max(0, values.length - FULL_BYTES - 5 * FULL_VALUES);
     }
   }
 
@@ -51,14 +56,35 @@ public final class Glossary {
     return Math.max(0, bytes - FULL_BYTES);
   }
 
-  /** What an asker lacks. Call it after writing the answers. */
-  public synchronized Supplement beyond(Known known) {
-    int from = known.id == id ? known.count : 0;
+  /**
+   * The next values that an asker lacks, and any later ones that it needs now. Many frames may be
+   * out before a new asker has a reply, and each would otherwise bring it the whole glossary.
+   *
+   * @param needed gives the numbers that the asker is about to read
+   */
+  Supplement beyond(Known known, Consumer<IntConsumer> needed) {
+    int size = size();
     var out = new ByteWriter(0);
-    for (int number = from; number < numbers.size(); number++) {
-      out.writeBytes(values[number].utf8());
+    int next = known.id == id ? known.count : 0;
+    while (next < size && out.size() < INSTALMENT_BYTES) {
+      write(next++, out);
     }
-    return new Supplement(id, from, out.toByteArray());
+    if (next < size) {
+      var used = new BitSet();
+      needed.accept(used::set);
+      used.clear(0, next);
+      used.stream().forEach(number -> write(number, out));
+    }
+    return new Supplement(id, out.toByteArray());
+  }
+
+  private synchronized int size() {
+    return numbers.size();
+  }
+
+  private void write(int number, ByteWriter out) {
+    out.writeUnsigned(number);
+    out.writeBytes(values[number].utf8());
   }
 
   int numberOf(FacetValue value) {

@@ -8,6 +8,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * A run of {@linkplain Packing packed} answers, and the glossary that their facet values are
@@ -23,6 +24,24 @@ public record PackedAnswers(byte[] bytes, Glossary glossary) {
       offsets[i] = in.position();
     }
     return offsets;
+  }
+
+  /** What an asker who knows that much of the glossary needs to read these answers. */
+  public Glossary.Supplement supplement(Glossary.Known known) {
+    return glossary.beyond(known, this::forEachKey);
+  }
+
+  private void forEachKey(IntConsumer action) {
+    var in = new ByteReader(bytes);
+    while (in.remaining() > 0) {
+      int end = in.readCount(1) + in.position();
+      if (in.readByte() != Packing.FAILED) {
+        in.readUnsigned();
+        in.skipBytes();
+        Packing.skipResults(in, action);
+      }
+      in.seek(end);
+    }
   }
 
   /** Whether unseen hits may follow the answer's last. */

@@ -6,6 +6,7 @@ import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Codec;
 import java.nio.charset.StandardCharsets;
+import java.util.function.IntConsumer;
 import org.apache.lucene.util.NumericUtils;
 
 /**
@@ -111,6 +112,11 @@ final class Packing {
   }
 
   static void skipResults(ByteReader in) {
+    skipResults(in, _ -> {});
+  }
+
+  /** The same, and gives the number of each bucket's key. */
+  static void skipResults(ByteReader in, IntConsumer keys) {
     for (byte tag = in.readByte(); tag != END; tag = in.readByte()) {
       if (tag == SUMMARY) {
         var _ = readSummary(in);
@@ -119,9 +125,12 @@ final class Packing {
       int buckets = in.readCount(1);
       skipNumbers(in, hasKeys(tag) ? 2 : 0);
       for (int bucket = 0; bucket < buckets; bucket++) {
-        skipNumbers(in, hasKeys(tag) ? 2 : 1);
+        if (hasKeys(tag)) {
+          keys.accept((int) in.readUnsigned());
+        }
+        skipNumbers(in, 1);
         if (isNested(tag)) {
-          skipResults(in);
+          skipResults(in, keys);
         }
       }
     }

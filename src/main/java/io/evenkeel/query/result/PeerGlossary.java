@@ -1,5 +1,6 @@
 package io.evenkeel.query.result;
 
+import com.carrotsearch.hppc.IntObjectHashMap;
 import io.evenkeel.wire.ByteReader;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class PeerGlossary {
   private final long id;
   private final BytesRefArray values = new BytesRefArray(Counter.newCounter());
+
+  /** Values that an answer needed before all the earlier ones had come. */
+  private final IntObjectHashMap<byte[]> early = new IntObjectHashMap<>();
 
   /** By the peer's number: one more than the number in {@link #own}, or 0 if not looked up yet. */
   private int[] translated = new int[0];
@@ -36,17 +40,26 @@ public final class PeerGlossary {
     return new Glossary.Known(id, values.size());
   }
 
+  public boolean isCopyOf(Glossary.Supplement supplement) {
+    return supplement.id() == id;
+  }
+
   /**
    * The copy that can read a reply: this one, or a new one if the peer has started afresh. The
-   * reply must be to a request that carried this copy's {@link #known}, however long ago.
+   * reply must be to a request that carried this copy's {@link #known}, however long ago, or that
+   * of another glossary.
    */
   public PeerGlossary with(Glossary.Supplement supplement) {
-    PeerGlossary copy = supplement.id() == id ? this : new PeerGlossary(supplement.id());
+    PeerGlossary copy = isCopyOf(supplement) ? this : new PeerGlossary(supplement.id());
     var in = new ByteReader(supplement.values());
-    for (int number = supplement.from(); in.remaining() > 0; number++) {
+    while (in.remaining() > 0) {
+      int number = (int) in.readUnsigned();
       int start = in.skipBytes();
       if (number == copy.values.size()) {
         copy.values.append(new BytesRef(supplement.values(), start, in.position() - start));
+        copy.early.remove(number);
+      } else if (number > copy.values.size()) {
+        copy.early.put(number, Arrays.copyOfRange(supplement.values(), start, in.position()));
       }
     }
     copy.translated = ArrayUtil.grow(copy.translated, copy.values.size());
@@ -54,6 +67,9 @@ public final class PeerGlossary {
   }
 
   int translate(int number, Glossary into) {
+    if (number >= values.size()) {
+      return into.numberOf(new FacetValue(early.get(number)));
+    }
     int known = own == into ? translated[number] : 0;
     return known > 0 ? known - 1 : lookUp(number, into);
   }

@@ -69,8 +69,9 @@ public final class MergeBenchmark {
           writer.write(partial);
           writer.end();
         }
-        copy = copy.with(glossary.beyond(copy.known()));
-        frames.get(frame).add(new AnswerMerger.Input(writer.finish().bytes(), copy));
+        PackedAnswers answers = writer.finish();
+        copy = copy.with(answers.supplement(copy.known()));
+        frames.get(frame).add(new AnswerMerger.Input(answers.bytes(), copy));
       }
     }
     double bytes = frames.stream().flatMap(List::stream).mapToLong(in -> in.answers().length).sum();

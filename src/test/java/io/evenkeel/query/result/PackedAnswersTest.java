@@ -39,7 +39,7 @@ class PackedAnswersTest {
     }
 
     AnswerMerger.Input send(PackedAnswers answers) {
-      Glossary.Supplement supplement = answers.glossary().beyond(copy.known());
+      Glossary.Supplement supplement = answers.supplement(copy.known());
       supplementBytes = supplement.values().length;
       copy = copy.with(supplement);
       return new AnswerMerger.Input(answers.bytes(), copy);
@@ -110,6 +110,20 @@ class PackedAnswersTest {
     assertThat(keysThrough(peer, many)).isEqualTo(many);
     assertThat(keysThrough(peer, List.of("7", "nurse"))).containsExactly("7", "nurse");
     assertThat(peer.copy.known().count()).isEqualTo(2);
+  }
+
+  @Test
+  void aNewAskerGetsWhatItNeedsAtOnceAndALargeGlossaryInInstalments() {
+    var peer = new Peer();
+    var _ = keysThrough(peer, IntStream.range(0, 40_000).mapToObj(i -> "employer " + i).toList());
+    peer.copy = new PeerGlossary();
+
+    for (int reply = 0; reply < 200; reply++) {
+      List<String> keys = List.of("employer " + (39_999 - 7 * reply), "employer 3", "new " + reply);
+      assertThat(keysThrough(peer, keys)).isEqualTo(keys);
+      assertThat(peer.supplementBytes).isLessThan(5_000);
+    }
+    assertThat(peer.copy.known().count()).isEqualTo(40_200);
   }
 
   @Test
