@@ -87,7 +87,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [The run on 2,000 servers](two-thousand-servers.md)
 - [Twelve and forty-eight machines](forty-eight-machines.md)
 - [Forty-eight machines again](forty-eight-machines-again.md)
-- [288 servers and 50 routers](two-hundred-and-eighty-eight-servers.md)
+- [288 servers and 50 routers](two-hundred-and-eighty-eight-servers.md), and [again](two-hundred-and-eighty-eight-servers-again.md)
 - [A forecast for 2,000 servers](forecast.md)
 - [A simulator that charges for control](scale-simulator.md)
 - [What the benchmark is made of](bench-corpus.md)
@@ -98,6 +98,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Connections in a large cluster](connections.md)
 - [The router's HTTP front end](http-front-end.md)
 - [What one request may cost](request-costs.md)
+- [What holds up a slow frame](slow-frames.md)
 - [A router's CPU, and its first seconds](router-cpu.md)
 - [Finding the slow server and the slow search](vitals.md)
 - [Running tests side by side](tests-side-by-side.md)

@@ -20,7 +20,7 @@ class MoreRoutersTest {
     writing = new Growth(one.get(2), many.get(2)).atRate("writes", 70);
   }
 
-  /** The writes last long enough to meet a census. */
+  /** The writes last long enough for the bank to hear of them. */
   private static List<Map<String, Double>> through(int routers) {
     return ScaleSim.run(
         "--servers 48 --listings 20000 --seconds 1,1,10 --searches 0,500,0 --writes 0,0,96"

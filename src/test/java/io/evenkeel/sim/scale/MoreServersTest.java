@@ -21,7 +21,7 @@ class MoreServersTest {
     writing = new Growth(small.get(2), large.get(2)).atRate("writes", 80);
   }
 
-  /** The writes last long enough to meet a census. */
+  /** The writes last long enough for the bank to hear of them. */
   private static List<Map<String, Double>> on(int servers) {
     return ScaleSim.run(
         "--servers %d --listings 20000 --seconds 1,1,10 --searches 0,500,0 --writes 0,0,%d"
@@ -55,7 +55,7 @@ class MoreServersTest {
     writing.spares("server messages/s");
   }
 
-  /** Most of the bytes are censuses', and how many of those the writes cause varies by commit. */
+  /** The bytes that balance takes have varied by commit. */
   @Test
   @KnownBug(value = "overhead-grows", sometimes = true)
   void writesCostTheMeanServerNoMoreBytesOrWork() {

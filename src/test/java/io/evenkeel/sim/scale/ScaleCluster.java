@@ -56,7 +56,7 @@ final class ScaleCluster {
 
   private static final long ROUTER_MEMORY_BYTES = 512 << 20;
 
-  /** Time for the first leases, censuses and statistics. */
+  /** Time for the first leases, caps and statistics. */
   private static final Duration SETTLING = Duration.ofSeconds(6);
 
   /** A router, with the threads that stand in for its HTTP server. */
