@@ -45,7 +45,7 @@ A first load in the scale simulator, in new listings a second for each server, o
 | The same | 288 | 95, 143, 112, 8 |
 | The last room is kept for listings with no other choice | 48 | 115, 205, 244, 214, 203 |
 | The same | 288 | 86, 122, 140, 4, 5, 22 |
-| [No forced moves for rising words, and arrivals counted once](bugs/first-load-crawls.md) | 288 | Not finished |
+| [No forced moves for rising words, and arrivals counted once](bugs/first-load-crawls.md) | 288 | 83, 134, 134, 104, 102 |
 
 On 36 simulated servers of 50,000 listings at 20 writes a second each, passes cut a server's asks to one in the three seconds that were sampled, and to under one in two seconds over the run.
 
@@ -69,4 +69,4 @@ The aim of 1.25 times hashing is missed. A third of the load's difference was in
 - **Plans that ended with their attempt** gave back up to 60% of their grants on busy cores. A plan now outlives its router's renewal.
 - **Keeping the last three listings of room,** and not one, had 70% of claims refused and halved the load.
 - **Wider ties in the rule,** of six listings, changed nothing.
-- **`simulate employer`** on 6 servers of 6,000 took 11.9 s to delete, in one early run, where the census had taken about 3 s. That was not traced.
+- **Credit that stayed with a server for a second after its refusal** made `simulate employer` (6 servers of 6,000) take 11.2 s to delete, and asking for more made it 18.8 s. Giving unused credit back at once makes it 5.6 to 7.5 s in three seeds. The census took about 3 s.

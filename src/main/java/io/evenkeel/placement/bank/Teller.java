@@ -1,5 +1,6 @@
 package io.evenkeel.placement.bank;
 
+import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
 import io.evenkeel.placement.bank.BankMessage.Bulletin;
 import io.evenkeel.placement.bank.BankMessage.Open;
@@ -84,6 +85,9 @@ public final class Teller {
   private long refusalsSinceNanos;
   private long sketchedAtNanos;
 
+  /** The credit that was wanted, and was there at the last look. */
+  private LongHashSet met = new LongHashSet();
+
   // As of the last time that the account was balanced.
   private long ledgerChanges = -1;
   private long hostChanges;
@@ -149,6 +153,7 @@ public final class Teller {
 
   private void refused(long need) {
     refusals.addTo(need, 1);
+    met.remove(need);
     hurry();
   }
 
@@ -243,6 +248,20 @@ public final class Teller {
             urgent));
   }
 
+  /** Credit that has come and lies unused must not be kept from the servers that wait for it. */
+  private void forgetMet() {
+    LongHashSet before = met;
+    met = new LongHashSet();
+    for (LongIntHashMap some : List.of(refusals, earlierRefusals)) {
+      for (long need : some.keys().toArray()) {
+        if (Needs.isCredit(need) && ledger.meets(need)) {
+          met.add(need);
+          ledger.changes += before.contains(need) ? some.remove(need) : 0;
+        }
+      }
+    }
+  }
+
   private void balance() {
     if (loop.nowNanos() - refusalsSinceNanos >= REFUSAL_KEPT_NANOS) {
       ledger.changes += earlierRefusals.size();
@@ -250,6 +269,7 @@ public final class Teller {
       refusals = new LongIntHashMap();
       refusalsSinceNanos = loop.nowNanos();
     }
+    forgetMet();
     var lately = new LongIntHashMap(earlierRefusals);
     for (var need : refusals) {
       lately.put(need.key, Math.max(need.value, lately.get(need.key)));
