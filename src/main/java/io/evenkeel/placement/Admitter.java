@@ -97,18 +97,20 @@ final class Admitter implements Placer {
       Unplaced unplaced = unplaced(write, write.step(), known);
       if (unplaced == null) {
         learn(write, index);
-      }
-      if (unplaced == null || plan != null) {
         return WAIT;
       }
-      if (!placing.hasTurn(unplaced, waiter)) {
-        return NO_ROOM;
-      }
-      plan = planFrom(unplaced, write, known);
-      plans.put(waiter.part(), plan);
-      CompletableFuture<Void> claimed = plan.claim();
-      if (!plan.isReadyFor(waiter)) {
-        abandonLater(claimed, waiter.part(), plan);
+      if (plan == null) {
+        if (!placing.hasTurn(unplaced, waiter)) {
+          return NO_ROOM;
+        }
+        plan = planFrom(unplaced, write, known);
+        plans.put(waiter.part(), plan);
+        CompletableFuture<Void> claimed = plan.claim();
+        if (!plan.isReadyFor(waiter)) {
+          abandonLater(claimed, waiter.part(), plan);
+          return WAIT;
+        }
+      } else if (!plan.addIfFree(unplaced)) {
         return WAIT;
       }
     }

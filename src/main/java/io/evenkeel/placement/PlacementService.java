@@ -47,6 +47,7 @@ import io.evenkeel.tree.Tree;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
@@ -103,7 +104,10 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Answers answers;
   private final Beat plans;
   private final Waits waits;
-  private final Window window;
+
+  /** By index id. */
+  private final Map<Long, Window> windows = new ConcurrentSkipListMap<>();
+
   private final Admitter admitter;
 
   /** The latest report of each server, until the planning thread takes it. */
@@ -166,8 +170,14 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     var leading = new Answers.Leading(moves::moved, waits::count);
     answers = new Answers(host.server(), counting, writes, host.maps(), loads, counter, leading);
     plans = new Beat(planning, Duration.ofMinutes(1).toNanos(), moves::planSoon);
-    window = new Window(planning);
-    var placing = new Placing(loads, counter.ledger(), shortages, waits, window);
+
+    var placing =
+        new Placing(
+            loads,
+            counter.ledger(),
+            shortages,
+            waits,
+            index -> windows.computeIfAbsent(index, _ -> new Window(planning)));
     var passes =
         new Passes(
             planning,
@@ -231,7 +241,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   @Override
   public void applied(int group, LogPoint point, List<Change> changes) {
     moves.applied(group, changes);
-    window.committed(group, point.position());
+    windows.values().forEach(window -> window.committed(group, point.position()));
     List<Change> served = changes.stream().filter(counter::concerns).toList();
     if (!served.isEmpty()) {
       inflow.add(executorFor(served), group, point.position(), served);
@@ -251,7 +261,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   @Override
   public void reset(int group) {
     moves.reset(group);
-    window.committed(group, Long.MAX_VALUE);
+    windows.values().forEach(window -> window.committed(group, Long.MAX_VALUE));
     writes.executeInTurn(() -> counter.recount(group));
   }
 
@@ -325,6 +335,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       filling = (int) map.servers().stream().filter(ServerInfo::fillsNow).count();
     }
     if (!map.indexes().equals(lastMap.indexes())) {
+      windows.keySet().removeIf(map::hasDeleted);
       planning.execute(() -> watcher.indexesChanged(map::hasDeleted));
     }
     lastMap = map;

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +31,11 @@ final class Placing {
   private final Ledger ledger;
   private final Shortages shortages;
   private final Waits waits;
-  private final Window window;
+  private final LongFunction<Window> windows;
 
-  Placing(Loads loads, Ledger ledger, Shortages shortages, Waits waits, Window window) {
-    this.window = window;
+  Placing(
+      Loads loads, Ledger ledger, Shortages shortages, Waits waits, LongFunction<Window> windows) {
+    this.windows = windows;
     this.loads = loads;
     this.ledger = ledger;
     this.shortages = shortages;
@@ -59,7 +61,7 @@ final class Placing {
         write.needsWindow() && loads.isPromised()
             ? Window.weightAmong(loads.listingsOf(write.step().op().indexId(), write.change()))
             : 0;
-    window.take(weight);
+    windowOf(write).take(weight);
     return new Intent(
         write,
         server,
@@ -71,12 +73,17 @@ final class Placing {
   /** Undoes {@link #place} for writes that will not be logged so. */
   void withdraw(List<Intent> intents) {
     loads.cancel(intents.stream().map(Intent::charge).toList());
-    window.giveBack(intents.stream().mapToInt(Intent::weight).sum());
+    intents.forEach(intent -> windowOf(intent.write()).giveBack(intent.weight()));
+  }
+
+  /** Each index has its own, so that a first load holds up no other. */
+  private Window windowOf(Unplaced write) {
+    return windows.apply(write.step().op().indexId());
   }
 
   /** Whether the write may be placed now. If not, the waiter is woken in its turn. */
   boolean hasTurn(Unplaced write, Waiter waiter) {
-    boolean admitted = !write.needsWindow() || window.admits(waiter);
+    boolean admitted = !write.needsWindow() || windowOf(write).admits(waiter);
     if (!admitted) {
       waits.held(write.step().idHash(), Set.of());
     }
@@ -112,7 +119,7 @@ final class Placing {
   }
 
   boolean isFullFor(Unplaced write) {
-    return write.needsWindow() && window.isFull();
+    return write.needsWindow() && windowOf(write).isFull();
   }
 
   /** Notes that a write has been logged. */
@@ -120,7 +127,7 @@ final class Placing {
     loads.logged(intent.charge(), at);
     waits.admitted(intent.step().idHash());
     if (intent.weight() > 0) {
-      window.logged(intent.write().group(), at.position(), intent.weight());
+      windowOf(intent.write()).logged(intent.write().group(), at.position(), intent.weight());
     }
   }
 

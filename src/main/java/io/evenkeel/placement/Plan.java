@@ -95,6 +95,22 @@ final class Plan {
     return !cutShort;
   }
 
+  /** Adds a write that was not foreseen, such as an id's second, unless it would need room. */
+  synchronized boolean addIfFree(Unplaced write) {
+    String id = write.step().op().id();
+    if (entries.containsKey(id) || placing.isFullFor(write)) {
+      return false;
+    }
+    var entry = new Entry(write);
+    entry.intent = place(entry);
+    if (entry.intent == null || !entry.intent.claims().isEmpty()) {
+      giveUp(List.of(entry));
+      return false;
+    }
+    entries.put(id, entry);
+    return true;
+  }
+
   private @Nullable Intent place(Entry entry) {
     Intent untried = placing.place(entry.write, server -> !entry.refusedBy.containsKey(server));
     if (untried != null || entry.refusedBy.isEmpty() || entry.write.step().kept() != null) {

@@ -19,7 +19,11 @@ public final class Admitters {
     var waits = new Waits(tools.loop(), () -> {});
     var placing =
         new Placing(
-            tools.loads(), ledger, new Shortages(tools.loop()), waits, new Window(tools.loop()));
+            tools.loads(),
+            ledger,
+            new Shortages(tools.loop()),
+            waits,
+            _ -> new Window(tools.loop()));
     return new Admitter(
         tools.loop(),
         maps,

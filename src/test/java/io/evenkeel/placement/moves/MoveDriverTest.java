@@ -189,6 +189,7 @@ class MoveDriverTest {
     answer.complete(new Answer(List.of(), List.of()));
     world.runFor(Duration.ofMillis(100));
     assertThat(placer.admit(write)).as("once its move is refused").isZero();
+    assertThat(placer.admit(write)).as("the same id again, in the same try").isZero();
   }
 
   @Test
