@@ -34,7 +34,7 @@ final class Exchange {
     peers = gather.peers;
     link = peers.link(to);
     number = peers.newNumber();
-    glossary = link.glossary;
+    glossary = peers.glossaries.of(to);
     sentAtNanos = gather.ageNanos();
   }
 
@@ -113,9 +113,12 @@ final class Exchange {
   }
 
   void learnGlossary(Reply got) {
-    // Requests that were out together would otherwise each start a copy of their own.
-    glossary = (glossary.isCopyOf(got.glossary()) ? glossary : link.glossary).with(got.glossary());
-    link.glossary = glossary;
+    glossary = peers.glossaries.learn(to, glossary, got.glossary());
+  }
+
+  /** One unanswered request keeps a finished frame in memory until its call times out. */
+  void dropReply() {
+    reply = null;
   }
 
   /** Tells a receiver that has not replied that nobody waits any longer. */

@@ -45,7 +45,7 @@ public final class FanOut {
   /** That of a router's own searches. */
   public FanOut(Loop loop, Calls calls, MapSource maps, Lane lane, Topology topology) {
     this(
-        new Peers(loop, calls, maps, lane, AnswerRoom.ofHeap()),
+        new Peers(loop, calls, maps, lane, AnswerRoom.ofHeap(), new Glossaries()),
         lane,
         topology,
         new Cuts(new Ownership(), owners -> topology.belowRouter(calls.self(), owners)),

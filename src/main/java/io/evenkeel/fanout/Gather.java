@@ -248,11 +248,12 @@ final class Gather {
         peers.lateness.blame(each.to);
       }
     }
-    PackedAnswers merged = peers.merger.merge(inputs, batch.mostHits());
+    PackedAnswers merged = peers.glossaries.merger.merge(inputs, batch.mostHits());
     answer(merged, leftOut, new Coverage(List.copyOf(missing), outdated, redefinedBy, slowest));
   }
 
   private void answer(PackedAnswers merged, List<Share> leftOut, Coverage coverage) {
+    sent.forEach(Exchange::dropReply);
     batch.answer(
         new Merged(merged, merged.offsets(batch.size()), cut.owners().size(), leftOut, coverage));
   }

@@ -4,9 +4,7 @@ import static java.util.Comparator.comparingDouble;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.query.result.AnswerMerger;
 import io.evenkeel.query.result.AnswerRoom;
-import io.evenkeel.query.result.PeerGlossary;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Lateness;
@@ -48,7 +46,6 @@ final class Peers {
 
   /** What is kept about a server or a relay. */
   static final class Link {
-    PeerGlossary glossary = new PeerGlossary();
     long heardAtNanos;
     private Load load = Load.UNKNOWN;
     private long loadAtNanos;
@@ -104,7 +101,7 @@ final class Peers {
   final Outages outages;
   final Credit credit;
   final RetryBudget budget;
-  final AnswerMerger merger = new AnswerMerger();
+  final Glossaries glossaries;
   final AnswerRoom room;
 
   private final Map<Address, Link> links = new LinkedHashMap<>();
@@ -113,7 +110,8 @@ final class Peers {
   private boolean hasNewLoads;
   private long nextNumber;
 
-  Peers(Loop loop, Calls calls, MapSource maps, Lane lane, AnswerRoom room) {
+  Peers(Loop loop, Calls calls, MapSource maps, Lane lane, AnswerRoom room, Glossaries glossaries) {
+    this.glossaries = glossaries;
     this.room = room;
     this.loop = loop;
     this.calls = calls;
@@ -155,7 +153,7 @@ final class Peers {
     long now = loop.nowNanos();
     if (hasNewLoads) {
       hasNewLoads = false;
-      links.values().removeIf(link -> now - link.heardAtNanos > FORGOTTEN_NANOS);
+      forgetSilentLinks(now);
       credit.heard(
           Load.ofBottleneck(
                   links.values().stream()
@@ -165,6 +163,16 @@ final class Peers {
                       .toList(),
                   fromRelays)
               .among(mostOtherRouters));
+    }
+  }
+
+  private void forgetSilentLinks(long nowNanos) {
+    for (var each = links.entrySet().iterator(); each.hasNext(); ) {
+      Map.Entry<Address, Link> link = each.next();
+      if (nowNanos - link.getValue().heardAtNanos > FORGOTTEN_NANOS) {
+        glossaries.forget(link.getKey());
+        each.remove();
+      }
     }
   }
 

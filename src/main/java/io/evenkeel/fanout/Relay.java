@@ -24,9 +24,20 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Relay {
   /** What the duties of one lane share. */
   private record Desk(
-      Lane lane, Loop loop, Ownership ownership, AnswerRoom room, Map<Integer, FanOut> byDuty) {
+      Lane lane,
+      Loop loop,
+      Ownership ownership,
+      AnswerRoom room,
+      Glossaries glossaries,
+      Map<Integer, FanOut> byDuty) {
     Desk(Lane lane, Loop loop) {
-      this(lane, loop, new Ownership(), AnswerRoom.ofHeap(), new ConcurrentHashMap<>());
+      this(
+          lane,
+          loop,
+          new Ownership(),
+          AnswerRoom.ofHeap(),
+          new Glossaries(),
+          new ConcurrentHashMap<>());
     }
   }
 
@@ -71,7 +82,7 @@ public final class Relay {
   }
 
   private FanOut fanOutFor(Desk desk, int duty) {
-    var peers = new Peers(desk.loop, calls, mapWait.maps(), desk.lane, desk.room);
+    var peers = new Peers(desk.loop, calls, mapWait.maps(), desk.lane, desk.room, desk.glossaries);
     var cuts = new Cuts(desk.ownership, duty == Duty.ROOT ? topology::belowRoot : _ -> List.of());
     return new FanOut(peers, desk.lane, topology, cuts, true);
   }
