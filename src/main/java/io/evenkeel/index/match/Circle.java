@@ -9,7 +9,9 @@ import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.geo.GeoUtils;
+import org.apache.lucene.geo.Rectangle;
 import org.apache.lucene.util.SloppyMath;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A radius. Boxes and points are measured 64 at a time in floats, by the haversine of their angle
@@ -34,7 +36,8 @@ public final class Circle extends Area {
   private final double longitude;
   private final double meters;
   private final long[] surely = new long[1];
-  private double sortKey = Double.NaN;
+  private double sortKey;
+  private @Nullable Rectangle bounds;
 
   public Circle(double latitude, double longitude, double meters) {
     this.latitude = latitude;
@@ -103,12 +106,17 @@ public final class Circle extends Area {
     return Long.SIZE * Math.max(0, words - 1);
   }
 
-  /** Lucene's own test. */
+  /** Lucene's own test. Close to the opposite pole, only its bounds tell points apart. */
   private boolean contains(long point) {
-    if (Double.isNaN(sortKey)) {
+    if (bounds == null) {
       sortKey = GeoUtils.distanceQuerySortKey(meters);
+      bounds = Rectangle.fromPointDistance(latitude, longitude, meters);
     }
-    double pointLatitude = GeoEncodingUtils.decodeLatitude((int) (point >> 32));
+    int encoded = (int) (point >> 32);
+    if (encoded < encodeLatitude(bounds.minLat) || encoded > encodeLatitude(bounds.maxLat)) {
+      return false;
+    }
+    double pointLatitude = GeoEncodingUtils.decodeLatitude(encoded);
     double pointLongitude = GeoEncodingUtils.decodeLongitude((int) point);
     return SloppyMath.haversinSortKey(pointLatitude, pointLongitude, latitude, longitude)
         <= sortKey;

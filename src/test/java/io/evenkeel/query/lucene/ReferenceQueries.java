@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.document.LongField;
+import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.geo.Rectangle;
 import org.apache.lucene.queries.function.FunctionMatchQuery;
 import org.apache.lucene.queries.function.FunctionScoreQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -64,8 +66,7 @@ public final class ReferenceQueries {
       case Node.NumberSet n ->
           LongField.newSetQuery(n.field(), n.values().stream().mapToLong(v -> v).toArray());
       case Node.Exists n -> new FieldExistsQuery(n.field());
-      case Node.Distance n ->
-          LatLonPoint.newDistanceQuery(n.field(), n.latitude(), n.longitude(), n.meters());
+      case Node.Distance n -> radius(n);
       case Node.Box n ->
           LatLonPoint.newBoxQuery(n.field(), n.bottom(), n.top(), n.left(), n.right());
       default -> LuceneQueries.matching(node);
@@ -119,5 +120,20 @@ public final class ReferenceQueries {
     return words.all()
         ? new Node.Bool(terms, List.of(), List.of(), List.of(), 0)
         : new Node.Bool(List.of(), terms, List.of(), List.of(), 1);
+  }
+
+  /**
+   * Lucene tests each point against the radius's bounds, but not if it takes a whole cell of its
+   * tree. At the opposite pole that makes its answer depend on the tree, so here it always tests.
+   */
+  private static Query radius(Node.Distance n) {
+    var bounds = Rectangle.fromPointDistance(n.latitude(), n.longitude(), n.meters());
+    double south = GeoEncodingUtils.decodeLatitude(GeoEncodingUtils.encodeLatitude(bounds.minLat));
+    return new BooleanQuery.Builder()
+        .add(
+            LatLonPoint.newDistanceQuery(n.field(), n.latitude(), n.longitude(), n.meters()),
+            Occur.MUST)
+        .add(LatLonPoint.newBoxQuery(n.field(), south, bounds.maxLat, -180, 180), Occur.FILTER)
+        .build();
   }
 }
