@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Small claims may go an eighth past the bound, so that large ones cannot starve searches.
  */
 public final class MemoryBudget {
-  private static final int SMALL_CLAIM_BYTES = 256 * 1024;
+  /** Enough for a page of ten long listings, which are held both as read and as rendered. */
+  private static final int SMALL_CLAIM_BYTES = 512 * 1024;
 
   private final long capacityBytes;
   private final AtomicLong usedBytes = new AtomicLong();
