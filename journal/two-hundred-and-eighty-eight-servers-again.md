@@ -31,7 +31,7 @@ A third two-choice run loaded too, but `bench` gave up at five 429s in a row fro
 | Two-choice | 72,000 listings in 190 s, and the loaders gave up | **250,000 in 135 s, with 140,000 moves.** No loader had given up when we stopped it. See [the bug](bugs/first-load-crawls.md). |
 | Hashing, 14.4M listings | 38,204 a second; 265 proposals to evict healthy servers | 48,995 a second; 5 proposals |
 
-Two of 17 readings of balance in the two-choice load were 1.305 and 1.311 on green: 46 against a mean of 35.2, and 43 against 32.8. A reading takes seconds while counts grow, so they may be torn. We do not know.
+Two of 17 readings of balance in the two-choice load were 1.305 and 1.311 on green: 46 against a mean of 35.2, and 43 against 32.8. They were probably real: moved listings were counted twice, which had words excused.
 
 As before, the rest used the hashed load, with its servers restarted as two-choice. They were green after about a minute, and 40,000 moves took the worst word from 1.22x to 1.15x, where it stayed.
 

@@ -1,0 +1,13 @@
+# The balance report counted too few listings just after a rebuild
+
+Status: open
+Kind: balance
+
+**Found by** a record of clients under faults, in one run.
+
+**How it showed.** Under writes, a server was declared lost. For about 5 s after green, `/_evenkeel/balance?word=` summed to 1,068 for a word that 1,222 listings had, and named no server as missing.
+Facets were right, and no word was seen above 1.3x.
+
+**Cause.** Not known.
+
+**Test.** None yet.
