@@ -8,6 +8,6 @@ Kind: balance
 **How it showed.** Under writes, a server was declared lost. For about 5 s after green, `/_evenkeel/balance?word=` summed to 1,068 for a word that 1,222 listings had, and named no server as missing.
 Facets were right, and no word was seen above 1.3x.
 
-**Cause.** Not known.
+**Cause.** A lost server's listings are in no server's count until they move, and health is green before they all have. Moves now wait for the copies, so the gap was 8.7 s, against 1.5 s on `ed300521`, in one run each.
 
 **Test.** None yet.
