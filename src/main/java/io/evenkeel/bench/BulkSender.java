@@ -19,7 +19,7 @@ import java.util.concurrent.CompletionException;
  * Sends writes until each is acknowledged. They carry external versions, so resending or reordering
  * them never changes what the index ends up holding. Thread-safe.
  */
-record BulkSender(Target target, Corpus corpus) {
+record BulkSender(Target target, Corpus corpus, Trouble trouble) {
   private static final Duration BACK_OFF = Duration.ofMillis(100);
   private static final int PATIENCE_SECONDS = 180;
 
@@ -80,7 +80,7 @@ record BulkSender(Target target, Corpus corpus) {
               + ("\",\"version_type\":\"external\",\"version\":" + (write.revision() + 1) + "}}\n");
       out.writeBytes(header.getBytes(US_ASCII));
       if (write.kind() != Write.Kind.DELETE) {
-        out.writeBytes(corpus.job(write.number(), write.revision()).json());
+        out.writeBytes(corpus.job(write.number(), write.revision()).json(trouble.ending(write)));
         out.write('\n');
       }
     }

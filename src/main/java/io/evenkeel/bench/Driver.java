@@ -8,6 +8,7 @@ import io.evenkeel.bench.oracle.Verdict;
 import io.evenkeel.corpus.Corpus;
 import io.evenkeel.corpus.Searches;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs steps, one after another, against a loaded index. */
 public final class Driver implements AutoCloseable {
@@ -21,13 +22,14 @@ public final class Driver implements AutoCloseable {
   private final long searchSeed;
   private final LongHashSet sentBefore = new LongHashSet();
   private long nextSearch;
+  private @Nullable Workload current;
 
-  /** A part knows only its own writes, so only a whole run checks a sample exactly. */
+  /** A sample is checked exactly only while the ledger has every write. */
   public Driver(Target target, Corpus corpus, Part part, CpuMeter cpu, int sampleSize) {
     this.corpus = corpus;
     this.part = part;
     this.cpu = cpu;
-    this.sampleSize = part.whole() ? sampleSize : 0;
+    this.sampleSize = sampleSize;
     var ledger = new Ledger(corpus.size());
     client = new SearchClient(target.endpoint(), target::searchPath);
     oracle = new Oracle(corpus, ledger);
@@ -43,11 +45,16 @@ public final class Driver implements AutoCloseable {
   }
 
   public Step run(Workload workload, Pace pace) {
+    if (!workload.equals(current)) {
+      current = workload;
+      feed.follow(workload);
+    }
     var searches = new Searches(corpus, workload.mix(), searchSeed);
     CpuMeter.Reading before = cpu.read();
     var tally = new Tally(System.nanoTime());
     var sender = new SearchSender(client, oracle, searches, tally);
-    var schedule = new Schedule(workload, pace, part, sampleSize, tally);
+    var schedule =
+        new Schedule(workload, pace, part, feed.knowsAllWrites() ? sampleSize : 0, tally);
     schedule.run(feed, sender, () -> nextSearch += part.count());
     double sendingSeconds = Waits.secondsSince(tally.startNanos());
     sender.drain();

@@ -23,8 +23,9 @@ final class Feed {
   private final SearchClient searches;
   private final Ledger ledger;
   private final Writes writes;
-  private final BulkSender sender;
   private final List<CompletableFuture<Void>> running = new ArrayList<>();
+  private BulkSender sender;
+  private boolean keptToStream = true;
   private long nextRevision;
 
   Feed(Target target, Corpus corpus, Part part, SearchClient searches, Ledger ledger) {
@@ -34,7 +35,7 @@ final class Feed {
     this.searches = searches;
     this.ledger = ledger;
     writes = new Writes(corpus);
-    sender = new BulkSender(target, corpus);
+    sender = new BulkSender(target, corpus, Trouble.NONE);
   }
 
   /** Finds where earlier runs left the stream, and returns how many writes they made. */
@@ -50,21 +51,40 @@ final class Feed {
     return done;
   }
 
+  /** Writes as that workload does from now on. */
+  void follow(Workload workload) {
+    sender = new BulkSender(target, corpus, Trouble.of(workload, target, part));
+    keptToStream &= sender.trouble().equals(Trouble.NONE);
+  }
+
+  /** Whether the ledger has every write to the index. */
+  boolean knowsAllWrites() {
+    return part.whole() && keptToStream;
+  }
+
   /** Sends the next writes without waiting for the reply, and if asked probes one of them. */
   void send(long count, long dueNanos, boolean probe, Tally tally) {
     for (long sent = 0; sent < count; sent += MAX_BULK) {
-      var bulk = new ArrayList<Write>();
-      var entries = new ArrayList<Ledger.Entry>();
-      long now = System.nanoTime();
-      while (bulk.size() < Math.min(MAX_BULK, count - sent)) {
-        bulk.add(writes.write(nextRevision));
-        entries.add(ledger.sent(bulk.getLast(), now));
-        nextRevision += part.count();
-      }
-      boolean probed = probe && sent == 0;
-      Runnable delivery = () -> deliver(bulk, entries, dueNanos, probed, tally);
+      int size = (int) Math.min(MAX_BULK, count - sent);
+      var others = sender.trouble().insteadOfBulk(size);
+      Runnable delivery =
+          others.isPresent()
+              ? () -> deliver(others.get().get(), List.of(), dueNanos, false, tally)
+              : nextOfStream(size, dueNanos, probe && sent == 0, tally);
       running.add(CompletableFuture.runAsync(delivery, Thread::startVirtualThread));
     }
+  }
+
+  private Runnable nextOfStream(int size, long dueNanos, boolean probed, Tally tally) {
+    var bulk = new ArrayList<Write>();
+    var entries = new ArrayList<Ledger.Entry>();
+    long now = System.nanoTime();
+    while (bulk.size() < size) {
+      bulk.add(writes.write(nextRevision));
+      entries.add(ledger.sent(bulk.getLast(), now));
+      nextRevision += part.count();
+    }
+    return () -> deliver(bulk, entries, dueNanos, probed, tally);
   }
 
   /** Waits until every write is acknowledged and every probe has ended. */

@@ -26,7 +26,7 @@ public record Loader(Target target, Corpus corpus, Part part, int connections) {
     if (part.whole()) {
       target.awaitGreen(); // A part may start late, into a cluster that the others keep busy.
     }
-    var sender = new BulkSender(target, corpus);
+    var sender = new BulkSender(target, corpus, Trouble.NONE);
     var nextBatch = new AtomicLong(part.index());
     var done = new AtomicLong();
     Runnable worker =

@@ -76,12 +76,15 @@ record Procedure(RunOptions options, Driver driver, Report report) {
   /** Three rounds, and up to three more while the flat-out rate still climbs. */
   private List<Step> warmUp(Workload workload) {
     var rounds = new ArrayList<Step>();
-    double each = options.warmUpSeconds / 3;
-    Pace pace =
-        options.rates.isEmpty()
-            ? new Pace.Flat(each)
-            : new Pace.Open(options.rates.getFirst(), each, false);
-    while (each > 0 && (rounds.size() < 3 || (options.rates.isEmpty() && stillClimbing(rounds)))) {
+    while (rounds.size() < 3 || (options.rates.isEmpty() && stillClimbing(rounds))) {
+      double each = Math.min(options.warmUpSeconds / 3, options.secondsToSpare());
+      if (each <= 0) {
+        break;
+      }
+      Pace pace =
+          options.rates.isEmpty()
+              ? new Pace.Flat(each)
+              : new Pace.Open(options.rates.getFirst(), each, false);
       rounds.add(run(workload, pace));
     }
     return rounds;

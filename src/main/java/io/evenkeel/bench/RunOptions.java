@@ -20,7 +20,8 @@ final class RunOptions {
       paramLabel = "NAME",
       defaultValue = "job",
       description =
-          "Any of job, unrepeated, write-heavy, simple and simple-write-heavy. Default: job.")
+          "Any of job, unrepeated, write-heavy, simple, simple-write-heavy, herding and drift."
+              + " Default: job.")
   List<String> names = List.of();
 
   @Option(names = "--load-only", description = "Stop after loading.")
@@ -92,10 +93,17 @@ final class RunOptions {
       names = "--start-at",
       paramLabel = "UNIX_SECONDS",
       description =
-          "With --rate: when to start, after the warm-up. Steps are then "
+          "With --rate: when to start. The warm-up ends in time for that. Steps are then "
               + GAP_SECONDS
               + " s apart.")
   long startAt;
+
+  /** How long a round of the warm-up may last, if the first step is to start on time. */
+  double secondsToSpare() {
+    return startAt == 0
+        ? Double.MAX_VALUE
+        : startAt - GAP_SECONDS - System.currentTimeMillis() / 1e3;
+  }
 
   List<Workload> workloads(long listings, Part part) {
     if (loadOnly) {

@@ -8,9 +8,12 @@ import io.evenkeel.client.Endpoint;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import io.evenkeel.corpus.Corpus;
+import io.evenkeel.corpus.Job;
 import io.evenkeel.local.Wait;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The index under test, and all that differs between the engines. Thread-safe. */
@@ -130,9 +133,30 @@ public final class Target implements AutoCloseable {
     return newest.at("/hits/hits/0/_source/revision").asLong();
   }
 
+  /** The names of Evenkeel's servers, oldest first. */
+  List<String> servers() {
+    JsonNode status = insist(Request.get("/_evenkeel/status"), Response::ok).orThrow().json();
+    return status.path("servers").valueStream().map(each -> each.path("name").asText()).toList();
+  }
+
+  /** The numbers of up to that many loaded listings that a server serves and nobody has edited. */
+  LongStream uneditedOn(String server, int count) {
+    String only = path("/_search?preference=_only_nodes:" + Request.escape(server));
+    String body =
+        """
+        {"query": {"term": {"revision": 0}}, "_source": false, "track_total_hits": true, "size": %d}"""
+            .formatted(count);
+    return search(only, body).at("/hits/hits").findValuesAsText("_id").stream()
+        .mapToLong(Job::number);
+  }
+
   private JsonNode search(String body) {
+    return search(searchPath(0), body);
+  }
+
+  private JsonNode search(String path, String body) {
     Predicate<Response> complete = reply -> reply.ok() && Answer.isComplete(reply.json());
-    JsonNode answer = insist(Request.post(searchPath(0), body), complete).orThrow().json();
+    JsonNode answer = insist(Request.post(path, body), complete).orThrow().json();
     if (!Answer.isComplete(answer)) {
       throw new CommandException("The cluster's answers are incomplete; check its health.");
     }

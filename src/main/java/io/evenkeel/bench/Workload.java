@@ -11,7 +11,7 @@ public record Workload(String name, Mix mix, double writesPerSecond, double writ
   public static Workload named(String name, long listings) {
     double steady = listings / LISTINGS_PER_WRITE_EACH_SECOND;
     return switch (name) {
-      case "job" -> new Workload(name, Mix.FULL, steady, 0);
+      case "job", "herding", "drift" -> new Workload(name, Mix.FULL, steady, 0);
       case "unrepeated" -> new Workload(name, Mix.UNREPEATED, steady, 0);
       case "write-heavy" -> new Workload(name, Mix.FULL, 0, FOUR_PER_THREE);
       case "simple" -> new Workload(name, Mix.SIMPLE, steady, 0);

@@ -15,6 +15,11 @@ public record Corpus(long seed, long size, Author author) {
   static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   static final long OLDEST_MILLIS = TODAY_MILLIS - 60 * DAY_MILLIS;
 
+  /** Near-copies are numbered from here, far above anything that {@link Writes} adds. */
+  private static final long FIRST_COPY = 1L << 60;
+
+  private static final long COPIES_PER_BURST = 1 << 24;
+
   private static final Zipf EMPLOYERS = new Zipf(Keyword.EMPLOYER.names().size(), 0.8);
   private static final Zipf JOB_TYPES = new Zipf(Keyword.JOB_TYPE.names().size(), 1.8);
 
@@ -38,6 +43,15 @@ public record Corpus(long seed, long size, Author author) {
     return Resources.text("mapping.json");
   }
 
+  /** The number of a listing whose text is nearly that of all others in its burst. */
+  public static long nearCopy(long burst, long copy) {
+    return FIRST_COPY + burst * COPIES_PER_BURST + copy % COPIES_PER_BURST;
+  }
+
+  public static boolean isNearCopy(long number) {
+    return number >= FIRST_COPY;
+  }
+
   public Spelling spelling() {
     return author.spelling();
   }
@@ -51,7 +65,9 @@ public record Corpus(long seed, long size, Author author) {
   public Job job(long number, long revision) {
     var own = new Dice(seed, Purpose.LISTING, number);
     var edit = new Dice(seed + revision, Purpose.EDIT, number);
-    Author.Draft draft = author.draft(seed, number, revision);
+    long original = isNearCopy(number) ? number / COPIES_PER_BURST % size : number;
+    // A near-copy's text is a revision of its original's.
+    Author.Draft draft = author.draft(seed, original, revision + number - original);
     Topic topic = draft.topic;
     Dice text = draft.rest;
     int city = Place.draw(own);
@@ -70,7 +86,7 @@ public record Corpus(long seed, long size, Author author) {
         near(Place.ALL.get(city), own),
         text.percent(10),
         text.percent(65) ? salary(topic, edit) : 0,
-        postedMillis(reposted ? size + Writes.addedBy(revision) : number, own));
+        postedMillis(reposted ? size + Writes.addedBy(revision) : original, own));
   }
 
   static int drawEmployer(Dice dice) {

@@ -52,15 +52,25 @@ public record Job(
 
   /** The listing as one line of JSON. No generated value needs escaping. */
   public byte[] json() {
+    return json("");
+  }
+
+  /** The same, with some plain ASCII text at the end of the description. */
+  public byte[] json(String ending) {
     int[] description = description();
     int words = title.length + description.length;
     byte[] out =
-        new byte[MAX_OTHER_BYTES + spelling.bytes(title) + spelling.bytes(description) + 2 * words];
+        new byte
+            [MAX_OTHER_BYTES
+                + spelling.bytes(title)
+                + spelling.bytes(description)
+                + 2 * words
+                + ending.length()];
     int at = put("{\"title\":\"", out, 0);
     at = putSentences(title, 1, " ", out, at);
     at = put(attributes(), out, at);
     at = putSentences(description, SENTENCE_WORDS, ". ", out, at);
-    return Arrays.copyOf(out, put(".\"}", out, at));
+    return Arrays.copyOf(out, put(ending + ".\"}", out, at));
   }
 
   private String attributes() {

@@ -80,8 +80,7 @@ class BenchIT {
   void partsShareTheWorkAndTheirResultsAddUp() throws IOException {
     Result loaded = bench("--load-only --part 0/2").merge(bench("--load-only --part 1/2"));
     assertThat(loaded.load().listings()).isEqualTo(2_000);
-    assertThat(cluster.send("GET", "/bench/_count", "").json().get("count").asInt())
-        .isEqualTo(2_000);
+    assertThat(count("")).isEqualTo(2_000);
 
     String run =
         "--skip-load --warm-up 0 --seconds 1.5 --rate 40,60 --writes-per-second 30 --part ";
@@ -95,6 +94,34 @@ class BenchIT {
           .isPositive()
           .isEqualTo(both.searches() - both.count(Outcome.SHED));
     }
+  }
+
+  @Test
+  void herdingAddsNearCopiesWhichTheOracleKnows() throws IOException {
+    Result result =
+        bench("--warm-up 0 --seconds 10 --rate 40 --writes-per-second 50 --workload herding");
+
+    Step step = result.firstStep().orElseThrow();
+    assertThat(step.count(Outcome.WRONG)).as("%s", step.problems()).isZero();
+    assertThat(count(""))
+        .as("a fifth of 500 writes, and up to a round's adds")
+        .isBetween(2_090, 2_111);
+  }
+
+  @Test
+  void driftSpreadsItsWordAndDeletesBesideTheStream() throws IOException {
+    Result result =
+        bench("--warm-up 0 --seconds 4 --rate 40 --writes-per-second 100 --workload drift");
+
+    Step step = result.firstStep().orElseThrow();
+    assertThat(step.count(Outcome.WRONG)).as("%s", step.problems()).isZero();
+    assertThat(count("?q=description:" + Drift.WORD)).isBetween(1, 6);
+    assertThat(count("")).isBetween(1_800, 1_997);
+  }
+
+  private int count(String parameters) {
+    cluster.send("POST", "/bench/_refresh", "").orThrow();
+    return cluster.send("GET", "/bench/_count" + parameters, "").json().get("count").asInt();
   }
 
   private Result bench(String options) throws IOException {

@@ -105,7 +105,7 @@ public final class Oracle {
 
   private boolean wasWritten(long number, long revision) {
     if (revision <= 0) {
-      return revision == 0 && number >= 0 && number < corpus.size();
+      return revision == 0 && number >= 0 && (number < corpus.size() || Corpus.isNearCopy(number));
     }
     Write write = writes.write(revision);
     return write.number() == number && write.kind() != Write.Kind.DELETE;
