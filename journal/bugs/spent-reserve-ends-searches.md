@@ -16,6 +16,17 @@ That left each new epoch and each change of an index, which gave away 128 KiB wh
 - Most of what is drawn is at once allocated to the write-ahead log, where no other program can take it. A coordinator does the same for `map.log`.
 - A store whose write finds no room stays open, and is read as one on a hanging disk is. It is opened again only once there is room for that. Before, it was closed at once, and could not be opened.
 
-**Limits.** A server that is restarted with no room and no reserve cannot open its store, and one that only reads cannot start a new epoch.
+A server that was restarted in that state could still not open its store. Opening flushes the write-ahead log, and rejoining logs new epochs.
+
+| Option | Verdict |
+|---|---|
+| Open it for reading only | A new run is in sync nowhere until it has logged an epoch, so it could answer nothing. |
+| Delete the search index to make room | There would be none to build it again, so searches would still fail. |
+| Open without the flush | The checks for a lost log rely on that flush, and the epochs need room anyway. |
+| A second reserve, which a running server cannot spend | Chosen. Opening repays its loan from the logs that it deletes, so a start costs about 600 KiB. |
+
+The temporary folder is often on the same disk, so native libraries are now unpacked in `/dev/shm` when it has no room.
+
+**Limits.** A program that is still writing can take the loan. A server that only reads cannot start a new epoch until it is restarted, or has room.
 
 **Test.** `FullDisksTest.serversDoNoHousekeepingOnExhaustedDisks`, `FullStoreTest` and `FullDiskIT`.

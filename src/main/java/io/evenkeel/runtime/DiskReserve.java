@@ -37,9 +37,13 @@ public final class DiskReserve {
   private final long wantedBytes;
 
   public DiskReserve(Path folder, long wantedBytes) {
+    this(folder, NAME, wantedBytes);
+  }
+
+  public DiskReserve(Path folder, String name, long wantedBytes) {
     this.folder = folder;
     this.wantedBytes = wantedBytes;
-    file = folder.resolve(NAME);
+    file = folder.resolve(name);
   }
 
   /** Makes it whole, if that leaves as much again free. */
@@ -84,11 +88,19 @@ public final class DiskReserve {
   /** Gives back up to that much whatever is free, and returns what takes it again. */
   public Runnable lend(long bytes) {
     long before = heldBytes();
-    if (before > 0) {
+    if (before > 0 && bytes > 0) {
       shrink(bytes);
     }
     return () ->
         growTo(Math.min(before, heldBytes() + DiskSpace.of(folder).freeBytes() - MARGIN_BYTES));
+  }
+
+  /** Takes from another what it lacks to hold that much. */
+  public void topUp(long bytes, DiskReserve from) {
+    if (heldBytes() < bytes) {
+      from.draw(bytes - heldBytes());
+      growTo(bytes);
+    }
   }
 
   private synchronized void growTo(long bytes) {

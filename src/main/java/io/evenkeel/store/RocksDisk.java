@@ -2,7 +2,6 @@ package io.evenkeel.store;
 
 import static java.util.Objects.requireNonNull;
 
-import io.evenkeel.runtime.DiskReserve;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
@@ -54,10 +53,11 @@ public final class RocksDisk implements Disk {
 
   private RocksDisk(RocksFolder folder) throws IOException, RocksDBException {
     this.folder = folder;
-    var reserve = new DiskReserve(folder.path(), RocksRoom.RESERVE_BYTES);
-    reserve.draw(folder.bytesToOpen());
+    long bytesToOpen = folder.bytesToOpen();
     mark = new SyncMark(folder.path());
     settings = new RocksSettings(mark.read().isPresent());
+    var reserves = new Reserves(folder.path());
+    Runnable repay = reserves.lendToOpen(bytesToOpen);
     try {
       folder.check(settings, mark);
       String path = folder.path().toString();
@@ -66,10 +66,12 @@ public final class RocksDisk implements Disk {
       settings.close();
       mark.close();
       throw e;
+    } finally {
+      repay.run();
     }
-    reserve.fill();
-    room = new RocksRoom(folder.path(), reserve, db, tables);
-    janitor = new RocksJanitor(db, tables, folder, mark, reserve, this::failed, this::readFailed);
+    reserves.beginRun();
+    room = new RocksRoom(folder.path(), reserves.forWrites, db, tables);
+    janitor = new RocksJanitor(db, tables, folder, mark, reserves, this::failed, this::readFailed);
     writer = new RocksWriter(db, tables, mark, janitor, room, this::failed);
     // Opening has synced all that it replayed. An empty write brings the mark up to that.
     writer.add(List::of, true, () -> {});

@@ -3,7 +3,6 @@ package io.evenkeel.store;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
-import io.evenkeel.runtime.DiskReserve;
 import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -78,8 +77,7 @@ record RocksFolder(Path path) {
 
   List<Path> files() throws IOException {
     try (Stream<Path> all = Files.list(path)) {
-      return all.filter(file -> Files.isRegularFile(file) && !file.endsWith(DiskReserve.NAME))
-          .toList();
+      return all.filter(file -> Files.isRegularFile(file) && !Reserves.include(file)).toList();
     }
   }
 
@@ -206,7 +204,7 @@ record RocksFolder(Path path) {
         "The record store is damaged ({}). Moving it to {}, starting empty, and reading back what is sound",
         why,
         aside);
-    Files.deleteIfExists(path.resolve(DiskReserve.NAME));
+    Reserves.delete(path);
     DurableFiles.replace(path.resolve(UNRESCUED_MARK), "");
     if (!renamedTo(aside)) {
       moveFilesTo(aside, why);
@@ -327,7 +325,7 @@ record RocksFolder(Path path) {
           Files.delete(file);
         }
       }
-      Files.deleteIfExists(path.resolve(DiskReserve.NAME));
+      Reserves.delete(path);
       Files.delete(path.resolve(SyncMark.NAME));
     }
   }

@@ -1,7 +1,6 @@
 package io.evenkeel.store;
 
 import io.evenkeel.runtime.Background;
-import io.evenkeel.runtime.DiskReserve;
 import io.evenkeel.runtime.DiskSpace;
 import java.io.File;
 import java.io.IOException;
@@ -52,7 +51,7 @@ final class RocksJanitor implements AutoCloseable {
 
   private final RocksDB db;
   private final Path folder;
-  private final DiskReserve reserve;
+  private final Reserves reserves;
   private final RocksTables tables;
   private final ColumnFamilyHandle records;
   private final FileRounds rounds;
@@ -79,11 +78,11 @@ final class RocksJanitor implements AutoCloseable {
       RocksTables tables,
       RocksFolder folder,
       SyncMark mark,
-      DiskReserve reserve,
+      Reserves reserves,
       Consumer<Exception> onFailure,
       Consumer<Exception> onFailedRead) {
     this.db = db;
-    this.reserve = reserve;
+    this.reserves = reserves;
     this.folder = folder.path();
     this.tables = tables;
     records = tables.of(Disk.Table.RECORDS);
@@ -157,7 +156,7 @@ final class RocksJanitor implements AutoCloseable {
 
   synchronized void tidy() throws RocksDBException {
     flushIfWanted();
-    reserve.fill();
+    reserves.fill();
     // What is written to a full disk is deletes, which are meant to make room.
     boolean deleted =
         DiskSpace.of(folder).level().isFull() && db.getLatestSequenceNumber() != compactedSequence;
@@ -219,14 +218,14 @@ final class RocksJanitor implements AutoCloseable {
    * else is filling it and would take the reserve too.
    */
   private boolean hasRoomToRewrite(long blobBytes) throws RocksDBException {
-    long borrowed = reserve.heldBytes();
+    long borrowed = reserves.forWrites.heldBytes();
     return DiskSpace.of(folder)
         .has(Math.max(WORTHWHILE_BYTES, 2 * (rewrittenWith(blobBytes) - borrowed)));
   }
 
   private Runnable borrowToRewrite(long blobBytes) throws RocksDBException {
     long bytes = rewrittenWith(blobBytes);
-    return DiskSpace.of(folder).has(4 * bytes) ? () -> {} : reserve.lend(bytes);
+    return DiskSpace.of(folder).has(4 * bytes) ? () -> {} : reserves.forWrites.lend(bytes);
   }
 
   private long rewrittenWith(long blobBytes) throws RocksDBException {

@@ -13,9 +13,6 @@ import org.rocksdb.RocksDBException;
  * searches with it, so writes are refused before that. Thread-safe.
  */
 final class RocksRoom {
-  /** Enough to flush both tables' write buffers, or to open the store again after a crash. */
-  static final long RESERVE_BYTES = 64 << 20;
-
   /**
    * For the writes that are admitted before the group's leader hears that the disk is exhausted.
    */

@@ -45,6 +45,7 @@ class FullDiskIT {
       warnsAndThenRefuses(cluster);
       goesOnWithNoRoomAtAll(cluster);
       readsWithNoReserveEither(cluster);
+      restartsWithNoReserve(cluster);
       explainsStoresThatCannotOpen(cluster);
 
       Files.delete(FILLER);
@@ -107,6 +108,23 @@ class FullDiskIT {
         .isFalse();
   }
 
+  private static void restartsWithNoReserve(TestCluster cluster) {
+    servers(cluster).forEach(NodeFolder::kill);
+    fillTo(100);
+    cluster.local().startAll();
+
+    assertThat(
+            Wait.until(
+                LONG,
+                () ->
+                    count(cluster) == 10
+                        && cluster.send("GET", "/jobs/_doc/15", "").status() == 200))
+        .as(() -> health(cluster).toString())
+        .isTrue();
+    // No exhausted server joins a group, so each has the one copy that it was recovered from.
+    assertThat(put(cluster, 0)).isEqualTo(503);
+  }
+
   private static void explainsStoresThatCannotOpen(TestCluster cluster) throws IOException {
     servers(cluster).forEach(NodeFolder::kill);
     Files.delete(FILLER);
@@ -115,7 +133,7 @@ class FullDiskIT {
         servers(cluster).stream().map(server -> server.data().resolve("records/SYNCED")).toList();
     for (Path mark : marks) {
       Files.delete(mark);
-      Files.createDirectory(mark); // Like a disk with no reserve left, this fails every opening.
+      Files.createDirectory(mark); // This fails every opening.
     }
     cluster.local().startAll();
 

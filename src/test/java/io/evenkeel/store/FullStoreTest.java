@@ -56,13 +56,7 @@ class FullStoreTest {
       Path spare = Files.write(dir.resolve("spare"), new byte[50 << 20]);
       try (RecordStore store = RecordStore.open(records, "cluster")) {
         var disk = (RocksDisk) store.disk();
-        assertThatThrownBy(
-                () -> {
-                  for (int i = 0; i < 5_000; i++) {
-                    writeWithNoRoom(disk, dir);
-                  }
-                })
-            .hasMessageContaining("No space left");
+        writeUntilItFails(disk, dir);
 
         assertThat(store.failure()).isNotDone();
         assertThat(disk.get(Disk.Table.RECORDS, Keys.slot(0))).hasSize(5_000);
@@ -75,6 +69,41 @@ class FullStoreTest {
         assertThat(disk.get(Disk.Table.RECORDS, Keys.slot(0))).hasSize(5_000);
       }
     }
+  }
+
+  @Test
+  void withTheReserveSpentItOpensAgainAndAgainAndStoresNewEpochs(@TempDir Path dir)
+      throws Exception {
+    passesOnASmallDisk(Restarts.class, dir);
+  }
+
+  static final class Restarts {
+    private Restarts() {}
+
+    public static void main(String[] args) throws Exception {
+      Path dir = Path.of(args[0]);
+      for (int run = 1; run <= 10; run++) {
+        try (RocksDisk disk = RocksDisk.open(dir.resolve("records"))) {
+          for (int earlier = 1; earlier < run; earlier++) {
+            assertThat(disk.get(Disk.Table.RECORDS, Keys.slot(earlier))).hasSize(100_000);
+          }
+          leave(0, dir);
+          RecordStore.writeNow(disk, List.of(RecordStore.put(Keys.slot(run), new byte[100_000])));
+          writeUntilItFails(disk, dir);
+        }
+        leave(0, dir);
+      }
+    }
+  }
+
+  private static void writeUntilItFails(RocksDisk disk, Path dir) {
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 5_000; i++) {
+                writeWithNoRoom(disk, dir);
+              }
+            })
+        .hasMessageContaining("No space left");
   }
 
   private static void passesOnASmallDisk(Class<?> main, Path dir) throws Exception {

@@ -1,0 +1,76 @@
+package io.evenkeel.store;
+
+import io.evenkeel.runtime.DiskReserve;
+import io.evenkeel.runtime.DiskSpace;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A store's two reserves of disk. A running server can spend all of the first. The second is only
+ * for starting, so that a server which has spent the first can still be restarted. Thread-safe.
+ */
+final class Reserves {
+  private static final String FOR_STARTS = "START-RESERVE";
+  private static final List<String> NAMES = List.of(DiskReserve.NAME, FOR_STARTS);
+
+  /** Enough to flush both tables' write buffers twice. */
+  private static final long FOR_WRITES_BYTES = 4 * RocksSettings.WRITE_BUFFER_BYTES;
+
+  /** What a run needs to rejoin its groups: a few maps, and a few epochs of each group. */
+  private static final long RUN_BYTES = 512 << 10;
+
+  /** Opening flushes both write buffers. */
+  private static final long FOR_STARTS_BYTES =
+      2 * RocksSettings.WRITE_BUFFER_BYTES + 16 * RUN_BYTES;
+
+  final DiskReserve forWrites;
+  private final DiskReserve forStarts;
+  private final Path folder;
+
+  Reserves(Path folder) {
+    this.folder = folder;
+    forWrites = new DiskReserve(folder, FOR_WRITES_BYTES);
+    forStarts = new DiskReserve(folder, FOR_STARTS, FOR_STARTS_BYTES);
+  }
+
+  static boolean include(Path file) {
+    return NAMES.stream().anyMatch(file::endsWith);
+  }
+
+  static void delete(Path folder) throws IOException {
+    for (String name : NAMES) {
+      Files.deleteIfExists(folder.resolve(name));
+    }
+  }
+
+  /**
+   * Frees that much, and returns what takes it back. Opening deletes the logs that it has flushed,
+   * so it ends with about as much room as it began with.
+   */
+  Runnable lendToOpen(long bytes) {
+    Runnable repayWrites = forWrites.lend(lacking(bytes));
+    Runnable repayStarts = forStarts.lend(lacking(bytes));
+    return () -> {
+      repayStarts.run();
+      repayWrites.run();
+    };
+  }
+
+  private long lacking(long bytes) {
+    DiskSpace space = DiskSpace.of(folder);
+    return space.has(bytes) ? 0 : bytes - space.freeBytes();
+  }
+
+  /** To be called once the store is open. */
+  void beginRun() {
+    fill();
+    forWrites.topUp(RUN_BYTES, forStarts);
+  }
+
+  void fill() {
+    forStarts.fill();
+    forWrites.fill();
+  }
+}
