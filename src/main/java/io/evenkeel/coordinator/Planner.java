@@ -100,7 +100,7 @@ final class Planner {
                 each ->
                     each.live() && laggards.contains(each.id()) ? each.withState(State.DOWN) : each)
             .toList();
-    return new ClusterMap(map.version(), servers, map.groups(), map.indexes(), map.pinnedWords());
+    return map.withServers(servers);
   }
 
   private IntPredicate downFor(Duration time, long nowNanos) {

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * lack any number of committed entries.
  */
 final class RecordFile {
-  static final int FORMAT = 8;
+  static final int FORMAT = 9;
 
   /** It lacks some commands. Its one optional index has the same bytes as a list of none or one. */
   private static final int OLDEST_FORMAT = 3;

@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
  * One version of the map.
  *
  * @param servers by id, including those that are gone
- * @param groups by id; empty until the first servers have all registered, and fixed in number then
+ * @param groups by id; empty until the first servers have all registered. Splits add more
  * @param indexes in order of id. Two versions share the list unless an index has changed
  * @param pinnedWords the words that an operator wants tracked
  * @param lineage a {@code map.log} before format 5 has none
+ * @param growth nor has one before format 9
  */
 public record ClusterMap(
     long version,
@@ -22,7 +23,8 @@ public record ClusterMap(
     List<Group> groups,
     List<IndexInfo> indexes,
     List<String> pinnedWords,
-    @Since(5) Lineage lineage) {
+    @Since(5) Lineage lineage,
+ @Since(9) Growth growth) {
 
   /** The map of a cluster in which nothing has happened, and of a node that has heard nothing. */
   public static final ClusterMap EMPTY =
@@ -38,6 +40,12 @@ public record ClusterMap(
     indexes = List.copyOf(indexes);
     pinnedWords = List.copyOf(pinnedWords);
     lineage = Objects.requireNonNullElse(lineage, Lineage.NONE);
+    growth = Objects.requireNonNullElse(growth, Growth.NONE);
+  }
+
+  /** A map whose groups have never split. */
+  public ClusterMap(long version, List<ServerInfo> servers, List<Group> groups, List<IndexInfo> indexes, List<String> pinnedWords, Lineage lineage) {
+    this(version, servers, groups, indexes, pinnedWords, lineage, Growth.NONE);
   }
 
   /** A map with no past, for planning and for simulations. */
@@ -51,7 +59,11 @@ public record ClusterMap(
   }
 
   public ClusterMap withVersion(long newVersion) {
-    return new ClusterMap(newVersion, servers, groups, indexes, pinnedWords, lineage);
+    return new ClusterMap(newVersion, servers, groups, indexes, pinnedWords, lineage, growth);
+  }
+
+  public ClusterMap withServers(List<ServerInfo> others) {
+    return new ClusterMap(version, others, groups, indexes, pinnedWords, lineage, growth);
   }
 
   /** Whether the groups exist yet. */
@@ -81,7 +93,7 @@ public record ClusterMap(
   /** This map, with the note that an earlier release made every version up to this one. */
   public ClusterMap upgraded() {
     return new ClusterMap(
-        version, servers, groups, indexes, pinnedWords, lineage.upgradedAt(version));
+        version, servers, groups, indexes, pinnedWords, lineage.upgradedAt(version), growth);
   }
 
   /** Whether an earlier release made it, and left the pinned words without a date. */
@@ -92,7 +104,7 @@ public record ClusterMap(
   /** This map, with such words dated by its own version. */
   ClusterMap withDatedPins() {
     return hasUndatedPins()
-        ? new ClusterMap(version, servers, groups, indexes, pinnedWords, lineage.pinnedAt(version))
+        ? new ClusterMap(version, servers, groups, indexes, pinnedWords, lineage.pinnedAt(version), growth)
         : this;
   }
 
@@ -116,24 +128,23 @@ public record ClusterMap(
 
   /** The group of the listings whose id has this hash. */
   public Group groupOf(long idHash) {
-    return groups.get(groupIndex(idHash, groups.size()));
+    return groups.get(ranges().groupOf(idHash));
   }
 
-  /** Cuts the unsigned hash into equal ranges, in order. */
-  public static int groupIndex(long idHash, int groupCount) {
-    return (int) Math.unsignedMultiplyHigh(idHash, groupCount);
+  public Ranges ranges() {
+    return new Ranges(growth.founded() == 0 ? groups.size() : growth.founded(), groups.size());
   }
 
-  /** The lowest unsigned hash of a group. */
-  public static long firstHash(int group, int groupCount) {
-    long whole = Long.divideUnsigned(-1L, groupCount);
-    long rest = Long.remainderUnsigned(-1L, groupCount) + 1;
-    return group * whole + Math.ceilDiv(group * rest, groupCount);
+  /** Whether there are fewer groups than are wanted. */
+  public boolean isSplitting() {
+    return growth.wanted() > groups.size();
   }
 
-  /** The highest unsigned hash of a group. */
-  public static long lastHash(int group, int groupCount) {
-    return firstHash(group + 1, groupCount) - 1;
+  /** How many groups split before this one does, or {@link Integer#MAX_VALUE} if it is not to. */
+  public int splitsBefore(int group) {
+    Ranges ranges = ranges();
+    int child = ranges.childOf(group, ranges.depth(group));
+    return child < growth.wanted() ? child - groups.size() : Integer.MAX_VALUE;
   }
 
   /** The groups that {@linkplain Group#involves involve} the server. This reads every group. */

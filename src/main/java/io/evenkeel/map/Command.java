@@ -141,6 +141,15 @@ public sealed interface Command {
   /** The leading coordinator's choice of a group's members, if they are still {@code expected}. */
   record SetMembers(int group, List<Integer> expected, List<Integer> members) implements Command {}
 
+  /** The leading coordinator's finding that there should be at least so many groups. */
+  record WantGroups(int count) implements Command {}
+
+  /**
+   * Splits the group whose turn it is, if its epoch is still {@code epoch}. Both halves begin the
+   * next epoch, and are otherwise as it was.
+   */
+  record Split(int group, long epoch) implements Command {}
+
   /** The leading coordinator's first layout, by group id. The first member of each leads it. */
   record LayOut(List<List<Integer>> members) implements Command {}
 

@@ -63,6 +63,14 @@ public final class Commits {
     }
   }
 
+  /** Each half has all that the whole had committed. */
+  void split(int group, int child) {
+    LogPosition commit = known.get(group);
+    if (commit != null) {
+      known.put(child, new LogPosition(child, commit.groupEpoch(), commit.entryEpoch(), commit.position(), commit.writes()));
+    }
+  }
+
   void restarted(int group, boolean mayLackWrites) {
     refused.remove(group);
     if (mayLackWrites) {

@@ -13,6 +13,7 @@ final class Draft {
   private final TreeMap<Integer, Group> groups = new TreeMap<>();
   List<IndexInfo> indexes;
   List<String> pinnedWords;
+  Growth growth;
   private long pinnedAt;
   private long founding;
 
@@ -20,6 +21,7 @@ final class Draft {
     this.base = base;
     indexes = base.indexes();
     pinnedWords = base.pinnedWords();
+ growth = base.growth();
   }
 
   long version() {
@@ -96,14 +98,13 @@ final class Draft {
         && !indexChanged
         && !pinsChanged
         && pinnedAt == 0
-        && founding == 0) {
-      return null;
+        && founding == 0 && growth.equals(base.growth())) {
+ return null;
     }
     var changed = new ArrayList<Group>();
     var advanced = new BitSet();
     for (Group group : groups.values()) {
-      if (base.laidOut()
-          && base.group(group.id()).equals(group.withGeneration(group.generation() - 1))) {
+      if (group.id() < base.groups().size() && base.group(group.id()).equals(group.withGeneration(group.generation() - 1))) {
         advanced.set(group.id());
       } else {
         changed.add(group);
@@ -120,7 +121,6 @@ final class Draft {
             .filter(id -> indexes.stream().noneMatch(index -> index.id() == id))
             .toList(),
         pinsChanged ? pinnedWords : null,
-        pinnedAt,
-        founding);
+        pinnedAt, founding, growth.equals(base.growth()) ? null : growth);
   }
 }

@@ -36,6 +36,27 @@ final class GroupRules {
     }
   }
 
+  void want(Command.WantGroups command) {
+    unless(draft.groupCount() > 0, CONFLICT, "the groups are not laid out");
+    if (command.count() > Math.max(draft.groupCount(), draft.growth.wanted())) {
+      int founded = draft.growth.equals(Growth.NONE) ? draft.groupCount() : draft.growth.founded();
+      draft.growth = new Growth(founded, command.count());
+    }
+  }
+
+  void split(Command.Split command, Commits commits) {
+    Group group = atEpoch(command.group(), command.epoch());
+    int child = draft.groupCount();
+    unless(
+        child < draft.growth.wanted()
+            && new Ranges(draft.growth.founded(), child).nextToSplit() == group.id(),
+        CONFLICT,
+        "it is not this group's turn to split");
+    draft.put(group.half(group.id()));
+    draft.put(group.half(child));
+    commits.split(group.id(), child);
+  }
+
   void change(Command.ChangeGroup command) {
     change(atEpoch(command.group(), command.epoch()), command, false);
   }

@@ -110,6 +110,14 @@ public record Health(
             .formatted(names(map, filling)));
   }
 
+  /** This health, but no better than yellow while groups split. */
+  public Health withSplits(ClusterMap map) {
+    return map.isSplitting()
+        ? with(Status.YELLOW, "Splitting groups for the new servers: there are %d of %d, and group %d is next."
+                .formatted(groups, map.growth().wanted(), map.ranges().nextToSplit()))
+        : this;
+  }
+
   /** This health as a router finds it, which these servers did not answer. */
   public Health withSilent(ClusterMap map, List<ServerInfo> silent) {
     if (silent.isEmpty()) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedWords the new list, or null if it is unchanged
  * @param pinnedAt the {@linkplain Lineage date} of that list, or 0 if it is unchanged
  * @param founding 0 unless this version draws it
+ * @param growth null if it is unchanged
  */
 public record MapDelta(
     long version,
@@ -25,7 +26,8 @@ public record MapDelta(
     List<Long> deletedIndexes,
     @Nullable List<String> pinnedWords,
     long pinnedAt,
-    long founding) {
+    long founding,
+ @Nullable Growth growth) {
 
   /** The map of this version, given the one before. */
   public ClusterMap applyTo(ClusterMap before) {
@@ -38,7 +40,8 @@ public record MapDelta(
         GroupList.copyOf(before.groups()).with(groups, BitSet.valueOf(advanced)),
         indexesAfter(before.indexes()),
         pinnedWords == null ? before.pinnedWords() : pinnedWords,
-        lineageAfter(before));
+        lineageAfter(before),
+ growth == null ? before.growth() : growth);
   }
 
   private Lineage lineageAfter(ClusterMap before) {

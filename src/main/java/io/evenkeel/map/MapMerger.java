@@ -56,7 +56,8 @@ public final class MapMerger {
         && map.lineage().upgradedAt() >= known.lineage().upgradedAt()
         && map.lineage().pinnedAt() >= known.lineage().pinnedAt()
         && map.servers().size() >= known.servers().size()
-        && known.groups().stream().allMatch(each -> map.group(each.id()).epoch() >= each.epoch())
+        && map.groups().size() >= known.groups().size()
+ && known.groups().stream().allMatch(each -> map.group(each.id()).epoch() >= each.epoch())
         && known.indexes().stream().allMatch(each -> covers(map, each))
         && map.indexes().stream().noneMatch(known.lineage()::deletes);
   }
@@ -74,7 +75,7 @@ public final class MapMerger {
       return null;
     }
     if (map.lineage().founding() != known.lineage().founding()
-        || (known.laidOut() && known.groups().size() != map.groups().size())) {
+        || (known.laidOut() && known.ranges().founded() != map.ranges().founded())) {
       return "is that of another cluster, which --new-cluster made from the same settings";
     }
     if (!known.laidOut()
@@ -118,10 +119,27 @@ public final class MapMerger {
         IntStream.range(0, Math.max(later.servers().size(), earlier.servers().size()))
             .mapToObj(id -> server(id, later, earlier))
             .toList(),
-        later.groups().stream().map(each -> group(each, earlier.group(each.id()))).toList(),
+        groups(later, earlier),
         indexes(map, found, lineage),
-        pinned.pinnedWords(),
-        lineage);
+        pinned.pinnedWords(), lineage,
+   (map.growth().wanted() > found.growth().wanted() ? map : found).growth());
+  }
+
+  private static List<Group> groups(ClusterMap later, ClusterMap earlier) {
+    int count = Math.max(later.groups().size(), earlier.groups().size());
+    List<Group> others = splitUpTo(count, earlier);
+    return splitUpTo(count, later).stream().map(each -> group(each, others.get(each.id()))).toList();
+  }
+
+  /** A group may have gone on whole in one map after it split in the other, so both halves have. */
+  private static List<Group> splitUpTo(int count, ClusterMap map) {
+    var groups = new ArrayList<>(map.groups());
+    while (groups.size() < count) {
+      Group whole = groups.get(map.ranges().parentOf(groups.size()));
+      groups.set(whole.id(), whole.half(whole.id()));
+      groups.add(whole.half(groups.size()));
+    }
+    return groups;
   }
 
   /** If a release that recorded no deletions made an index before both maps, both once had it. */

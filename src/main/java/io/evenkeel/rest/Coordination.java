@@ -220,7 +220,7 @@ public final class Coordination {
 
   private Health healthOfServers(ClusterMap map, List<ServerInfo> silent, Set<String> running) {
     return Health.of(map, cluster.initialServers(), running)
-        .withFilling(map)
+        .withFilling(map).withSplits(map)
         .withZones(map)
         .withSilent(map, silent)
         .withShrunkGroups(map, cluster.groupSize());

@@ -24,8 +24,8 @@ public final class KeptMap {
   /** What a rescue leaves when it cannot read the map. It suits any server and founding. */
   static final Kept LOST = new Kept("", ClusterMap.LOST);
 
-  /** The format of {@code map.log} whose maps a store of format 3 has. */
-  private static final int UNDATED_PINS = 6;
+  /** The formats of {@code map.log} whose maps earlier stores have, the newest first. */
+  private static final List<Integer> EARLIER_FORMATS = List.of(8, 6);
 
   private final RecordStore store;
   private final AtomicReference<@Nullable Kept> unwritten = new AtomicReference<>();
@@ -35,14 +35,21 @@ public final class KeptMap {
   }
 
   /**
-   * Reads a row of format 3 too, which stays in the files after an upgrade. It lacks the last
-   * number, so no row fits both layouts.
+   * Reads the rows of earlier formats too, which stay in the files after an upgrade. Each lacks the
+   * last numbers of the next, so no row fits two layouts.
    */
   static Kept decode(byte[] row) {
     try {
       return CODEC.decode(row);
-    } catch (MalformedException _) {
-      return CODEC.decode(row, UNDATED_PINS);
+    } catch (MalformedException e) {
+      for (int format : EARLIER_FORMATS) {
+        try {
+          return CODEC.decode(row, format);
+        } catch (MalformedException asEarlier) {
+          e.addSuppressed(asEarlier);
+        }
+      }
+      throw e;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.map.Ranges;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.index.kernel.Kernel;
@@ -151,7 +152,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   }
 
   static int groupOf(String id) {
-    return ClusterMap.groupIndex(Hashes.of(id), GROUPS);
+    return Ranges.equal(GROUPS).groupOf(Hashes.of(id));
   }
 
   /** Writes a listing, or deletes it if the source is null. An edit stays with its owner. */

@@ -64,12 +64,12 @@ class LayoutTest {
   @Test
   void theGroupsRangesCoverEveryHashOnce() {
     for (int count : List.of(1, 2, 3, 24, 48, 1_000, 8_000)) {
-      assertThat(ClusterMap.firstHash(0, count)).isZero();
-      assertThat(ClusterMap.lastHash(count - 1, count)).isEqualTo(-1L);
+      assertThat(Ranges.equal(count).firstHash(0)).isZero();
+      assertThat(Ranges.equal(count).lastHash(count - 1)).isEqualTo(-1L);
       for (int group = 0; group < count; group++) {
-        assertThat(ClusterMap.groupIndex(ClusterMap.firstHash(group, count), count))
+        assertThat(Ranges.equal(count).groupOf(Ranges.equal(count).firstHash(group)))
             .isEqualTo(group);
-        assertThat(ClusterMap.groupIndex(ClusterMap.lastHash(group, count), count))
+        assertThat(Ranges.equal(count).groupOf(Ranges.equal(count).lastHash(group)))
             .isEqualTo(group);
       }
     }

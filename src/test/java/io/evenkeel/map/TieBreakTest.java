@@ -15,7 +15,7 @@ class TieBreakTest {
         .mapToObj(number -> Hashes.of("job-" + number))
         .sorted(Comparator.comparingLong(Hashes::tieBreak))
         .limit(600)
-        .forEach(hash -> byGroup[ClusterMap.groupIndex(hash, byGroup.length)]++);
+        .forEach(hash -> byGroup[Ranges.equal(byGroup.length).groupOf(hash)]++);
 
     // 50 each are expected, with a standard deviation of 7.
     assertThat(IntStream.of(byGroup)).allSatisfy(count -> assertThat(count).isBetween(29, 71));

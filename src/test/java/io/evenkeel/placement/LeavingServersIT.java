@@ -1,5 +1,6 @@
 package io.evenkeel.placement;
 
+import io.evenkeel.map.Ranges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -93,7 +94,7 @@ class LeavingServersIT {
       List<String> ofOneGroup =
           IntStream.iterate(0, number -> number + 1)
               .mapToObj(Integer::toString)
-              .filter(id -> ClusterMap.groupIndex(Hashes.of(id), groups) == 0)
+              .filter(id -> Ranges.equal(groups).groupOf(Hashes.of(id)) == 0)
               .limit(330)
               .toList();
       write(cluster, ofOneGroup.subList(0, 30), "early");
@@ -134,7 +135,7 @@ class LeavingServersIT {
     try (TestCluster cluster = TestCluster.start(5, 1)) {
       cluster.send("PUT", "/jobs", MAPPING).orThrow();
       int groups = status(cluster).at("/groups/total").asInt();
-      ToIntFunction<String> groupOf = id -> ClusterMap.groupIndex(Hashes.of(id), groups);
+      ToIntFunction<String> groupOf = id -> Ranges.equal(groups).groupOf(Hashes.of(id));
       write(cluster, IntStream.range(0, 3000).mapToObj(Integer::toString).toList(), "plain");
       cluster.send("POST", "/jobs/_refresh", "").orThrow();
       Set<Integer> own =

@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.map.Ranges;
 import static io.evenkeel.replication.Rig.status;
 import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -415,8 +416,8 @@ class WritesTest {
     var found = new ArrayList<String>();
     int groups = wide.map().groups().size();
     for (int group = 0; group < groups; group++) {
-      long last = ClusterMap.lastHash(group, groups);
-      for (Long from = ClusterMap.firstHash(group, groups); from != null; ) {
+      long last = Ranges.equal(groups).lastHash(group);
+      for (Long from = Ranges.equal(groups).firstHash(group); from != null; ) {
         ScanPage page = wide.await(wide.router.scan(wide.indexId(), from, last, 6));
         page.withoutTombstones().listings().forEach(listing -> found.add(listing.id()));
         from = page.next();

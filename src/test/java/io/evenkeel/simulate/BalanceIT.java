@@ -1,5 +1,6 @@
 package io.evenkeel.simulate;
 
+import io.evenkeel.map.Ranges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -73,7 +74,7 @@ class BalanceIT {
       List<Long> ofOneGroup =
           LongStream.iterate(LISTINGS, number -> number + 1)
               .filter(
-                  number -> ClusterMap.groupIndex(Hashes.of(Long.toString(number)), groups) == 0)
+                  number -> Ranges.equal(groups).groupOf(Hashes.of(Long.toString(number))) == 0)
               .limit(200)
               .boxed()
               .toList();

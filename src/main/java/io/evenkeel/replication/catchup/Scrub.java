@@ -1,5 +1,6 @@
 package io.evenkeel.replication.catchup;
 
+import io.evenkeel.map.Ranges;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.Replica;
@@ -110,12 +111,12 @@ public final class Scrub {
     // With a power of two, the cuts stay where they are as the group grows.
     int parts = (int) Long.highestOneBit(Math.max(1, 2 * listings / LISTINGS_IN_A_SLICE));
     double from = reached.computeIfAbsent(member.id, _ -> host.loop.random().nextDouble());
-    int groups = host.map.groups().size();
+    Ranges ranges = host.map.ranges();
     return new GroupSlice.Part(
         (int) (from * parts),
         parts,
-        ClusterMap.firstHash(member.id, groups),
-        ClusterMap.lastHash(member.id, groups));
+        ranges.firstHash(member.id),
+        ranges.lastHash(member.id));
   }
 
   private CompletableFuture<Digest> ask(Replica replica, ReadSlice request) {

@@ -30,18 +30,18 @@ final class PendingRead {
     final int slot;
     final Wanted wanted;
     final long hash;
-    final int group;
+    
     boolean asked;
     int tries;
     int lastServer = -1;
     long dueNanos;
 
-    private Lookup(PendingRead read, int slot, Wanted wanted, ClusterMap map) {
+    private Lookup(PendingRead read, int slot, Wanted wanted) {
       this.read = read;
       this.slot = slot;
       this.wanted = wanted;
       hash = Hashes.of(wanted.id());
-      group = ClusterMap.groupIndex(hash, map.groups().size());
+      
     }
 
     boolean open() {
@@ -66,7 +66,6 @@ final class PendingRead {
   private ReadRoom.@Nullable Place place;
 
   PendingRead(
-      ClusterMap map,
       long indexId,
       List<Wanted> ids,
       Excerpts.Known excerpt,
@@ -81,7 +80,7 @@ final class PendingRead {
     Arrays.fill(results, ReadResult.UNCONFIRMED);
     unasked = new ArrayDeque<>(unanswered);
     for (Wanted id : ids) {
-      unasked.add(new Lookup(this, unasked.size(), id, map));
+      unasked.add(new Lookup(this, unasked.size(), id));
     }
   }
 

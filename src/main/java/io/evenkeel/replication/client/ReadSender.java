@@ -172,7 +172,7 @@ final class ReadSender {
   }
 
   private void route(ClusterMap map, Lookup lookup) {
-    lookup.lastServer = choose(map, map.group(lookup.group), lookup);
+    lookup.lastServer = choose(map, map.groupOf(lookup.hash), lookup);
     lookup.tries++;
     outbox
         .computeIfAbsent(destination(lookup.lastServer, lookup.read), _ -> new ArrayList<>())
@@ -278,7 +278,7 @@ final class ReadSender {
     if (!(result instanceof ReadResult.Unconfirmed)) {
       lookup.read.accept(lookup, result);
     } else if (server == lookup.lastServer) {
-      if (lookup.tries < map.group(lookup.group).inSync().size()) {
+      if (lookup.tries < map.groupOf(lookup.hash).inSync().size()) {
         route(map, lookup);
       } else {
         lookup.dueNanos =

@@ -203,7 +203,6 @@ public final class RemoteDocuments implements DocumentClient {
     }
     var read =
         new PendingRead(
-            map,
             indexId,
             ids,
             excerpts.of(excerpt),

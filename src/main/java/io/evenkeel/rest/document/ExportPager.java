@@ -1,5 +1,6 @@
 package io.evenkeel.rest.document;
 
+import io.evenkeel.map.Ranges;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.replication.ScanPage;
 import io.evenkeel.store.Listing;
@@ -73,7 +74,7 @@ final class ExportPager {
 
   private @Nullable Cursor startRound(Cursor at) {
     int run = Math.min(room(), Math.max(LEAST_RUN, size / groups));
-    ScanPage found = source.scan(at.hash(), ClusterMap.lastHash(0, groups), run).join();
+    ScanPage found = source.scan(at.hash(), Ranges.equal(groups).lastHash(0), run).join();
     found.listings().forEach(this::add);
     Long next = found.next();
     return after(0, new Cursor(at.hash(), next == null ? Cursor.OPEN : next - 1, 0));
@@ -119,13 +120,13 @@ final class ExportPager {
 
   /** The hash so far into the group's range, or its last. */
   private long hashAt(int group, long offset) {
-    long first = ClusterMap.firstHash(group, groups);
-    long last = ClusterMap.lastHash(group, groups);
+    long first = Ranges.equal(groups).firstHash(group);
+    long last = Ranges.equal(groups).lastHash(group);
     return Long.compareUnsigned(offset, last - first) < 0 ? first + offset : last;
   }
 
   private int groupOf(Cursor cursor) {
-    return ClusterMap.groupIndex(cursor.hash(), groups);
+    return Ranges.equal(groups).groupOf(cursor.hash());
   }
 
   private void add(Listing listing) {

@@ -1,5 +1,6 @@
 package io.evenkeel.rest.document;
 
+import io.evenkeel.map.Ranges;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,7 +38,7 @@ class ExportPagerTest {
 
     for (int from = 0; from < 29_000; from += 600) {
       int[] byGroup = new int[36];
-      all.subList(from, from + 600).forEach(l -> byGroup[ClusterMap.groupIndex(l.hash(), 36)]++);
+      all.subList(from, from + 600).forEach(l -> byGroup[Ranges.equal(36).groupOf(l.hash())]++);
       // In order of hash, one group would have all 600. An even share is 17.
       assertThat(IntStream.of(byGroup).max().orElseThrow()).isLessThan(60);
     }

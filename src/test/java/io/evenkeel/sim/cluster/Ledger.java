@@ -1,5 +1,6 @@
 package io.evenkeel.sim.cluster;
 
+import io.evenkeel.map.Ranges;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ final class Ledger {
     for (int i = 0; i < idCount; i++) {
       var history = new IdHistory("id-" + i, i % 4 == 0);
       ids.add(history);
-      byGroup.get(ClusterMap.groupIndex(Hashes.of(history.id), groups)).add(history);
+      byGroup.get(Ranges.equal(groups).groupOf(Hashes.of(history.id))).add(history);
     }
   }
 
