@@ -3,6 +3,7 @@ package io.evenkeel.map;
 import io.evenkeel.wire.Since;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param indexes in order of id. Two versions share the list unless an index has changed
  * @param pinnedWords the words that an operator wants tracked
  * @param lineage a {@code map.log} before format 5 has none
- * @param growth nor has one before format 9
+ * @param registry small texts that routers share, such as where snapshots go. This package does not
+ *     read them
+ * @param growth how far the groups are to split
  */
 public record ClusterMap(
     long version,
@@ -24,7 +27,7 @@ public record ClusterMap(
     List<IndexInfo> indexes,
     List<String> pinnedWords,
     @Since(5) Lineage lineage,
- @Since(9) Growth growth) {
+ @Since(9) Map<String, String> registry, @Since(9) Growth growth) {
 
   /** The map of a cluster in which nothing has happened, and of a node that has heard nothing. */
   public static final ClusterMap EMPTY =
@@ -40,12 +43,13 @@ public record ClusterMap(
     indexes = List.copyOf(indexes);
     pinnedWords = List.copyOf(pinnedWords);
     lineage = Objects.requireNonNullElse(lineage, Lineage.NONE);
-    growth = Objects.requireNonNullElse(growth, Growth.NONE);
+    registry = Objects.requireNonNullElse(registry, Map.of());
+ growth = Objects.requireNonNullElse(growth, Growth.NONE);
   }
 
-  /** A map whose groups have never split. */
+  /** A map with an empty registry, whose groups have never split. */
   public ClusterMap(long version, List<ServerInfo> servers, List<Group> groups, List<IndexInfo> indexes, List<String> pinnedWords, Lineage lineage) {
-    this(version, servers, groups, indexes, pinnedWords, lineage, Growth.NONE);
+    this(version, servers, groups, indexes, pinnedWords, lineage, Map.of(), Growth.NONE);
   }
 
   /** A map with no past, for planning and for simulations. */
@@ -59,11 +63,11 @@ public record ClusterMap(
   }
 
   public ClusterMap withVersion(long newVersion) {
-    return new ClusterMap(newVersion, servers, groups, indexes, pinnedWords, lineage, growth);
+    return new ClusterMap(newVersion, servers, groups, indexes, pinnedWords, lineage, registry, growth);
   }
 
   public ClusterMap withServers(List<ServerInfo> others) {
-    return new ClusterMap(version, others, groups, indexes, pinnedWords, lineage, growth);
+    return new ClusterMap(version, others, groups, indexes, pinnedWords, lineage, registry, growth);
   }
 
   /** Whether the groups exist yet. */
@@ -93,7 +97,7 @@ public record ClusterMap(
   /** This map, with the note that an earlier release made every version up to this one. */
   public ClusterMap upgraded() {
     return new ClusterMap(
-        version, servers, groups, indexes, pinnedWords, lineage.upgradedAt(version), growth);
+        version, servers, groups, indexes, pinnedWords, lineage.upgradedAt(version), registry, growth);
   }
 
   /** Whether an earlier release made it, and left the pinned words without a date. */
@@ -104,7 +108,7 @@ public record ClusterMap(
   /** This map, with such words dated by its own version. */
   ClusterMap withDatedPins() {
     return hasUndatedPins()
-        ? new ClusterMap(version, servers, groups, indexes, pinnedWords, lineage.pinnedAt(version), growth)
+        ? new ClusterMap(version, servers, groups, indexes, pinnedWords, lineage.pinnedAt(version), registry, growth)
         : this;
   }
 

@@ -123,6 +123,9 @@ public sealed interface Command {
   /** Gives up on the disk of the server with that id: no group waits for it any more. */
   record DeclareLost(int server) implements Order {}
 
+  /** Sets an entry of the registry, if it is still {@code expected}. A null stands for no entry. */
+  record SetEntry(String key, @Nullable String expected, @Nullable String value) implements Order {}
+
   /** Ends the filling of that run of a server. */
   record Filled(Replica replica) implements Command {}
 

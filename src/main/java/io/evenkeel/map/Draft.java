@@ -2,12 +2,17 @@ package io.evenkeel.map;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The next version of the map while a batch of commands changes it. It holds only the changes. */
 final class Draft {
+  private static final int MOST_REGISTRY_CHARS = 256 << 10;
+
   private final ClusterMap base;
   private final TreeMap<Integer, ServerInfo> servers = new TreeMap<>();
   private final TreeMap<Integer, Group> groups = new TreeMap<>();
@@ -16,11 +21,13 @@ final class Draft {
   Growth growth;
   private long pinnedAt;
   private long founding;
+  private Map<String, String> registry;
 
   Draft(ClusterMap base) {
     this.base = base;
     indexes = base.indexes();
     pinnedWords = base.pinnedWords();
+    registry = base.registry();
  growth = base.growth();
   }
 
@@ -71,6 +78,21 @@ final class Draft {
     }
   }
 
+  void setEntry(Command.SetEntry command) {
+    String found = registry.get(command.key());
+    Rejection.unless(
+        Objects.equals(found, command.expected()) || Objects.equals(found, command.value()),
+        Outcome.Reason.CONFLICT,
+        "another change came first");
+    var next = new TreeMap<>(registry);
+    next.compute(command.key(), (_, _) -> command.value());
+    Rejection.unless(
+        next.toString().length() <= MOST_REGISTRY_CHARS,
+        Outcome.Reason.INVALID,
+        "the map's registry is full");
+    registry = Collections.unmodifiableMap(next);
+  }
+
   void put(ServerInfo server) {
     if (server.id() == serverCount() || !server.equals(server(server.id()))) {
       servers.put(server.id(), server);
@@ -92,13 +114,14 @@ final class Draft {
   /** The changes so far, or null if there are none. */
   @Nullable MapDelta delta() {
     boolean indexChanged = !indexes.equals(base.indexes());
+    boolean registryChanged = !registry.equals(base.registry());
     boolean pinsChanged = !pinnedWords.equals(base.pinnedWords());
     if (servers.isEmpty()
         && groups.isEmpty()
         && !indexChanged
         && !pinsChanged
         && pinnedAt == 0
-        && founding == 0 && growth.equals(base.growth())) {
+        && founding == 0 && !registryChanged && growth.equals(base.growth())) {
  return null;
     }
     var changed = new ArrayList<Group>();
@@ -121,6 +144,6 @@ final class Draft {
             .filter(id -> indexes.stream().noneMatch(index -> index.id() == id))
             .toList(),
         pinsChanged ? pinnedWords : null,
-        pinnedAt, founding, growth.equals(base.growth()) ? null : growth);
+        pinnedAt, founding, registryChanged ? registry : null, growth.equals(base.growth()) ? null : growth);
   }
 }

@@ -2,6 +2,7 @@ package io.evenkeel.map;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedWords the new list, or null if it is unchanged
  * @param pinnedAt the {@linkplain Lineage date} of that list, or 0 if it is unchanged
  * @param founding 0 unless this version draws it
+ * @param registry the new one, or null if it is unchanged
  * @param growth null if it is unchanged
  */
 public record MapDelta(
@@ -27,7 +29,7 @@ public record MapDelta(
     @Nullable List<String> pinnedWords,
     long pinnedAt,
     long founding,
- @Nullable Growth growth) {
+ @Nullable Map<String, String> registry, @Nullable Growth growth) {
 
   /** The map of this version, given the one before. */
   public ClusterMap applyTo(ClusterMap before) {
@@ -41,7 +43,7 @@ public record MapDelta(
         indexesAfter(before.indexes()),
         pinnedWords == null ? before.pinnedWords() : pinnedWords,
         lineageAfter(before),
- growth == null ? before.growth() : growth);
+ registry == null ? before.registry() : registry, growth == null ? before.growth() : growth);
   }
 
   private Lineage lineageAfter(ClusterMap before) {

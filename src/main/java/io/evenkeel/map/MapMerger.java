@@ -121,7 +121,7 @@ public final class MapMerger {
             .toList(),
         groups(later, earlier),
         indexes(map, found, lineage),
-        pinned.pinnedWords(), lineage,
+        pinned.pinnedWords(), lineage, later.registry(),
    (map.growth().wanted() > found.growth().wanted() ? map : found).growth());
   }
 

@@ -146,6 +146,7 @@ public final class MapState {
         case Command.DeleteIndex delete -> index.delete(delete);
         case Command.ChangePins change -> index.changePins(change);
         case Command.PinWords pin -> index.pin(pin.pin(), pin.unpin());
+        case Command.SetEntry entry -> draft.setEntry(entry);
         case Command.DatePins _ -> draft.datePins();
         case Command.Found(long founding) -> draft.found(founding);
         case Command.Adopt _, Command.Merge _, Command.Upgrade _ -> {}

@@ -92,7 +92,7 @@ class LogStoreTest {
   void theRecordsChangeOnlyWithTheFormatNumber() {
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(RecordFile.CODEC.describe()))
         .as(RecordFile.CODEC.describe())
-        .isEqualTo("8:5031515775516680379");
+        .isEqualTo("9:3917157044696056080");
   }
 
   private static LogStore filled(Disk disk) {

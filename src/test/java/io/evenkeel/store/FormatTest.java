@@ -59,7 +59,7 @@ class FormatTest {
   void theLayoutOfTheKeptMapIsPinned() {
     assertThat(Hashes.of(KeptMap.CODEC.describe()))
         .as(KeptMap.CODEC.describe())
-        .isEqualTo(4971363700069793819L);
+        .isEqualTo(-8446355036367786090L);
   }
 
   @Test
