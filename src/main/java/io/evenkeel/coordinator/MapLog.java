@@ -26,10 +26,14 @@ final class MapLog {
     if (before.laidOut()) {
       for (Group group : after.groupsChangedSince(before)) {
         if (group.id() < before.groups().size()) {
- describe(before.group(group.id()), group, after);
- } else {
- LOG.info("Map {}: group {} is split from group {}.", after.version(), group.id(), after.ranges().parentOf(group.id()));
- }
+          describe(before.group(group.id()), group, after);
+        } else {
+          LOG.info(
+              "Map {}: group {} is split from group {}.",
+              after.version(),
+              group.id(),
+              after.ranges().parentOf(group.id()));
+        }
       }
     } else if (after.laidOut()) {
       LOG.info("Map {}: {} groups are laid out.", after.version(), after.groups().size());

@@ -38,7 +38,9 @@ final class Ownership {
   private static Stream<Group> withOtherOwners(ClusterMap map, ClusterMap other) {
     return map.groupsChangedSince(other).stream()
         .filter(
-            group -> group.id() >= other.groups().size() || !group.owners().equals(other.group(group.id()).owners()));
+            group ->
+                group.id() >= other.groups().size()
+                    || !group.owners().equals(other.group(group.id()).owners()));
   }
 
   private void add(Group group) {

@@ -27,7 +27,8 @@ public record ClusterMap(
     List<IndexInfo> indexes,
     List<String> pinnedWords,
     @Since(5) Lineage lineage,
- @Since(9) Map<String, String> registry, @Since(9) Growth growth) {
+    @Since(9) Map<String, String> registry,
+    @Since(9) Growth growth) {
 
   /** The map of a cluster in which nothing has happened, and of a node that has heard nothing. */
   public static final ClusterMap EMPTY =
@@ -44,11 +45,17 @@ public record ClusterMap(
     pinnedWords = List.copyOf(pinnedWords);
     lineage = Objects.requireNonNullElse(lineage, Lineage.NONE);
     registry = Objects.requireNonNullElse(registry, Map.of());
- growth = Objects.requireNonNullElse(growth, Growth.NONE);
+    growth = Objects.requireNonNullElse(growth, Growth.NONE);
   }
 
   /** A map with an empty registry, whose groups have never split. */
-  public ClusterMap(long version, List<ServerInfo> servers, List<Group> groups, List<IndexInfo> indexes, List<String> pinnedWords, Lineage lineage) {
+  public ClusterMap(
+      long version,
+      List<ServerInfo> servers,
+      List<Group> groups,
+      List<IndexInfo> indexes,
+      List<String> pinnedWords,
+      Lineage lineage) {
     this(version, servers, groups, indexes, pinnedWords, lineage, Map.of(), Growth.NONE);
   }
 
@@ -63,7 +70,8 @@ public record ClusterMap(
   }
 
   public ClusterMap withVersion(long newVersion) {
-    return new ClusterMap(newVersion, servers, groups, indexes, pinnedWords, lineage, registry, growth);
+    return new ClusterMap(
+        newVersion, servers, groups, indexes, pinnedWords, lineage, registry, growth);
   }
 
   public ClusterMap withServers(List<ServerInfo> others) {
@@ -97,7 +105,14 @@ public record ClusterMap(
   /** This map, with the note that an earlier release made every version up to this one. */
   public ClusterMap upgraded() {
     return new ClusterMap(
-        version, servers, groups, indexes, pinnedWords, lineage.upgradedAt(version), registry, growth);
+        version,
+        servers,
+        groups,
+        indexes,
+        pinnedWords,
+        lineage.upgradedAt(version),
+        registry,
+        growth);
   }
 
   /** Whether an earlier release made it, and left the pinned words without a date. */
@@ -108,7 +123,15 @@ public record ClusterMap(
   /** This map, with such words dated by its own version. */
   ClusterMap withDatedPins() {
     return hasUndatedPins()
-        ? new ClusterMap(version, servers, groups, indexes, pinnedWords, lineage.pinnedAt(version), registry, growth)
+        ? new ClusterMap(
+            version,
+            servers,
+            groups,
+            indexes,
+            pinnedWords,
+            lineage.pinnedAt(version),
+            registry,
+            growth)
         : this;
   }
 

@@ -67,7 +67,10 @@ public final class Commits {
   void split(int group, int child) {
     LogPosition commit = known.get(group);
     if (commit != null) {
-      known.put(child, new LogPosition(child, commit.groupEpoch(), commit.entryEpoch(), commit.position(), commit.writes()));
+      known.put(
+          child,
+          new LogPosition(
+              child, commit.groupEpoch(), commit.entryEpoch(), commit.position(), commit.writes()));
     }
   }
 

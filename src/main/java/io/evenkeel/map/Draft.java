@@ -28,7 +28,7 @@ final class Draft {
     indexes = base.indexes();
     pinnedWords = base.pinnedWords();
     registry = base.registry();
- growth = base.growth();
+    growth = base.growth();
   }
 
   long version() {
@@ -121,13 +121,16 @@ final class Draft {
         && !indexChanged
         && !pinsChanged
         && pinnedAt == 0
-        && founding == 0 && !registryChanged && growth.equals(base.growth())) {
- return null;
+        && founding == 0
+        && !registryChanged
+        && growth.equals(base.growth())) {
+      return null;
     }
     var changed = new ArrayList<Group>();
     var advanced = new BitSet();
     for (Group group : groups.values()) {
-      if (group.id() < base.groups().size() && base.group(group.id()).equals(group.withGeneration(group.generation() - 1))) {
+      if (group.id() < base.groups().size()
+          && base.group(group.id()).equals(group.withGeneration(group.generation() - 1))) {
         advanced.set(group.id());
       } else {
         changed.add(group);
@@ -144,6 +147,9 @@ final class Draft {
             .filter(id -> indexes.stream().noneMatch(index -> index.id() == id))
             .toList(),
         pinsChanged ? pinnedWords : null,
-        pinnedAt, founding, registryChanged ? registry : null, growth.equals(base.growth()) ? null : growth);
+        pinnedAt,
+        founding,
+        registryChanged ? registry : null,
+        growth.equals(base.growth()) ? null : growth);
   }
 }

@@ -76,11 +76,13 @@ public record Group(
   /** One half of this group, in the epoch that its split begins. */
   public Group half(int halfId) {
     long lastWritable = holdersEpoch == epoch ? epoch + 1 : holdersEpoch;
-    return new Group(halfId, epoch + 1, leader, members, inSync, holders, lastWritable, owners, generation);
+    return new Group(
+        halfId, epoch + 1, leader, members, inSync, holders, lastWritable, owners, generation);
   }
 
   public Group withId(int newId) {
-    return new Group(newId, epoch, leader, members, inSync, holders, holdersEpoch, owners, generation);
+    return new Group(
+        newId, epoch, leader, members, inSync, holders, holdersEpoch, owners, generation);
   }
 
   public Group withMembers(List<Integer> newMembers) {

@@ -113,7 +113,9 @@ public record Health(
   /** This health, but no better than yellow while groups split. */
   public Health withSplits(ClusterMap map) {
     return map.isSplitting()
-        ? with(Status.YELLOW, "Splitting groups for the new servers: there are %d of %d, and group %d is next."
+        ? with(
+            Status.YELLOW,
+            "Splitting groups for the new servers: there are %d of %d, and group %d is next."
                 .formatted(groups, map.growth().wanted(), map.ranges().nextToSplit()))
         : this;
   }

@@ -29,7 +29,8 @@ public record MapDelta(
     @Nullable List<String> pinnedWords,
     long pinnedAt,
     long founding,
- @Nullable Map<String, String> registry, @Nullable Growth growth) {
+    @Nullable Map<String, String> registry,
+    @Nullable Growth growth) {
 
   /** The map of this version, given the one before. */
   public ClusterMap applyTo(ClusterMap before) {
@@ -43,7 +44,8 @@ public record MapDelta(
         indexesAfter(before.indexes()),
         pinnedWords == null ? before.pinnedWords() : pinnedWords,
         lineageAfter(before),
- registry == null ? before.registry() : registry, growth == null ? before.growth() : growth);
+        registry == null ? before.registry() : registry,
+        growth == null ? before.growth() : growth);
   }
 
   private Lineage lineageAfter(ClusterMap before) {

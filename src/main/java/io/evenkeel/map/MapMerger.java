@@ -57,7 +57,7 @@ public final class MapMerger {
         && map.lineage().pinnedAt() >= known.lineage().pinnedAt()
         && map.servers().size() >= known.servers().size()
         && map.groups().size() >= known.groups().size()
- && known.groups().stream().allMatch(each -> map.group(each.id()).epoch() >= each.epoch())
+        && known.groups().stream().allMatch(each -> map.group(each.id()).epoch() >= each.epoch())
         && known.indexes().stream().allMatch(each -> covers(map, each))
         && map.indexes().stream().noneMatch(known.lineage()::deletes);
   }
@@ -121,14 +121,18 @@ public final class MapMerger {
             .toList(),
         groups(later, earlier),
         indexes(map, found, lineage),
-        pinned.pinnedWords(), lineage, later.registry(),
-   (map.growth().wanted() > found.growth().wanted() ? map : found).growth());
+        pinned.pinnedWords(),
+        lineage,
+        later.registry(),
+        (map.growth().wanted() > found.growth().wanted() ? map : found).growth());
   }
 
   private static List<Group> groups(ClusterMap later, ClusterMap earlier) {
     int count = Math.max(later.groups().size(), earlier.groups().size());
     List<Group> others = splitUpTo(count, earlier);
-    return splitUpTo(count, later).stream().map(each -> group(each, others.get(each.id()))).toList();
+    return splitUpTo(count, later).stream()
+        .map(each -> group(each, others.get(each.id())))
+        .toList();
   }
 
   /** A group may have gone on whole in one map after it split in the other, so both halves have. */

@@ -131,8 +131,8 @@ public final class MapState {
         case Command.DeclareLost lost -> servers.declareLost(lost);
         case Command.LayOut layOut -> groups.layOut(layOut);
         case Command.WantGroups want -> groups.want(want);
- case Command.Split split -> groups.split(split, commits);
- case Command.ChangeGroup change -> groups.change(change);
+        case Command.Split split -> groups.split(split, commits);
+        case Command.ChangeGroup change -> groups.change(change);
         case Command.Recover recover -> groups.recover(recover, commits);
         case Command.Resign resign -> groups.resign(resign);
         case Command.NoteCommits note -> commits.note(note.commits(), draft);

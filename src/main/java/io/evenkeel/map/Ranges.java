@@ -1,11 +1,11 @@
 package io.evenkeel.map;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.ToIntFunction;
-import java.util.function.IntFunction;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which unsigned hashes each group has, by linear hashing.
@@ -113,7 +113,8 @@ public record Ranges(int founded, int count) {
     return List.of();
   }
 
-  private <T> List<T> withHalves(T copy, int group, int depth, IntFunction<@Nullable T> copies, ToIntFunction<T> depthOf) {
+  private <T> List<T> withHalves(
+      T copy, int group, int depth, IntFunction<@Nullable T> copies, ToIntFunction<T> depthOf) {
     if (depthOf.applyAsInt(copy) <= depth) {
       return List.of(copy);
     }
@@ -121,7 +122,9 @@ public record Ranges(int founded, int count) {
     T half = copies.apply(child);
     List<T> lower = withHalves(copy, group, depth + 1, copies, depthOf);
     List<T> upper = half == null ? List.of() : withHalves(half, child, depth + 1, copies, depthOf);
-    return lower.isEmpty() || upper.isEmpty() ? List.of() : Stream.concat(lower.stream(), upper.stream()).toList();
+    return lower.isEmpty() || upper.isEmpty()
+        ? List.of()
+        : Stream.concat(lower.stream(), upper.stream()).toList();
   }
 
   public long firstHash(int group) {
@@ -135,7 +138,8 @@ public record Ranges(int founded, int count) {
   /** How many ranges of the group's size come before its own. */
   private int place(int group) {
     int depth = depth(group);
-    return ((group % founded) << depth) | Integer.rotateLeft(Integer.reverse(group / founded), depth);
+    return ((group % founded) << depth)
+        | Integer.rotateLeft(Integer.reverse(group / founded), depth);
   }
 
   /** The lowest hash in one of so many equal ranges. */

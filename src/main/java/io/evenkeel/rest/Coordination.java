@@ -220,7 +220,8 @@ public final class Coordination {
 
   private Health healthOfServers(ClusterMap map, List<ServerInfo> silent, Set<String> running) {
     return Health.of(map, cluster.initialServers(), running)
-        .withFilling(map).withSplits(map)
+        .withFilling(map)
+        .withSplits(map)
         .withZones(map)
         .withSilent(map, silent)
         .withShrunkGroups(map, cluster.groupSize());

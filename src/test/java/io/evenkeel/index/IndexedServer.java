@@ -1,6 +1,5 @@
 package io.evenkeel.index;
 
-import io.evenkeel.map.Ranges;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.index.kernel.Kernel;
@@ -8,6 +7,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.plan.Plan;

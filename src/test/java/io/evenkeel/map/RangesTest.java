@@ -16,8 +16,10 @@ class RangesTest {
         var ranges = new Ranges(founded, count);
         long next = 0;
         for (int group :
-            IntStream.range(0, count).boxed()
-                .sorted(Comparator.comparing(ranges::firstHash, Long::compareUnsigned)).toList()) {
+            IntStream.range(0, count)
+                .boxed()
+                .sorted(Comparator.comparing(ranges::firstHash, Long::compareUnsigned))
+                .toList()) {
           assertThat(ranges.firstHash(group)).isEqualTo(next);
           assertThat(ranges.groupOf(next)).isEqualTo(group);
           assertThat(ranges.groupOf(ranges.lastHash(group))).isEqualTo(group);

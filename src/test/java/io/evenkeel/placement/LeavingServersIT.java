@@ -1,13 +1,12 @@
 package io.evenkeel.placement;
 
-import io.evenkeel.map.Ranges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
 import io.evenkeel.config.ClusterConfig.Placement;
 import io.evenkeel.local.Wait;
-import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.wire.Hashes;

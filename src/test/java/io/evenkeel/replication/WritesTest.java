@@ -1,12 +1,11 @@
 package io.evenkeel.replication;
 
-import io.evenkeel.map.Ranges;
 import static io.evenkeel.replication.Rig.status;
 import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.replication.ClientMessage.WriteReply;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;

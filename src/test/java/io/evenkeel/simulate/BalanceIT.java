@@ -1,11 +1,10 @@
 package io.evenkeel.simulate;
 
-import io.evenkeel.map.Ranges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
-import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
@@ -73,8 +72,7 @@ class BalanceIT {
       int groups = cluster.status().at("/groups/total").asInt();
       List<Long> ofOneGroup =
           LongStream.iterate(LISTINGS, number -> number + 1)
-              .filter(
-                  number -> Ranges.equal(groups).groupOf(Hashes.of(Long.toString(number))) == 0)
+              .filter(number -> Ranges.equal(groups).groupOf(Hashes.of(Long.toString(number))) == 0)
               .limit(200)
               .boxed()
               .toList();

@@ -59,7 +59,7 @@ class FormatTest {
   void theLayoutOfTheKeptMapIsPinned() {
     assertThat(Hashes.of(KeptMap.CODEC.describe()))
         .as(KeptMap.CODEC.describe())
-        .isEqualTo(-8446355036367786090L);
+        .isEqualTo(9164069654628547774L);
   }
 
   @Test

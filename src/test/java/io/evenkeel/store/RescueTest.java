@@ -179,11 +179,12 @@ class RescueTest extends FilledStore {
             List.of("nurse"),
             new Lineage(5, List.of()));
     byte[] row = KeptMap.CODEC.encode(new KeptMap.Kept("server-0", map));
+    int laterBytes = 4; // The date of the pins, the registry and the growth.
     try (RecordStore store = open()) {
       RecordStore.writeNow(
           store.disk(),
           List.of(
-              RecordStore.put(Keys.KEPT_MAP, Arrays.copyOf(row, row.length - 1)),
+              RecordStore.put(Keys.KEPT_MAP, Arrays.copyOf(row, row.length - laterBytes)),
               RecordStore.stamp(3, "ours", new byte[0])));
     }
     if (damaged) {

@@ -1,8 +1,7 @@
 package io.evenkeel.replication.catchup;
 
-import io.evenkeel.map.Ranges;
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.Differs;
 import io.evenkeel.replication.PeerMessage.ReadSlice;
@@ -113,10 +112,7 @@ public final class Scrub {
     double from = reached.computeIfAbsent(member.id, _ -> host.loop.random().nextDouble());
     Ranges ranges = host.map.ranges();
     return new GroupSlice.Part(
-        (int) (from * parts),
-        parts,
-        ranges.firstHash(member.id),
-        ranges.lastHash(member.id));
+        (int) (from * parts), parts, ranges.firstHash(member.id), ranges.lastHash(member.id));
   }
 
   private CompletableFuture<Digest> ask(Replica replica, ReadSlice request) {

@@ -2,7 +2,6 @@ package io.evenkeel.replication.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Wanted;
 import io.evenkeel.runtime.ApiException;
@@ -30,7 +29,7 @@ final class PendingRead {
     final int slot;
     final Wanted wanted;
     final long hash;
-    
+
     boolean asked;
     int tries;
     int lastServer = -1;
@@ -41,7 +40,6 @@ final class PendingRead {
       this.slot = slot;
       this.wanted = wanted;
       hash = Hashes.of(wanted.id());
-      
     }
 
     boolean open() {

@@ -1,7 +1,6 @@
 package io.evenkeel.rest.document;
 
 import io.evenkeel.map.Ranges;
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.replication.ScanPage;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Hashes;

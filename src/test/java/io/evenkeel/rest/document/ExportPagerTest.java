@@ -1,10 +1,9 @@
 package io.evenkeel.rest.document;
 
-import io.evenkeel.map.Ranges;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.replication.ScanPage;
 import io.evenkeel.rest.document.ExportPager.Cursor;
 import io.evenkeel.store.Listing;

@@ -1,7 +1,7 @@
 package io.evenkeel.sim.cluster;
 
-import io.evenkeel.map.Ranges;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.List;
