@@ -1,8 +1,8 @@
 package io.evenkeel.query;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.query.aggs.Rendering;
 import io.evenkeel.query.parse.ParseContext;
@@ -19,7 +19,6 @@ import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -141,18 +140,11 @@ public record Collapse(
     return Nodes.bool(List.of(), List.of(), List.of(equal), List.of(smaller), 0);
   }
 
-  /**
-   * Writes a hit's {@code fields}, which hold its group unless that is of the listings without a
-   * value.
-   */
-  public void writeGroup(Hit hit, JsonGenerator json) throws IOException {
+  /** Adds a hit's group to its {@code fields}, unless that is of the listings without a value. */
+  public void addGroup(Hit hit, ObjectNode fields) {
     JsonNode value = group.writer().apply(hit.sort().getLast());
-    if (!value.isNull()) {
-      json.writeObjectFieldStart("fields");
-      json.writeArrayFieldStart(field);
-      SearchRequest.writeValue(value, json);
-      json.writeEndArray();
-      json.writeEndObject();
+    if (!value.isNull() && !fields.has(field)) {
+      fields.putArray(field).add(value);
     }
   }
 }

@@ -59,8 +59,11 @@ public record SearchParser(
     Runnable beforeAutomaton,
     List<Schema> beside,
     Iterable<String> aliases) {
-  /** The most that {@code from + size} may be. */
+  /** The most hits in a page of a write by query, or in all of a search's inner lists. */
   public static final int MAX_WINDOW = 10_000;
+
+  /** The most that {@code from + size} may be, whatever {@code max_result_window} allows. */
+  private static final int WIDEST_WINDOW = 100_000;
 
   /** The same for a {@code top_hits} or {@code inner_hits}. */
   private static final int MAX_INNER_WINDOW = 100;
@@ -81,7 +84,11 @@ public record SearchParser(
           "track_total_hits",
           "track_scores",
           "version",
-          "seq_no_primary_term");
+          "seq_no_primary_term",
+          "explain");
+
+  /** The same for lists, whose entries have commas between them. */
+  private static final Set<String> LIST_PARAMETERS = Set.of("stored_fields", "docvalue_fields");
 
   /** The URL parameters that {@link #count} reads: a {@code query_string} and its options. */
   public static final Set<String> QUERY_PARAMETERS =
@@ -89,7 +96,12 @@ public record SearchParser(
 
   /** The URL parameters that {@link #search} reads. It leaves others to its caller. */
   public static final Set<String> PARAMETERS =
-      Stream.of(PLAIN_PARAMETERS, SourceFilter.PARAMETERS, QUERY_PARAMETERS, Set.of("sort"))
+      Stream.of(
+              PLAIN_PARAMETERS,
+              LIST_PARAMETERS,
+              SourceFilter.PARAMETERS,
+              QUERY_PARAMETERS,
+              Set.of("sort"))
           .flatMap(Set::stream)
           .collect(Collectors.toUnmodifiableSet());
 
@@ -122,6 +134,8 @@ public record SearchParser(
         (name, value) -> {
           if (PLAIN_PARAMETERS.contains(name)) {
             json.put(name, value);
+          } else if (LIST_PARAMETERS.contains(name)) {
+            Stream.of(value.split(",", -1)).forEach(json.putArray(name)::add);
           } else if (name.equals("sort")) {
             json.set(name, sortParameter(value));
           }
@@ -135,15 +149,22 @@ public record SearchParser(
 
   /** Reads the body of {@code _count}, as a search for no hits. */
   public SearchRequest count(byte[] body, Map<String, String> parameters) {
-    return Budget.run(Budget.For.QUERY, beforeAutomaton, () -> readCount(body, parameters));
+    return Budget.run(Budget.For.QUERY, beforeAutomaton, () -> readQuery(body, parameters, 0));
   }
 
-  private SearchRequest readCount(byte[] body, Map<String, String> parameters) {
+  private SearchRequest readQuery(byte[] body, Map<String, String> parameters, int size) {
     ObjectNode json = read(body, parameters);
     Options options = ParseContext.options(json, "count");
     options.get("query");
     options.finish();
-    return search(newContext(), ParseContext.options(json.put("size", 0), "count"), null);
+    return search(newContext(), ParseContext.options(json.put("size", size), "count"), null);
+  }
+
+  /** Reads a body that has only a query, as that of {@code _count} has, and keeps its scores. */
+  public Node query(byte[] body, Map<String, String> parameters) {
+    return Budget.run(Budget.For.QUERY, beforeAutomaton, () -> readQuery(body, parameters, 1))
+        .plan()
+        .query();
   }
 
   private ParseContext newContext() {
@@ -222,7 +243,8 @@ public record SearchParser(
                 || best != null
                 || collapse != null
                 || !named.isEmpty()
-                || context.filtersByScore()
+                || context.filtersByStatistics()
+                || page.shown().details() != null
                 || !nestedHits.isEmpty()
             ? new Extras(schema, topHits, collapse, named, nestedHits, preview, best)
             : null,
@@ -240,7 +262,9 @@ public record SearchParser(
   private SearchRequest hits(ParseContext context, Options options, Node query, Hits kind) {
     int from = options.integer("from", 0, 0, Integer.MAX_VALUE);
     int size = options.integer("size", kind == Hits.PAGE ? 10 : 3, 0, Integer.MAX_VALUE);
-    checkWindow((long) from + size, kind == Hits.PAGE ? MAX_WINDOW : MAX_INNER_WINDOW);
+    checkWindow(
+        (long) from + size,
+        kind == Hits.PAGE ? Math.min(schema.resultWindow(), WIDEST_WINDOW) : MAX_INNER_WINDOW);
     List<SortField> sort = new SortParser(context).parse(options.list("sort"));
     List<SortKey> keys = Lists.map(sort, SortField::key);
     boolean tracked = options.flag("track_scores", false) || keys.isEmpty();
@@ -251,6 +275,7 @@ public record SearchParser(
     boolean showsBest = bestFirst ? showsScores : tracked;
     boolean scored = wantsScores && size > 0;
     JsonNode highlight = options.get("highlight");
+    HitDetails details = HitDetails.parse(context, options, query);
     return new SearchRequest(
         new Plan(
             scored ? query : Nodes.unscored(query),
@@ -262,8 +287,10 @@ public record SearchParser(
             List.of()),
         from,
         size,
-        SourceFilter.parse(options.get("_source")),
-        shown(options, showsBest, showsScores),
+        details == null || details.showsSource() || options.has("_source")
+            ? SourceFilter.parse(options.get("_source"))
+            : SourceFilter.NONE,
+        shown(options, showsBest, showsScores, details),
         sort,
         highlight == null ? null : new Highlighter(schema, highlight, query),
         Aggregations.NONE,
@@ -340,8 +367,8 @@ public record SearchParser(
         : Duration.ofMillis((long) Math.min(Units.millis(text), Integer.MAX_VALUE));
   }
 
-  private static SearchRequest.Shown shown(Options options, boolean maxScore, boolean score) {
-    options.allowOnly("explain", "false");
+  private static SearchRequest.Shown shown(
+      Options options, boolean maxScore, boolean score, @Nullable HitDetails details) {
     options.allowOnly("profile", "false");
     // A number asks for a total that is exact at least that far, and totals are always exact.
     String track = options.text("track_total_hits", "true");
@@ -354,7 +381,8 @@ public record SearchParser(
         maxScore,
         score,
         options.flag("version", false),
-        options.flag("seq_no_primary_term", false));
+        options.flag("seq_no_primary_term", false),
+        details);
   }
 
   private static List<SortValue> after(Options options, List<SortField> sort, int from) {

@@ -44,7 +44,12 @@ public record SearchRequest(
     int newestField) {
   /** Optional parts of a response: of all the hits, and of each. */
   public record Shown(
-      boolean total, boolean maxScore, boolean score, boolean version, boolean seqNoAndTerm) {}
+      boolean total,
+      boolean maxScore,
+      boolean score,
+      boolean version,
+      boolean seqNoAndTerm,
+      @Nullable HitDetails details) {}
 
   /** Writes the hit's values for the first {@code count} sort fields. */
   public void writeSort(Hit hit, int count, JsonGenerator json) throws IOException {
@@ -103,6 +108,7 @@ public record SearchRequest(
   /** Whether showing a hit takes all of its source. */
   public boolean needsWholeListings() {
     return highlighter != null
+        || shown.details() != null
         || (extras != null && !(extras.named().isEmpty() && extras.nestedHits().isEmpty()));
   }
 

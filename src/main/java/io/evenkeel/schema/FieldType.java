@@ -1,8 +1,11 @@
 package io.evenkeel.schema;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.NumberKind;
+import io.evenkeel.schema.value.Precision;
+import java.math.BigDecimal;
 import java.util.Locale;
 import org.apache.lucene.analysis.Analyzer;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +15,8 @@ public sealed interface FieldType {
   /** The type's name in a mapping. */
   String name();
 
-  /** Words, found by analysis. */
-  record Text(Analyzer analyzer, Analyzer searchAnalyzer) implements FieldType {
+  /** Words, found by analysis. {@code gap} positions are left empty between two values. */
+  record Text(Analyzer analyzer, Analyzer searchAnalyzer, int gap) implements FieldType {
     @Override
     public String name() {
       return "text";
@@ -66,10 +69,29 @@ public sealed interface FieldType {
   }
 
   /** A number. With {@code coerce}, strings are read and whole types drop a fraction. */
-  record Numeric(NumberKind kind, boolean coerce) implements FieldType {
+  record Numeric(NumberKind kind, boolean coerce, @Nullable Precision precision)
+      implements FieldType {
+    public Numeric(NumberKind kind, boolean coerce) {
+      this(kind, coerce, null);
+    }
+
     @Override
     public String name() {
-      return kind.name().toLowerCase(Locale.ROOT);
+      return precision == null ? kind.name().toLowerCase(Locale.ROOT) : precision.typeName();
+    }
+
+    /** A value in a listing or a query, rounded to the type's precision if it has one. */
+    public BigDecimal read(JsonNode value) {
+      BigDecimal given = NumberKind.decimal(value);
+      if (precision == null) {
+        return given;
+      }
+      double nearest = precision.nearest(given.doubleValue());
+      if (!Double.isFinite(nearest) || !Double.isFinite(given.doubleValue())) {
+        throw new IllegalArgumentException(
+            "Value [" + given + "] is out of range for type [" + name() + "]");
+      }
+      return new BigDecimal(nearest);
     }
   }
 

@@ -28,10 +28,10 @@ final class IndexSettings {
           "blocks.read_only", "false",
           "blocks.read_only_allow_delete", "false",
           "hidden", "false",
-          "max_result_window", "10000",
           "mapping.total_fields.limit", String.valueOf(MappingMerge.MAX_FIELDS));
 
   private static final String NESTED_LIMIT = "mapping.nested_objects.limit";
+  private static final String WINDOW = "max_result_window";
 
   private IndexSettings() {}
 
@@ -43,6 +43,15 @@ final class IndexSettings {
             NESTED_LIMIT,
             "illegal_argument_exception")
         .integer("limit", 10_000, 0, 100_000);
+  }
+
+  /** The most that a search's {@code from + size} may be. */
+  static int resultWindow(JsonNode settings) {
+    return new Options(
+            settings.isObject() ? settings : StrictJson.newObject(),
+            "settings",
+            "illegal_argument_exception")
+        .integer(WINDOW, 10_000, 1, Integer.MAX_VALUE);
   }
 
   /** Takes the changes, and each analyzer, filter or other part of analysis among them whole. */
@@ -85,6 +94,7 @@ final class IndexSettings {
     if (steps.length == 5
         || !(name.startsWith("analysis.")
             || name.equals(NESTED_LIMIT)
+            || name.equals(WINDOW)
             || (value.isNull() ? FIXED.containsKey(name) : value.asText().equals(FIXED.get(name)))
             || INERT.matcher(name).matches())) {
       throw ApiException.badRequest("unsupported setting [index." + name + "]");

@@ -44,6 +44,7 @@ final class ListingReader {
   private final Schema schema;
   private final int version;
   private final boolean strict;
+  private final boolean copies;
   private final Holder listing;
   private final UnknownFields unknown;
   private final Budget budget = Budget.current();
@@ -61,6 +62,7 @@ final class ListingReader {
    */
   ListingReader(Schema schema, int version, boolean strict, ValueSink sink, UnknownFields unknown) {
     this.strict = strict;
+    copies = sink.takesCopies();
     this.schema = schema;
     this.version = version;
     listing = new Holder("", List.of(sink), null);
@@ -125,7 +127,7 @@ final class ListingReader {
       return;
     }
     readValue(field, value);
-    for (int i = 0; i < field.copyTo().size() && !spent; i++) {
+    for (int i = 0; i < field.copyTo().size() && copies && !spent; i++) {
       readValue(requireNonNull(schema.field(field.copyTo().get(i))), value);
     }
   }

@@ -26,7 +26,7 @@ public final class LuceneLayout {
   /** A field that no listing has. */
   public static final String ABSENT = "_ek_absent";
 
-  /** Positions left empty between two values of a text, so that no phrase spans them. */
+  /** Positions left empty by default between two values of a text, so that no phrase spans them. */
   public static final int GAP_BETWEEN_VALUES = 100;
 
   private LuceneLayout() {}

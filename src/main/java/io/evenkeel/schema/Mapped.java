@@ -18,6 +18,7 @@ public sealed interface Mapped {
    *
    * @param searchable false for a text field with {@code index: false}
    * @param sortable whether it can be sorted and aggregated on
+   * @param stored whether {@code stored_fields} shows it
    * @param subFields other ways to index the same values
    * @param copyTo the paths of other fields that also get its values
    */
@@ -27,6 +28,7 @@ public sealed interface Mapped {
       FieldType type,
       boolean searchable,
       boolean sortable,
+      boolean stored,
       boolean ignoreMalformed,
       @Nullable JsonNode nullValue,
       List<Leaf> subFields,

@@ -187,7 +187,7 @@ final class MappingMerge {
     }
     var keys = new TreeSet<>(DEFAULTS.keySet());
     update.fieldNames().forEachRemaining(keys::add);
-    keys.add("print_format");
+    keys.addAll(List.of("print_format", "position_increment_gap"));
     keys.removeAll(CHANGEABLE);
     keys.removeAll(Set.of("type", "properties", "fields"));
     for (String key : keys) {
@@ -203,6 +203,8 @@ final class MappingMerge {
     JsonNode value = mapping.path(key);
     if (key.equals("print_format") && value.isMissingNode()) {
       return mapping.path("format").asText("strict_date_optional_time").split("\\|\\|", 2)[0];
+    } else if (key.equals("position_increment_gap") && value.isMissingNode()) {
+      return String.valueOf(LuceneLayout.GAP_BETWEEN_VALUES);
     }
     return value.isMissingNode()
         ? DEFAULTS.getOrDefault(key, "null")

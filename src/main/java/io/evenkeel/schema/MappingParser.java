@@ -6,6 +6,7 @@ import io.evenkeel.schema.analysis.Analyzers;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.NumberKind;
+import io.evenkeel.schema.value.Precision;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ final class MappingParser {
   static final String ERROR = "mapper_parsing_exception";
 
   private static final int MAX_NESTED_FIELDS = 50;
+  private static final int WIDEST_GAP = 100_000;
 
   private final Analyzers analyzers;
   private final JsonNode added;
@@ -94,7 +96,7 @@ final class MappingParser {
     boolean canBeMalformed = !text && !(type instanceof FieldType.Exact);
     boolean ignoreMalformed = canBeMalformed && options.flag("ignore_malformed", false);
     JsonNode nullValue = text ? null : options.get("null_value");
-    options.flag("store", false); // Every value is in the source, and nothing reads stored fields.
+
     var leaf =
         new Mapped.Leaf(
             path,
@@ -102,6 +104,7 @@ final class MappingParser {
             type,
             searchable,
             sortable,
+            options.flag("store", false),
             ignoreMalformed,
             nullValue,
             subFields(path, options.object("fields")),
@@ -142,6 +145,14 @@ final class MappingParser {
       case "byte", "short", "integer", "long", "float", "double" ->
           new FieldType.Numeric(
               options.choice("type", NumberKind.LONG), options.flag("coerce", true));
+      case "scaled_float" ->
+          new FieldType.Numeric(
+              NumberKind.DOUBLE,
+              options.flag("coerce", true),
+              new Precision.Scaled(options.number("scaling_factor", 0)));
+      case "half_float" ->
+          new FieldType.Numeric(
+              NumberKind.FLOAT, options.flag("coerce", true), new Precision.Half());
       case "date" -> {
         String format = options.optionalText("format");
         DateFormat reading = format == null ? DateFormat.DEFAULT : DateFormat.of(format);
@@ -172,12 +183,15 @@ final class MappingParser {
             ? analyzers.analyzer(named)
             : analyzers.definedOr("default", analyzers.analyzer("standard"));
     String search = options.optionalText("search_analyzer");
+    int gap =
+        options.integer("position_increment_gap", LuceneLayout.GAP_BETWEEN_VALUES, 0, WIDEST_GAP);
     if (search != null) {
-      return new FieldType.Text(index, analyzers.searchAnalyzer(search));
+      return new FieldType.Text(index, analyzers.searchAnalyzer(search), gap);
     }
     return new FieldType.Text(
         index,
-        Analyzers.forQueries(named != null ? index : analyzers.definedOr("default_search", index)));
+        Analyzers.forQueries(named != null ? index : analyzers.definedOr("default_search", index)),
+        gap);
   }
 
   private void checkCopies(Mapped entry) {

@@ -61,6 +61,7 @@ public final class Schema {
   private final Mapped.Branch root;
   private final List<Mapped.Leaf> leaves;
   private final int mostNestedObjects;
+  private final int resultWindow;
   private final int edition;
   private final int searchedSince;
   private final @Nullable Schema next;
@@ -90,6 +91,7 @@ public final class Schema {
             .map(Mapped.Leaf.class::cast)
             .toList();
     mostNestedObjects = IndexSettings.mostNestedObjects(definition.path("settings"));
+    resultWindow = IndexSettings.resultWindow(definition.path("settings"));
     edition = definition.path("edition").asInt();
     searchedSince = definition.path("since").asInt();
     next = definition.has("next") ? new Schema(definition.get("next").toString()) : null;
@@ -271,6 +273,11 @@ public final class Schema {
 
   int mostNestedObjects() {
     return mostNestedObjects;
+  }
+
+  /** The setting {@code max_result_window}. */
+  public int resultWindow() {
+    return resultWindow;
   }
 
   public Analyzers analyzers() {

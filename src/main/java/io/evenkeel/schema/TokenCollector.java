@@ -11,6 +11,9 @@ final class TokenCollector {
   private static final int CHARS_PER_DISTINCT_TERM = 8;
   private static final int MOST_EXPECTED_TERMS = 4096;
 
+  /** So many empty positions leave room in an int for those of the tokens. */
+  private static final int MOST_BETWEEN_VALUES = 1 << 30;
+
   /** A term's length takes no more. */
   private static final int LENGTH_BYTES = 3;
 
@@ -29,6 +32,7 @@ final class TokenCollector {
   private int terms;
   private int size;
   private int skipped;
+  private int betweenValues;
 
   TokenCollector(String field, FieldTokens.Kind kind, String firstValue) {
     this.field = field;
@@ -58,8 +62,15 @@ final class TokenCollector {
     return terms > before;
   }
 
-  void endValue(int trailingPositions) {
-    skipped += trailingPositions + LuceneLayout.GAP_BETWEEN_VALUES;
+  void startValue() {
+    if (betweenValues > MOST_BETWEEN_VALUES) {
+      throw new IllegalArgumentException("it has too many values for its [position_increment_gap]");
+    }
+  }
+
+  void endValue(int emptyPositions) {
+    skipped += emptyPositions;
+    betweenValues += emptyPositions;
   }
 
   private int indexOf(BytesRef term) {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.util.BytesRef;
 
@@ -60,10 +59,13 @@ final class ValueCollector implements ValueSink {
   }
 
   @Override
-  public void text(String field, Analyzer analyzer, String text) {
+  public void text(String field, FieldType.Text type, String text) {
     TokenCollector into = collector(field, FieldTokens.Kind.TEXT, text);
+    into.startValue();
     into.endValue(
-        Tokens.forEachPositioned(analyzer, text, (term, increment) -> add(into, term, increment)));
+        type.gap()
+            + Tokens.forEachPositioned(
+                type.analyzer(), text, (term, increment) -> add(into, term, increment)));
   }
 
   @Override

@@ -3,10 +3,8 @@ package io.evenkeel.schema;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.GeoPoint;
-import io.evenkeel.schema.value.NumberKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.util.UnicodeUtil;
 
 /** Takes a listing's values in the form in which they are indexed. */
@@ -14,7 +12,7 @@ interface ValueSink {
   /** Only checks values. */
   ValueSink DISCARD = new ValueSink() {};
 
-  default void text(String field, Analyzer analyzer, String text) {}
+  default void text(String field, FieldType.Text type, String text) {}
 
   default void term(String field, FieldType.Exact type, String term) {}
 
@@ -27,6 +25,11 @@ interface ValueSink {
     return this;
   }
 
+  /** Whether it takes the values that {@code copy_to} gives a field. */
+  default boolean takesCopies() {
+    return true;
+  }
+
   /** Reads one value of a field, or throws {@link IllegalArgumentException}. */
   default void read(Mapped.Leaf field, JsonNode value) {
     if (value.isContainerNode() && !(field.type() instanceof FieldType.Geo)) {
@@ -36,7 +39,7 @@ interface ValueSink {
     switch (field.type()) {
       case FieldType.Text type -> {
         if (field.searchable()) {
-          text(path, type.analyzer(), Surrogates.mended(value.asText()));
+          text(path, type, Surrogates.mended(value.asText()));
         }
       }
       case FieldType.Keyword type when value.asText().length() > type.ignoreAbove() -> {}
@@ -58,7 +61,7 @@ interface ValueSink {
     if (value == null || (type.coerce() && "".equals(value.textValue()))) {
       return;
     }
-    BigDecimal number = NumberKind.decimal(value);
+    BigDecimal number = type.read(value);
     if (!type.coerce() && (value.isTextual() || !type.kind().holdsExactly(number))) {
       throw new IllegalArgumentException("it needs converting, and [coerce] is off");
     }

@@ -9,8 +9,9 @@ import java.net.http.HttpResponse;
 import java.util.List;
 
 /**
- * Prints a real OpenSearch's answer to each search of a file. Its arguments are the URL of an index
- * that does not exist yet, which it creates and then deletes, and the file's name.
+ * Prints a real OpenSearch's answer to each search of a file. Its arguments are the URL of the
+ * index {@code fixture}, which must not exist yet and which it creates and then deletes, and the
+ * file's name.
  */
 final class AnswerRecorder {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
@@ -28,9 +29,10 @@ final class AnswerRecorder {
       }
       require(send("POST", index + "/_refresh", ""));
       for (String search : Fixture.searches(args[1])) {
+        var call = Fixture.Call.of(search);
         JsonNode response =
-            send("POST", index + "/_search?typed_keys=true", Fixture.complete(search));
-        System.out.println(Fixture.essence(response));
+            send(call.method(), URI.create(index).resolve(call.path()).toString(), call.body());
+        System.out.println(Fixture.essence(search, response));
       }
     } finally {
       require(send("DELETE", index, ""));

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +48,18 @@ final class Fixture {
     return read(prefix + "listings.jsonl").lines().toList();
   }
 
+  /** The shared cluster, with the index {@code fixture} made of the files with that prefix. */
+  static TestCluster loaded(String prefix) {
+    TestCluster cluster = TestCluster.shared();
+    cluster.send("PUT", "/fixture", read(prefix + "index.json")).orThrow();
+    List<String> listings = listings(prefix);
+    for (int id = 0; id < listings.size(); id++) {
+      cluster.send("PUT", "/fixture/_doc/" + id, listings.get(id)).orThrow();
+    }
+    cluster.send("POST", "/fixture/_refresh", "").orThrow();
+    return cluster;
+  }
+
   static List<String> searches() {
     return searches("searches.txt");
   }
@@ -70,6 +85,47 @@ final class Fixture {
   static String complete(String search) {
     ObjectNode body = StrictJson.newObject().put("size", 100).put("_source", false);
     return body.setAll(json(search)).toString();
+  }
+
+  /** What a line of a file asks: it is a search's body, or a method, a path and perhaps a body. */
+  record Call(String method, String path, String body) {
+    static Call of(String line) {
+      String[] parts = (line + " ").split(" ", 3);
+      return line.startsWith("{")
+          ? new Call("POST", "/fixture/_search?typed_keys=true", complete(line))
+          : new Call(parts[0], parts[1], parts[2].strip());
+    }
+  }
+
+  /** What is compared of the response to a line. Of anything but a search's body, that is all. */
+  static JsonNode essence(String line, JsonNode response) {
+    Stream.of("explanation", "_explanation")
+        .flatMap(name -> response.findValues(name).stream())
+        .filter(found -> found.has("description"))
+        .forEach(Fixture::tidyExplanation);
+    return line.startsWith("{") || response.has("error") ? essence(response) : response;
+  }
+
+  /**
+   * Drops Lucene's number for a listing, its order of clauses, and the filter by which OpenSearch
+   * leaves nested objects out.
+   */
+  private static void tidyExplanation(JsonNode part) {
+    ((ArrayNode) part.get("details"))
+        .removeIf(each -> each.toString().contains("_primary_term"))
+        .forEach(Fixture::tidyExplanation);
+    List<JsonNode> details =
+        part.get("details")
+            .valueStream()
+            .sorted(Comparator.comparing(each -> each.get("description").asText()))
+            .toList();
+    ((ObjectNode) part)
+        .put("description", part.get("description").asText().replaceAll(" in \\d+\\)", ")"))
+        .putArray("details")
+        .addAll(details);
+    if (details.size() == 1 && part.get("description").asText().equals("sum of:")) {
+      ((ObjectNode) part).setAll((ObjectNode) details.getFirst());
+    }
   }
 
   /** What is compared of a response. Unsorted hits are keyed by id, because ties have no order. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.testing.TestCluster;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -21,13 +20,7 @@ class InnerHitsIT {
 
   @BeforeAll
   static void load() {
-    cluster = TestCluster.shared();
-    cluster.send("PUT", "/fixture", Fixture.read("index.json")).orThrow();
-    List<String> listings = Fixture.listings();
-    for (int id = 0; id < listings.size(); id++) {
-      cluster.send("PUT", "/fixture/_doc/" + id, listings.get(id)).orThrow();
-    }
-    cluster.send("POST", "/fixture/_refresh", "").orThrow();
+    cluster = Fixture.loaded("");
   }
 
   static Stream<Arguments> searches() {

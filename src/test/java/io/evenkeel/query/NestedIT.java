@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.testing.TestCluster;
 import java.util.Collections;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -19,13 +18,7 @@ class NestedIT {
 
   @BeforeAll
   static void load() {
-    cluster = TestCluster.shared();
-    cluster.send("PUT", "/fixture", Fixture.read("nested/index.json")).orThrow();
-    List<String> listings = Fixture.listings("nested/");
-    for (int id = 0; id < listings.size(); id++) {
-      cluster.send("PUT", "/fixture/_doc/" + id, listings.get(id)).orThrow();
-    }
-    cluster.send("POST", "/fixture/_refresh", "").orThrow();
+    cluster = Fixture.loaded("nested/");
   }
 
   static Stream<Arguments> searches() {

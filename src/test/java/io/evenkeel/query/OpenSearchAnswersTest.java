@@ -3,15 +3,18 @@ package io.evenkeel.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.index.LoneListing;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -43,7 +46,7 @@ class OpenSearchAnswersTest {
 
   static void assertSame(String search, String recorded, JsonNode response) {
     List<String> differences = new ArrayList<>();
-    compare("", Fixture.json(recorded), Fixture.essence(response), differences);
+    compare("", Fixture.json(recorded), Fixture.essence(search, response), differences);
     assertThat(differences).as("%s %s", search, response.findPath("reason")).isEmpty();
   }
 
@@ -71,6 +74,36 @@ class OpenSearchAnswersTest {
                 .sorted(Hit.order(plan))
                 .toList();
         assertThat(alone).as(search).isEqualTo(threeServers.run(plan).hits());
+      }
+    }
+  }
+
+  @Test
+  void anExplanationHasTheScoreOfTheHitOrSaysThatThereIsNone() throws IOException {
+    Schema schema = Fixture.schema();
+    for (String search : Fixture.searches()) {
+      String body =
+          Fixture.json(search)
+              .retain("query", "min_score")
+              .put("explain", true)
+              .put("size", 100)
+              .toString();
+      if (threeServers.search(body).has("hits")) {
+        SearchRequest request = threeServers.parse(body);
+        Map<String, Float> scores =
+            threeServers.run(request.plan()).hits().stream()
+                .collect(Collectors.toMap(Hit::id, Hit::score));
+        for (int i = 0; i < Fixture.listings().size(); i += 5) {
+          Listing listing = threeServers.listing(i);
+          var why =
+              LoneListing.explain(
+                  request.shown().details().explainer(),
+                  listing.id(),
+                  schema.analyse(listing.source(), 0));
+          assertThat(why.isMatch() ? why.getValue() : null)
+              .as("%s %s", body, why)
+              .isEqualTo(scores.get(listing.id()));
+        }
       }
     }
   }

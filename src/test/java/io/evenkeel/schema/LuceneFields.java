@@ -42,8 +42,8 @@ public final class LuceneFields implements ValueSink {
   }
 
   @Override
-  public void text(String field, Analyzer analyzer, String text) {
-    fields.add(new AnalyzedText(field, text, analyzer));
+  public void text(String field, FieldType.Text type, String text) {
+    fields.add(new AnalyzedText(field, text, type.analyzer()));
   }
 
   @Override

@@ -110,7 +110,7 @@ class SchemaTest {
           {'mappings':{'properties':{'a':{'type':'long','null_value':'x'}}}}    | not a number
           {'mappings':{'dynamic_templates':[]}}                                 | [dynamic_templates]
           {'settings':{'index':{'default_pipeline':'tidy' }}}                   | [index.default_pipeline]
-          {'settings':{'analysis':{'filter':{'f':{'type':'shingle'}}}}}         | [shingle]
+          {'settings':{'analysis':{'filter':{'f':{'type':'phonetic'}}}}}         | [phonetic]
           {'settings':{'analysis':{'normalizer':{'n':{'filter':'kstem'}}}}}     | [kstem]
           {'settings':{'analysis.char_filter.c':{'type':'pattern_replace','pattern':'a','replacement':'$1'}}} | No group 1
           {'aliases':{'jobs':{}}}                                               | [jobs]

@@ -36,6 +36,23 @@ record FieldList(Map<Mapped.Leaf, Float> boosts, boolean everyField) {
     return new FieldList(boosts, entries.isEmpty() || entries.contains("*"));
   }
 
+  /** The same, with each field that has a namesake with the suffix replaced by that. */
+  FieldList withSuffix(ParseContext context, String suffix) {
+    if (suffix.isEmpty()) {
+      return this;
+    }
+    Map<Mapped.Leaf, Float> suffixed = new TreeMap<>(Comparator.comparing(Mapped.Leaf::path));
+    boosts.forEach(
+        (field, boost) -> {
+          Mapped.Leaf namesake = context.schema().field(field.path() + suffix);
+          suffixed.merge(
+              namesake != null && namesake.searchable() ? context.used(namesake) : field,
+              boost,
+              Math::max);
+        });
+    return new FieldList(suffixed, everyField);
+  }
+
   boolean isOneUnboosted() {
     return boosts.size() == 1 && boosts.containsValue(1f);
   }

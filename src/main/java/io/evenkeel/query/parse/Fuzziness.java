@@ -4,8 +4,16 @@ import io.evenkeel.schema.json.Options;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** How far a term may differ: one edit from length {@code oneFrom}, two from {@code twoFrom}. */
-record Fuzziness(int oneFrom, int twoFrom, int prefixLength, boolean transpositions) {
+/**
+ * How far a term may differ: one edit from length {@code oneFrom}, two from {@code twoFrom}.
+ *
+ * @param mostTerms how many terms a fuzzy word, or the unfinished word of a phrase, may stand for
+ */
+record Fuzziness(
+    int oneFrom, int twoFrom, int prefixLength, boolean transpositions, int mostTerms) {
+  /** OpenSearch's default {@code max_expansions}. From there up, every term that fits matches. */
+  static final int ALL_TERMS = 50;
+
   /** Longer terms must match exactly, because their automata grow too large. */
   private static final int MAX_LENGTH = 100;
 
@@ -16,25 +24,30 @@ record Fuzziness(int oneFrom, int twoFrom, int prefixLength, boolean transpositi
   static Fuzziness parse(Options options, String fallback, String transpositionsKey) {
     int prefixLength = options.integer("prefix_length", 0, 0, Integer.MAX_VALUE);
     boolean transpositions = options.flag(transpositionsKey, true);
-    options.allowOnly("max_expansions", "50");
+    int mostTerms =
+        Math.min(ALL_TERMS, options.integer("max_expansions", ALL_TERMS, 1, Integer.MAX_VALUE));
     String text = options.text("fuzziness", fallback);
     text = text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
     if (text.length() == 1 && text.charAt(0) >= '0' && text.charAt(0) <= '9') {
-      return fixed(text.charAt(0) - '0', prefixLength, transpositions);
+      return fixed(text.charAt(0) - '0', prefixLength, transpositions, mostTerms);
     }
     Matcher auto = AUTO.matcher(text);
     if (auto.matches()) {
       boolean plain = auto.group(1) == null;
       int one = plain ? 3 : Integer.parseInt(auto.group(1));
       return new Fuzziness(
-          one, plain ? 6 : Integer.parseInt(auto.group(2)), prefixLength, transpositions);
+          one,
+          plain ? 6 : Integer.parseInt(auto.group(2)),
+          prefixLength,
+          transpositions,
+          mostTerms);
     }
     throw options.unsupported("fuzziness", text);
   }
 
-  static Fuzziness fixed(int edits, int prefixLength, boolean transpositions) {
+  static Fuzziness fixed(int edits, int prefixLength, boolean transpositions, int mostTerms) {
     return new Fuzziness(
-        edits >= 1 ? 0 : NEVER, edits >= 2 ? 0 : NEVER, prefixLength, transpositions);
+        edits >= 1 ? 0 : NEVER, edits >= 2 ? 0 : NEVER, prefixLength, transpositions, mostTerms);
   }
 
   boolean isOff() {

@@ -21,14 +21,18 @@ final class GeoQueries {
     if (meters == 0) {
       throw options.error("[distance] must be greater than zero");
     }
-    // OpenSearch's query measures along the arc whichever is asked for.
-    options.choice("distance_type", Measure.ARC);
+    readDistanceType(options);
     boolean ignoreUnmapped = common(options);
     String path = options.soleRemaining("field");
     GeoPoint centre = GeoPoint.parse(options.require(path));
     return isMapped(context, path, ignoreUnmapped)
         ? new Node.Distance(path, centre.latitude(), centre.longitude(), meters)
         : Node.NONE;
+  }
+
+  /** {@code plane} only permits a quicker estimate of the arc, so the arc is always measured. */
+  static void readDistanceType(Options options) {
+    options.choice("distance_type", Measure.ARC);
   }
 
   static Node box(ParseContext context, Options options) {

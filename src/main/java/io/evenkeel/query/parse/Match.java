@@ -8,6 +8,7 @@ import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Tokens;
+import io.evenkeel.schema.analysis.Shingled;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.Surrogates;
 import java.io.IOException;
@@ -215,6 +216,13 @@ final class Match {
             if (terms > ParseContext.MAX_CLAUSES) {
               throw ParseContext.tooManyClauses();
             }
+          }
+
+          @Override
+          protected Query createFieldQuery(
+              TokenStream source, Occur occur, String name, boolean quoted, int phraseSlop) {
+            setEnableGraphQueries(!source.hasAttribute(Shingled.class));
+            return super.createFieldQuery(source, occur, name, quoted, phraseSlop);
           }
 
           @Override

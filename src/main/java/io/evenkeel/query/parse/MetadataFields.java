@@ -43,7 +43,7 @@ final class MetadataFields {
   static Mapped.@Nullable Leaf searchable(String path) {
     if (path.equals(LuceneLayout.ID) || path.equals(INDEX)) {
       var type = new FieldType.Keyword(null, Integer.MAX_VALUE);
-      return new Mapped.Leaf(path, 0, type, true, false, false, null, List.of(), List.of());
+      return new Mapped.Leaf(path, 0, type, true, false, false, false, null, List.of(), List.of());
     }
     if (!path.equals(ROUTING)) {
       refuse(path, "searched");

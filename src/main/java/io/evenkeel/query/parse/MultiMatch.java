@@ -98,7 +98,7 @@ final class MultiMatch {
     private final float tieBreaker;
 
     Blended(ParseContext context, String field, Map<String, Float> boosts, float tieBreaker) {
-      super(context, field, Fuzziness.fixed(0, 0, true), 1);
+      super(context, field, Fuzziness.fixed(0, 0, true, Fuzziness.ALL_TERMS), 1);
       this.context = context;
       this.boosts = boosts;
       this.tieBreaker = tieBreaker;

@@ -1,6 +1,7 @@
 package io.evenkeel.query.parse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.query.explain.Explainer;
 import io.evenkeel.query.lucene.AutomatonBudget;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
@@ -110,6 +111,11 @@ public final class ParseContext {
 
   Weights weights() {
     return weights;
+  }
+
+  /** What explains the scores of a query that was parsed here. */
+  public Explainer explainer(Node query) {
+    return weights.explainer(query, schema);
   }
 
   /** A field to search, or null if it is not mapped, in which case nothing matches. */
@@ -230,9 +236,9 @@ public final class ParseContext {
     return least > 0 ? new Node.MinScore(query, least) : query;
   }
 
-  /** Whether scores decide which listings match, and so matter even to a search that shows none. */
-  public boolean filtersByScore() {
-    return filtersByScore;
+  /** Whether the statistics decide which listings match, and so matter even without scores. */
+  public boolean filtersByStatistics() {
+    return filtersByScore || weights.decideMatches();
   }
 
   /** The queries read so far that have a {@code _name}. */

@@ -44,9 +44,6 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
           Map.entry("enable_position_increments", "true"),
           Map.entry("escape", "false"),
           Map.entry("fuzziness", "auto"),
-          Map.entry("fuzzy_max_expansions", "50"),
-          Map.entry("fuzzy_prefix_length", "0"),
-          Map.entry("fuzzy_transpositions", "true"),
           Map.entry("max_determinized_states", "10000"),
           Map.entry("phrase_slop", "0"));
 
@@ -59,6 +56,8 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   private final boolean lenient;
   private final boolean saysLenient;
   private final boolean analyzeWildcard;
+  private final String quoteSuffix;
+  private final ObjectNode fuzzyOptions = object();
 
   private QueryString(ParseContext context, Options options) {
     super(DEFAULT, context.schema().analyzers().analyzer("standard"));
@@ -70,6 +69,10 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     saysLenient = options.flag("lenient", false);
     setDefaultOperator(options.choice("default_operator", Operator.OR));
     analyzeWildcard = options.flag("analyze_wildcard", false);
+    quoteSuffix = options.text("quote_field_suffix", "");
+    for (String key : List.of("max_expansions", "prefix_length", "transpositions")) {
+      fuzzyOptions.set(key, options.get("fuzzy_" + key));
+    }
     FIXED_OPTIONS.forEach(options::allowOnly);
   }
 
@@ -123,12 +126,12 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     }
     return quoted
         ? getFieldQuery(field, text, 0)
-        : match(field, text, object().put("operator", getDefaultOperator().name()));
+        : match(fields(field), text, object().put("operator", getDefaultOperator().name()));
   }
 
   @Override
   protected @Nullable Query getFieldQuery(String field, String text, int slop) {
-    return match(field, text, object().put("type", "phrase").put("slop", slop));
+    return match(quotedFields(field), text, object().put("type", "phrase").put("slop", slop));
   }
 
   @Override
@@ -141,7 +144,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   protected @Nullable Query getPrefixQuery(String field, String text) {
     if (!analyzeWildcard) {
       return pattern("prefix", field, text, object());
-    } else if (hasOnlyStopWords(field, text)) {
+    } else if (hasOnlyStopWords(fields(field), text)) {
       return null;
     }
     ObjectNode options =
@@ -189,7 +192,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
         "fuzzy",
         field,
         text,
-        object().put("fuzziness", edits >= AUTO ? "auto" : String.valueOf(edits)));
+        fuzzyOptions.deepCopy().put("fuzziness", edits >= AUTO ? "auto" : String.valueOf(edits)));
   }
 
   @Override
@@ -198,16 +201,16 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   /** Null for a text of only stop words, which Lucene then leaves out. */
-  private @Nullable Query match(String field, String text, ObjectNode options) {
-    if (hasOnlyStopWords(field, text)) {
+  private @Nullable Query match(List<String> fields, String text, ObjectNode options) {
+    if (hasOnlyStopWords(fields, text)) {
       return null;
     }
-    fields(field).forEach(options.putArray("fields")::add);
+    fields.forEach(options.putArray("fields")::add);
     return new Carrier(query("multi_match", options.put("query", text).put("lenient", lenient)));
   }
 
-  private boolean hasOnlyStopWords(String field, String text) {
-    Set<Mapped.Leaf> leaves = FieldList.of(context, fields(field), saysLenient).boosts().keySet();
+  private boolean hasOnlyStopWords(List<String> fields, String text) {
+    Set<Mapped.Leaf> leaves = FieldList.of(context, fields, saysLenient).boosts().keySet();
     return !leaves.isEmpty() && leaves.stream().noneMatch(leaf -> hasTerms(leaf, text));
   }
 
@@ -313,6 +316,17 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   private List<String> fields(String field) {
     return field.equals(DEFAULT) ? defaults : List.of(field);
+  }
+
+  private List<String> quotedFields(String field) {
+    List<String> suffixed = new ArrayList<>();
+    if (!quoteSuffix.isEmpty()) {
+      FieldList.of(context, fields(field), saysLenient)
+          .withSuffix(context, quoteSuffix)
+          .boosts()
+          .forEach((leaf, boost) -> suffixed.add(leaf.path() + "^" + boost));
+    }
+    return suffixed.isEmpty() ? fields(field) : suffixed;
   }
 
   private static JsonNode query(String type, JsonNode options) {

@@ -8,7 +8,6 @@ import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.DateMath;
-import io.evenkeel.schema.value.NumberKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -52,7 +51,7 @@ final class RangeQueries {
                       term(field, upper),
                       upper.included()));
       case FieldType.Numeric type ->
-          numbers(path, lower, upper, (value, up) -> number(type.kind(), value, !up));
+          numbers(path, lower, upper, (value, up) -> number(type, value, !up));
       case FieldType.Date _ -> numbers(path, lower, upper, dates::parse);
       case FieldType.Geo _ ->
           throw new IllegalArgumentException("field [" + path + "] needs a geo query");
@@ -93,9 +92,11 @@ final class RangeQueries {
         : ValueQueries.limitedPattern(ValueQueries.termOf(field, bound.value()));
   }
 
-  private static long number(NumberKind kind, String value, boolean ceiling) {
-    BigDecimal number = NumberKind.decimal(TextNode.valueOf(value));
-    return kind.widened().stored(number, ceiling ? RoundingMode.CEILING : RoundingMode.FLOOR);
+  private static long number(FieldType.Numeric type, String value, boolean ceiling) {
+    BigDecimal number = type.read(TextNode.valueOf(value));
+    return type.kind()
+        .widened()
+        .stored(number, ceiling ? RoundingMode.CEILING : RoundingMode.FLOOR);
   }
 
   /** {@code stored} gives the last stored number within a value if asked, else the first. */

@@ -46,6 +46,7 @@ final class SimpleQueryString extends SimpleQueryParser {
 
   private final ParseContext context;
   private final FieldList fields;
+  private final FieldList quotedFields;
   private final float boost;
   private final boolean analyzeWildcard;
 
@@ -56,6 +57,7 @@ final class SimpleQueryString extends SimpleQueryParser {
     super(context.schema().analyzers().analyzer("standard"), Map.of(), flags(options));
     this.context = context;
     fields = FieldList.of(context, options);
+    quotedFields = fields.withSuffix(context, options.text("quote_field_suffix", ""));
     boost = ParseContext.boost(options, outer);
     Match.Operator operator = options.choice("default_operator", Match.Operator.OR);
     setDefaultOperator(operator.occur());
@@ -66,7 +68,7 @@ final class SimpleQueryString extends SimpleQueryParser {
     for (String key : List.of("fuzzy_transpositions", "auto_generate_synonyms_phrase_query")) {
       shared.put(key, options.flag(key, true));
     }
-    options.allowOnly("fuzzy_max_expansions", "50");
+    shared.set("max_expansions", options.get("fuzzy_max_expansions"));
     analyzeWildcard = options.flag("analyze_wildcard", false);
   }
 
@@ -140,13 +142,13 @@ final class SimpleQueryString extends SimpleQueryParser {
   @Override
   protected @Nullable Query newDefaultQuery(String text) {
     Match match = match(Match.Kind.WORDS, options(text));
-    return overFields(match::in, 1);
+    return overFields(fields, match::in, 1);
   }
 
   @Override
   protected @Nullable Query newPhraseQuery(String text, int slop) {
     Match match = match(Match.Kind.PHRASE, options(text).put("slop", slop));
-    return overFields(match::in, 0);
+    return overFields(quotedFields, match::in, 0);
   }
 
   @Override
@@ -158,7 +160,8 @@ final class SimpleQueryString extends SimpleQueryParser {
   protected @Nullable Query newPrefixQuery(String text) {
     if (analyzeWildcard) {
       // As in OpenSearch, a prefix that is a stop word matches nothing, and is not dropped.
-      Query query = overFields(match(Match.Kind.WORDS_PREFIX, options(text))::prefixesIn, 1);
+      Query query =
+          overFields(fields, match(Match.Kind.WORDS_PREFIX, options(text))::prefixesIn, 1);
       return query == null ? new Carrier(Node.NONE) : query;
     }
     return unanalyzed(Match.Kind.WORDS_PREFIX, options(text));
@@ -169,6 +172,7 @@ final class SimpleQueryString extends SimpleQueryParser {
     String text = Surrogates.mended(options.path("query").asText());
     Match analyzed = match(kind, options);
     return overFields(
+        fields,
         (field, fieldBoost) -> {
           Analyzer analyzer = analyzed.analyzerOf(field);
           if (analyzer == null) {
@@ -186,9 +190,9 @@ final class SimpleQueryString extends SimpleQueryParser {
   }
 
   private @Nullable Query overFields(
-      BiFunction<Mapped.Leaf, Float, @Nullable Node> query, float tieBreaker) {
+      FieldList searched, BiFunction<Mapped.Leaf, Float, @Nullable Node> query, float tieBreaker) {
     List<Node> choices = new ArrayList<>();
-    fields
+    searched
         .boosts()
         .forEach(
             (field, own) -> {

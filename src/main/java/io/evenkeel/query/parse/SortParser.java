@@ -182,6 +182,8 @@ public final class SortParser {
               "No mapping found for [" + path + "] in order to sort on");
       case "keyword" -> new FieldType.Keyword(null, 0);
       case "boolean" -> new FieldType.Bool();
+      case "scaled_float" -> new FieldType.Numeric(NumberKind.DOUBLE, true);
+      case "half_float" -> new FieldType.Numeric(NumberKind.FLOAT, true);
       case "date" -> new FieldType.Date(DateFormat.DEFAULT);
       default -> new FieldType.Numeric(options.choice("unmapped_type", NumberKind.LONG), true);
     };
@@ -221,7 +223,7 @@ public final class SortParser {
 
   private SortField distance(Options options, boolean descending, boolean useMax) {
     double unit = Units.metersPer(options.text("unit", "m"));
-    options.allowOnly("distance_type", "arc");
+    GeoQueries.readDistanceType(options);
     options.allowOnly("validation_method", "strict");
     boolean ignoreUnmapped = options.flag("ignore_unmapped", false);
     String path = options.soleRemaining("field");

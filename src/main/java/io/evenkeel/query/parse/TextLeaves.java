@@ -137,7 +137,10 @@ class TextLeaves {
     texts.forEach(_ -> context.countClause());
     if (kind == Match.Kind.PHRASE_PREFIX) {
       texts.forEach(ValueQueries::limitedPattern);
-      return context.weights().completions(field, texts, boost);
+      List<String> limited = limitedCompletions(texts);
+      return limited.isEmpty()
+          ? context.weights().completions(field, texts, boost)
+          : Nodes.anyOf(limited.stream().map(text -> position(List.of(text))).toList());
     }
     // As in OpenSearch, a last word that has synonyms counts as finished.
     return kind == Match.Kind.WORDS_PREFIX && texts.size() == 1
@@ -153,9 +156,29 @@ class TextLeaves {
   }
 
   Node phrase(List<Word> words, int slop, boolean prefix) {
-    return prefix
-        ? context.weights().phrasePrefix(field, words, slop, boost)
-        : context.weights().phrase(field, words, slop, boost);
+    if (!prefix) {
+      return context.weights().phrase(field, words, slop, boost);
+    }
+    int last = words.getLast().position();
+    List<String> limited =
+        limitedCompletions(
+            words.stream().filter(word -> word.position() == last).map(Word::text).toList());
+    if (limited.isEmpty()) {
+      return context.weights().phrasePrefix(field, words, slop, boost);
+    }
+    List<Word> finished =
+        Stream.concat(
+                words.stream().filter(word -> word.position() < last),
+                limited.stream().map(text -> new Word(text, last)))
+            .toList();
+    return context.weights().phrase(field, finished, slop, boost);
+  }
+
+  private List<String> limitedCompletions(List<String> prefixes) {
+    List<String> terms =
+        context.weights().limitedCompletions(field, prefixes, fuzziness.mostTerms());
+    terms.forEach(_ -> context.countClause());
+    return terms;
   }
 
   private List<Word> words(Query spelling) {

@@ -111,17 +111,18 @@ final class ValueQueries {
     return switch (field.type()) {
       case FieldType.Text _, FieldType.Exact _ ->
           Nodes.termSet(field.path(), Lists.map(values, value -> termOf(field, value)));
-      case FieldType.Numeric type -> numbers(field.path(), type.kind(), values);
+      case FieldType.Numeric type -> numbers(field.path(), type, values);
       case FieldType.Date type -> dates(field.path(), context.dates(type.format()), values);
       case FieldType.Geo _ ->
           throw new IllegalArgumentException("field [" + field.path() + "] needs a geo query");
     };
   }
 
-  private static Node numbers(String path, NumberKind kind, List<String> values) {
+  private static Node numbers(String path, FieldType.Numeric type, List<String> values) {
+    NumberKind kind = type.kind();
     List<Long> stored =
         values.stream()
-            .map(value -> NumberKind.decimal(TextNode.valueOf(value)))
+            .map(value -> type.read(TextNode.valueOf(value)))
             .filter(kind::holdsExactly)
             .map(number -> kind.widened().stored(number, RoundingMode.DOWN))
             .distinct()

@@ -1,5 +1,6 @@
 package io.evenkeel.query.parse;
 
+import io.evenkeel.query.explain.Explainer;
 import io.evenkeel.query.lucene.AutomatonBudget;
 import io.evenkeel.query.lucene.NearTerms;
 import io.evenkeel.query.plan.Bm25;
@@ -8,12 +9,16 @@ import io.evenkeel.query.plan.Node.Phrase.Word;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Makes the nodes that score by BM25, from the cluster's statistics. */
 final class Weights {
@@ -26,11 +31,18 @@ final class Weights {
   private final Runnable countAutomaton;
   private final AutomatonBudget automata;
   private int phrasePrefixes;
+  private boolean decideMatches;
+  private Map<List<String>, Long> blendedFreqs = Map.of();
 
   Weights(TermStatistics statistics, Runnable countAutomaton, AutomatonBudget automata) {
     this.automata = automata;
     this.countAutomaton = countAutomaton;
     this.statistics = statistics;
+  }
+
+  /** Whether the statistics decide which terms match, as under a low {@code max_expansions}. */
+  boolean decideMatches() {
+    return decideMatches;
   }
 
   Node term(String field, String text, float boost) {
@@ -48,13 +60,25 @@ final class Weights {
   List<Node> blended(Map<String, Float> boosts, String text) {
     var frequencies = new TreeSet<Long>(Comparator.reverseOrder());
     boosts.keySet().forEach(field -> frequencies.add(statistics.docFreq(field, text)));
+    blendedFreqs = blendedFreqs.isEmpty() ? new HashMap<>() : blendedFreqs;
     List<Node> terms = new ArrayList<>();
     boosts.forEach(
         (field, boost) -> {
           int rank = frequencies.headSet(statistics.docFreq(field, text)).size();
+          blendedFreqs.put(List.of(field, text), frequencies.first() + rank);
           terms.add(term(field, text, frequencies.first() + rank, boost));
         });
     return terms;
+  }
+
+  /** What explains a query that was weighed here. */
+  Explainer explainer(Node query, Schema schema) {
+    return new Explainer(
+        query,
+        schema,
+        statistics,
+        (field, text) ->
+            blendedFreqs.getOrDefault(List.of(field, text), statistics.docFreq(field, text)));
   }
 
   Node synonyms(String field, List<String> texts, float boost) {
@@ -167,6 +191,7 @@ final class Weights {
       return term(field, text, boost);
     }
     countAutomaton.run();
+    decideMatches |= fuzziness.mostTerms() < Fuzziness.ALL_TERMS;
     int prefix = fuzziness.prefixLength();
     var automaton =
         automata.count(new NearTerms(text, edits, prefix, fuzziness.transpositions())).automaton();
@@ -175,8 +200,56 @@ final class Weights {
       near.addAll(Dictionary.of(statistics, field).acceptedBy(automaton.runAutomaton));
     }
     float weight = boost * idf(field, commonest(field, near));
+    if (fuzziness.mostTerms() < Fuzziness.ALL_TERMS && near.size() > fuzziness.mostTerms()) {
+      return nearest(field, text, near.subList(1, near.size()), fuzziness, boost);
+    }
     return new Node.Fuzzy(
         field, text, edits, prefix, fuzziness.transpositions(), weight, averageLength(field));
+  }
+
+  /**
+   * A fuzzy word that stands only for the nearest of some published terms. The word itself always
+   * matches, since it may be too rare or too new to be published.
+   */
+  private Node nearest(
+      String field, String text, List<String> published, Fuzziness fuzziness, float boost) {
+    var oneEdit =
+        automata
+            .count(new NearTerms(text, 1, fuzziness.prefixLength(), fuzziness.transpositions()))
+            .automaton()
+            .runAutomaton;
+    Set<String> close =
+        oneEdit == null
+            ? Set.of()
+            : Set.copyOf(Dictionary.of(statistics, field).acceptedBy(oneEdit));
+    Function<String, Float> similarity =
+        term ->
+            Node.Fuzzy.similarity(
+                term.equals(text) ? 0 : close.contains(term) ? 1 : 2,
+                (int) Math.min(term.codePoints().count(), text.codePoints().count()));
+    List<String> kept =
+        published.stream()
+            .sorted(Comparator.comparing(similarity).reversed())
+            .limit(fuzziness.mostTerms())
+            .toList();
+    long docFreq = commonest(field, kept);
+    return Nodes.anyOf(
+        Stream.concat(Stream.of(text), kept.stream())
+            .distinct()
+            .map(term -> term(field, term, docFreq, boost * similarity.apply(term)))
+            .toList());
+  }
+
+  /**
+   * The terms that unfinished words stand for under a low {@code max_expansions}: themselves, and
+   * their first published completions. It gives none if all completions match.
+   */
+  List<String> limitedCompletions(String field, List<String> prefixes, int most) {
+    decideMatches |= most < Fuzziness.ALL_TERMS;
+    List<String> first = most < Fuzziness.ALL_TERMS ? firstCompletions(field, prefixes) : List.of();
+    return first.size() < most
+        ? List.of()
+        : Stream.concat(prefixes.stream(), first.stream().limit(most)).distinct().toList();
   }
 
   private long commonest(String field, List<String> texts) {

@@ -4,8 +4,8 @@ import org.apache.lucene.util.SmallFloat;
 
 /** BM25 with OpenSearch's default parameters, in the same float arithmetic as Lucene's. */
 public final class Bm25 {
-  private static final float K1 = 1.2f;
-  private static final float B = 0.75f;
+  public static final float K1 = 1.2f;
+  public static final float B = 0.75f;
 
   private Bm25() {}
 

@@ -6,6 +6,7 @@ import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.analysis.Budget;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Highlighter {
   private static final int MAX_FIELDS = 100;
 
-  private record Target(Analyzer analyzer, Sought sought, Fragments fragments) {}
+  private record Target(Analyzer analyzer, int gap, Sought sought, Fragments fragments) {}
 
   private final Schema schema;
   private final Map<@Nullable String, Sought> soughtByField = new HashMap<>();
@@ -82,8 +83,12 @@ public final class Highlighter {
                 fragments.requireFieldMatch() ? field.path() : null,
                 path -> new Sought(query, path));
         boolean whole = field.type() instanceof FieldType.Keyword;
+        int gap =
+            field.type() instanceof FieldType.Text text
+                ? text.gap()
+                : LuceneLayout.GAP_BETWEEN_VALUES;
         targets.put(
-            field.path(), new Target(analyzer, sought, whole ? fragments.uncut() : fragments));
+            field.path(), new Target(analyzer, gap, sought, whole ? fragments.uncut() : fragments));
       }
       if (targets.size() > MAX_FIELDS) {
         throw ApiException.badRequest("[highlight] is limited to " + MAX_FIELDS + " fields");
@@ -125,7 +130,8 @@ public final class Highlighter {
           Budget.For.LISTING,
           () -> {
             try {
-              return Marks.in(values, TextReader.of(target.analyzer()), target.sought());
+              return Marks.in(
+                  values, TextReader.of(target.analyzer()), target.gap(), target.sought());
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }

@@ -1,6 +1,5 @@
 package io.evenkeel.query.render;
 
-import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.analysis.TextReader;
 import java.io.IOException;
@@ -33,14 +32,15 @@ final class Marks {
   }
 
   /** The marks by start, as if the values were joined with one character between each two. */
-  static List<Mark> in(List<String> values, TextReader reader, Sought sought) throws IOException {
+  static List<Mark> in(List<String> values, TextReader reader, int gap, Sought sought)
+      throws IOException {
     if (sought.wordCount() == 0) {
       return List.of();
     }
     var marks = new Marks(sought);
     for (String value : values) {
       marks.end = marks.base + value.length();
-      marks.position += reader.read(value, marks::offer) + LuceneLayout.GAP_BETWEEN_VALUES;
+      marks.position += reader.read(value, marks::offer) + gap;
 
       marks.base += value.length() + 1;
     }

@@ -180,6 +180,7 @@ public final class Indexes {
   /** Creates an index from a body of settings, mappings and aliases. Blocks. */
   void create(String name, byte[] body, boolean restored, Permit permit) {
     ObjectNode request = StrictJson.body(body, "parse_exception");
+    WordLists.CONFIGURED.inline(request);
     ObjectNode aliases = AliasChange.ofNewIndex(request.remove("aliases"));
     byte[] rest = Surrogates.escaped(request.toString()).getBytes(UTF_8);
     Schema schema = Schema.parse(restored ? Schema.defineRestored(rest) : Schema.define(rest));

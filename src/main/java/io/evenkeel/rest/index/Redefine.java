@@ -41,6 +41,7 @@ public record Redefine(
   private RestResponse redefine(RestRequest request) {
     boolean waits = request.params().flag("wait_for_completion", true);
     ObjectNode body = request.json();
+    WordLists.CONFIGURED.inline(body);
     indexes.catchUp();
     OpenIndex index = indexes.named(request.params().require("index")).join();
     var begun = new AtomicReference<RedefinitionTask>();

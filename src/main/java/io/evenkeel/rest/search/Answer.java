@@ -6,6 +6,7 @@ import io.evenkeel.http.Params;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.query.Collapse;
 import io.evenkeel.query.Extras;
+import io.evenkeel.query.HitDetails;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
@@ -202,8 +203,9 @@ record Answer(
         json);
     Extras extras = whole.request().extras();
     if (extras != null) {
-      writeExtras(
-          json, whole, extras, request.extras() == null ? null : extras.collapse(), shown, style);
+      Collapse collapse = request.extras() == null ? null : extras.collapse();
+      DetailsWriter.write(json, request.shown().details(), extras.schema(), collapse, shown);
+      writeExtras(json, whole, extras, collapse, shown, style);
     }
     json.writeEndObject();
   }
@@ -213,8 +215,11 @@ record Answer(
     json.writeStartObject();
     json.writeFieldName(INDEX);
     json.writeString(index);
-    json.writeFieldName(ID);
-    json.writeString(listing.id());
+    HitDetails details = request.shown().details();
+    if (details == null || details.showsId()) {
+      json.writeFieldName(ID);
+      json.writeString(listing.id());
+    }
     if (request.shown().version()) {
       json.writeNumberField("_version", listing.version());
     }
@@ -235,9 +240,7 @@ record Answer(
     if (!extras.named().isEmpty()) {
       writeNames(json, Recheck.matching(extras.schema(), extras.named(), shown.listing()));
     }
-    if (collapse != null) {
-      collapse.writeGroup(shown.hit(), json);
-    }
+
     if (extras.nestedHits().isEmpty() && (collapse == null || collapse.innerHits().isEmpty())) {
       return;
     }

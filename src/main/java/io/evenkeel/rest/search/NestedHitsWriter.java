@@ -111,6 +111,8 @@ final class NestedHitsWriter {
           StrictJson.MAPPER.writeValueAsBytes(shown.isObject() ? shown : StrictJson.newObject()));
     }
     list.writeHighlight(placed, json);
+    DetailsWriter.write(
+        json, list.shown().details(), listing, path, placed, found.object().values());
     list.writeSort(hit, list.sortFields().size(), json);
     Answer.writeNames(json, matching(lists.named(), found));
     if (!lists.within().isEmpty()) {

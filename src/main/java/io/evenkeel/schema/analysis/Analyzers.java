@@ -54,7 +54,8 @@ public final class Analyzers {
   private static final long PART_BYTES = 256;
 
   private static final List<String> WORD_LISTS =
-      List.of("stopwords", "keywords", "articles", "stem_exclusion");
+      List.of(
+          "stopwords", "keywords", "articles", "stem_exclusion", "protected_words", "word_list");
 
   /** The other lists that one string may give. */
   private static final List<String> OTHER_LISTS =

@@ -8,7 +8,9 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.AnalyzerWrapper;
 import org.apache.lucene.analysis.CharFilter;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.cjk.CJKAnalyzer;
 import org.apache.lucene.analysis.core.KeywordAnalyzer;
+import org.apache.lucene.analysis.th.ThaiAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
@@ -47,7 +49,7 @@ public final class TextReader {
   private static @Nullable Analyzer wordByWord(Analyzer analyzer) {
     return switch (analyzer) {
       case Chain chain -> chain.wordByWord();
-      case KeywordAnalyzer _, AnalyzerWrapper _ -> null;
+      case KeywordAnalyzer _, AnalyzerWrapper _, CJKAnalyzer _, ThaiAnalyzer _ -> null;
       default -> analyzer; // Lucene's analyzers for languages, and those that only split.
     };
   }

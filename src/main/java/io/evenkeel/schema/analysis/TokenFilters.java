@@ -4,6 +4,7 @@ import io.evenkeel.schema.analysis.Chain.Step;
 import io.evenkeel.schema.json.Options;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.text.ParseException;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -12,24 +13,38 @@ import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.StopFilter;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.ar.ArabicNormalizationFilter;
+import org.apache.lucene.analysis.cjk.CJKWidthFilter;
+import org.apache.lucene.analysis.core.DecimalDigitFilter;
 import org.apache.lucene.analysis.core.FlattenGraphFilter;
 import org.apache.lucene.analysis.core.UpperCaseFilter;
 import org.apache.lucene.analysis.de.GermanNormalizationFilter;
+import org.apache.lucene.analysis.el.GreekLowerCaseFilter;
 import org.apache.lucene.analysis.en.KStemFilter;
 import org.apache.lucene.analysis.en.PorterStemFilter;
 import org.apache.lucene.analysis.fr.FrenchAnalyzer;
+import org.apache.lucene.analysis.ga.IrishLowerCaseFilter;
+import org.apache.lucene.analysis.hi.HindiNormalizationFilter;
+import org.apache.lucene.analysis.in.IndicNormalizationFilter;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.apache.lucene.analysis.miscellaneous.KeywordRepeatFilter;
 import org.apache.lucene.analysis.miscellaneous.LengthFilter;
 import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
+import org.apache.lucene.analysis.miscellaneous.ScandinavianFoldingFilter;
+import org.apache.lucene.analysis.miscellaneous.ScandinavianNormalizationFilter;
 import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
+import org.apache.lucene.analysis.miscellaneous.StemmerOverrideFilter;
 import org.apache.lucene.analysis.miscellaneous.TrimFilter;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
 import org.apache.lucene.analysis.ngram.NGramTokenFilter;
 import org.apache.lucene.analysis.pattern.PatternReplaceFilter;
+import org.apache.lucene.analysis.reverse.ReverseStringFilter;
 import org.apache.lucene.analysis.synonym.SolrSynonymParser;
 import org.apache.lucene.analysis.synonym.SynonymFilter;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
+import org.apache.lucene.analysis.tr.ApostropheFilter;
+import org.apache.lucene.analysis.tr.TurkishLowerCaseFilter;
 import org.apache.lucene.analysis.util.ElisionFilter;
 import org.apache.lucene.util.CharsRef;
 import org.apache.lucene.util.CharsRefBuilder;
@@ -49,10 +64,17 @@ final class TokenFilters {
   static Step step(Options options, Analyzer before, boolean alwaysLenient) {
     String type = options.text("type");
     return switch (type) {
-      case "lowercase" -> Step.ofSpelling(LowerCaseFilter::new);
+      case "lowercase" -> Step.ofSpelling(lowerCase(options));
       case "uppercase" -> Step.ofSpelling(UpperCaseFilter::new);
       case "trim" -> Step.ofSpelling(TrimFilter::new);
       case "german_normalization" -> Step.ofSpelling(GermanNormalizationFilter::new);
+      case "arabic_normalization" -> Step.ofSpelling(ArabicNormalizationFilter::new);
+      case "cjk_width" -> Step.ofSpelling(CJKWidthFilter::new);
+      case "decimal_digit" -> Step.ofSpelling(DecimalDigitFilter::new);
+      case "hindi_normalization" -> Step.ofSpelling(HindiNormalizationFilter::new);
+      case "indic_normalization" -> Step.ofSpelling(IndicNormalizationFilter::new);
+      case "scandinavian_folding" -> Step.ofSpelling(ScandinavianFoldingFilter::new);
+      case "scandinavian_normalization" -> Step.ofSpelling(ScandinavianNormalizationFilter::new);
       case "asciifolding" -> {
         boolean keep = options.flag("preserve_original", false);
         yield keep
@@ -79,12 +101,60 @@ final class TokenFilters {
       case "flatten_graph" -> Step.ofSequences(FlattenGraphFilter::new);
       // Lucene's n-gram filters carry a short token's position over to the next one.
       case "edge_ngram", "ngram" -> Step.ofSequences(grams(options, type.equals("edge_ngram")));
+      case "shingle" -> regrouping(Regrouping.shingles(options));
+      case "cjk_bigram" -> regrouping(Regrouping.bigrams(options));
+      case "word_delimiter", "word_delimiter_graph" ->
+          regrouping(Regrouping.delimited(options, type.endsWith("graph")));
+      case "dictionary_decompounder" -> regrouping(Regrouping.decompounded(options));
+      case "unique" -> {
+        boolean byPosition = options.flag("only_on_same_position", false);
+        yield Step.ofSequences(in -> new UniqueFilter(in, byPosition));
+      }
       case "synonym", "synonym_graph" -> {
         var synonyms = synonyms(options, before, type.equals("synonym_graph"), alwaysLenient);
         yield new Step(synonyms, Step.SKIP, Step.SKIP, false, true);
       }
       default -> Step.ofWords(wordFilter(type, options));
     };
+  }
+
+  /** Synonym rules do not pass through one, since a rule cannot hold tokens that overlap. */
+  private static Step regrouping(UnaryOperator<TokenStream> filter) {
+    return new Step(
+        in -> MeteredTokens.multiplied(filter.apply(in)), Step.SKIP, Step.SKIP, false, true);
+  }
+
+  private static UnaryOperator<TokenStream> lowerCase(Options options) {
+    String language = options.optionalText("language");
+    return switch (language) {
+      case null -> LowerCaseFilter::new;
+      case "greek" -> GreekLowerCaseFilter::new;
+      case "irish" -> IrishLowerCaseFilter::new;
+      case "turkish" -> TurkishLowerCaseFilter::new;
+      default -> throw options.unsupported("language", language);
+    };
+  }
+
+  /** Reads rules like {@code mice, mouses => mouse}. */
+  private static UnaryOperator<TokenStream> givenStems(Options options) {
+    options.require("rules");
+    var builder = new StemmerOverrideFilter.Builder(false);
+    for (String rule : options.texts("rules")) {
+      String[] sides = rule.split("=>", -1);
+      for (String word : sides[0].split(",", -1)) {
+        if (sides.length != 2 || word.isBlank() || sides[1].isBlank()) {
+          throw options.error("has a bad rule: [" + rule + "]");
+        }
+        Budget.current().make(Analyzers.WORD_BYTES + sides[1].length());
+        builder.add(word.trim(), sides[1].trim());
+      }
+    }
+    try {
+      var stems = builder.build();
+      return in -> MeteredTokens.read(new StemmerOverrideFilter(in, stems));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static UnaryOperator<TokenStream> replacing(Options options) {
@@ -122,6 +192,10 @@ final class TokenFilters {
         int max = options.integer("max", Integer.MAX_VALUE, min, Integer.MAX_VALUE);
         yield in -> new LengthFilter(in, min, max);
       }
+      case "stemmer_override" -> givenStems(options);
+      case "keyword_repeat" -> in -> MeteredTokens.multiplied(new KeywordRepeatFilter(in));
+      case "apostrophe" -> ApostropheFilter::new;
+      case "reverse" -> ReverseStringFilter::new;
       case "remove_duplicates" -> RemoveDuplicatesTokenFilter::new;
       default -> throw options.unsupported("type", type);
     };

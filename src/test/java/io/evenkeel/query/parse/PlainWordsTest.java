@@ -46,7 +46,8 @@ class PlainWordsTest {
       var context =
           new ParseContext("jobs", schema, new NoStatistics(), 0, () -> {}, List.of(), List.of());
       var match = new Match(context, kind, ParseContext.options(json, "match"), false);
-      var leaves = new TextLeaves(context, "title", Fuzziness.fixed(0, 0, true), 2);
+      var leaves =
+          new TextLeaves(context, "title", Fuzziness.fixed(0, 0, true, Fuzziness.ALL_TERMS), 2);
 
       assertThat(match.analyzed(field, leaves))
           .as("%s %s", kind, json)
