@@ -38,6 +38,7 @@ public final class Main {
           LoadCommand.class,
           SearchCommand.class,
           ExportCommand.class,
+          SnapshotCommand.class,
           StatusCommand.class,
           PinCommand.class,
           DrainCommand.class,

@@ -61,7 +61,8 @@ abstract class NodeCommand implements Callable<Integer> {
 
   final NodeConfig node(Address address, String machine, String zone) {
     String bindHost = Objects.requireNonNullElse(bind, address.host());
-    return new NodeConfig(name(), data, address, bindHost, machine, zone, settings().nodeTls());
+    return new NodeConfig(
+        name(), data, address, bindHost, machine, zone, settings().nodeTls(), config);
   }
 
   private void stop(AutoCloseable node) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param machine servers with the same label never hold the same group
  * @param zone the rack or other unit that fails together
  * @param tls the files for mutual TLS, without which the node listens on loopback only
+ * @param settings the folder of the cluster's settings, without which it opens no snapshot
+ *     repository
  */
 public record NodeConfig(
     String name,
@@ -22,4 +24,16 @@ public record NodeConfig(
     String bindHost,
     String machine,
     String zone,
-    @Nullable TlsFiles tls) {}
+    @Nullable TlsFiles tls,
+    @Nullable Path settings) {
+  public NodeConfig(
+      String name,
+      Path data,
+      Address address,
+      String bindHost,
+      String machine,
+      String zone,
+      @Nullable TlsFiles tls) {
+    this(name, data, address, bindHost, machine, zone, tls, null);
+  }
+}

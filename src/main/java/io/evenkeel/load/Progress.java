@@ -13,7 +13,7 @@ import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
 
 /** Progress bars on standard error: redrawn in a terminal, and a line now and then in a log. */
-final class Progress {
+public final class Progress {
   private static final int WIDTH = 79;
 
   private Progress() {}
@@ -23,7 +23,7 @@ final class Progress {
     return ProgressBar.wrap(Files.newInputStream(file), bar);
   }
 
-  static ProgressBarBuilder bar(String task, long total) {
+  public static ProgressBarBuilder bar(String task, long total) {
     var bar =
         new ProgressBarBuilder()
             .setTaskName(task)

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Patience with a busy or recovering cluster, for one request that is safe to repeat. */
-final class Retry {
+public final class Retry {
   private static final Set<Integer> PASSING = Set.of(429, 500, 502, 503, 504);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final long FIRST_PAUSE_MILLIS = 25;
@@ -31,7 +31,7 @@ final class Retry {
   }
 
   /** Returns the first reply that waiting would not change. */
-  Response send(ClusterClient client, Request request) {
+  public Response send(ClusterClient client, Request request) {
     while (true) {
       String trouble;
       try {

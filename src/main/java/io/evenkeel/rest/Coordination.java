@@ -13,6 +13,7 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ShapeCache;
 import io.evenkeel.placement.TreeBalanceClient;
 import io.evenkeel.placement.UncheckedWords;
+import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Permit;
@@ -184,9 +185,11 @@ public final class Coordination {
    */
   private Health health(ClusterMap map, List<ServerInfo> silent, Set<String> running) {
     Health known =
-        silent.isEmpty() && running.isEmpty()
-            ? ofMap.in(map)
-            : healthOfServers(map, silent, running);
+        RestoredIndexes.addTo(
+            silent.isEmpty() && running.isEmpty()
+                ? ofMap.in(map)
+                : healthOfServers(map, silent, running),
+            map);
     boolean coordinated = isCoordinated();
     var problems = new ArrayList<String>(coordinated ? List.of() : List.of(UNCOORDINATED));
     boolean stuck = !coordinated && !silent.isEmpty();

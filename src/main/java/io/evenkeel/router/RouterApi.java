@@ -36,12 +36,14 @@ import io.evenkeel.rest.search.Scrolls;
 import io.evenkeel.rest.search.SearchLog;
 import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.rest.search.Searches;
+import io.evenkeel.rest.snapshot.SnapshotApi;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Threads;
 import io.evenkeel.search.SearchService;
+import io.evenkeel.snapshot.blob.Storage;
 import io.evenkeel.tasks.Tasks;
 import io.evenkeel.tree.RollCalls;
 import io.evenkeel.tree.SharedWork;
@@ -80,7 +82,12 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
       MemoryBudget memory) {}
 
   public static RouterApi start(
-      ClusterConfig cluster, String name, Host host, Departure departure, InstantSource time) {
+      ClusterConfig cluster,
+      String name,
+      Host host,
+      Departure departure,
+      Storage storage,
+      InstantSource time) {
     Loop loop = host.loop;
     Network network = host.network;
     Calls calls = host.calls;
@@ -135,6 +142,11 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                 new Export(indexes, documents, coordination).routes(),
                 new Searches(searcher, log).routes(),
                 ByQuery.routes(searcher, refresher, tasks),
+                SnapshotApi.start(
+                    new SnapshotApi.Host(
+                        host.threads, loop, calls, storage, wiring.routers(), time),
+                    indexes,
+                    refresher),
                 new TaskEndpoints(tasks).routes(),
                 new Scrolls(searcher).routes(),
                 new Explanations(searcher).routes(),

@@ -21,6 +21,7 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.SystemThreads;
 import io.evenkeel.runtime.Threads;
+import io.evenkeel.snapshot.blob.Storage;
 import io.evenkeel.tasks.Tasks;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,7 +71,14 @@ public final class RouterNode implements AutoCloseable {
     try {
       var departure = new Departure(Clock.SYSTEM);
       RouterApi.Host host = host(cluster, node, threads, network, memory);
-      var api = RouterApi.start(cluster, node.name(), host, departure, InstantSource.system());
+      var api =
+          RouterApi.start(
+              cluster,
+              node.name(),
+              host,
+              departure,
+              new Storage(node.settings()),
+              InstantSource.system());
       rehearse(settings, api.searcher(), api.searches());
       HttpServer http = HttpServer.start(settings, api.routes(), workers, memory, departure);
       return new RouterNode(network, threads, http, api.tasks());

@@ -8,6 +8,7 @@ import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.RouterRoster;
 import io.evenkeel.replication.client.RemoteDocuments;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
@@ -16,6 +17,8 @@ import io.evenkeel.runtime.Threads;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.tree.Tree;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +30,8 @@ public record RouterWiring(
     Tree tree,
     RemoteDocuments documents,
     SearchService searches,
-    Relay relay) {
+    Relay relay,
+    Supplier<Set<Address>> routers) {
   /** If false, this router asks every server itself, and no other asks it. */
   private static final boolean RELAYS =
       Boolean.parseBoolean(System.getProperty("evenkeel.relays", "true"));
@@ -51,7 +55,8 @@ public record RouterWiring(
     var loops = new RemoteDocuments.Loops(loop, threads.loop("reads"), search);
     var documents = new RemoteDocuments(loops, network, calls, maps, memory);
     Loop costly = threads.loop("costly-search");
-    Topology topology = RELAYS ? joinOtherRouters(cluster, loop, calls) : Topology.DIRECT;
+    RouterRoster roster = RELAYS ? RouterRoster.join(cluster.coordinators(), loop, calls) : null;
+    Topology topology = roster == null ? Topology.DIRECT : joinOtherRouters(roster);
     var relay = Relay.serve(threads.loop("relay"), costly, calls, maps, topology);
     var searches =
         new SearchService(
@@ -62,7 +67,13 @@ public record RouterWiring(
             topology,
             documents,
             threads.pool("statistics", threads.cores()));
-    return new RouterWiring(coordinators, tree, documents, searches, relay);
+    return new RouterWiring(
+        coordinators,
+        tree,
+        documents,
+        searches,
+        relay,
+        () -> roster == null ? Set.of(calls.self()) : roster.routers().all());
   }
 
   /** In a very wide cluster, one thread cannot carry a root's or a relay's traffic. */
@@ -72,8 +83,7 @@ public record RouterWiring(
         Math.max(1, Math.min(cores / 2, cluster.initialServers() / 500)));
   }
 
-  private static Topology joinOtherRouters(ClusterConfig cluster, Loop loop, Calls calls) {
-    RouterRoster roster = RouterRoster.join(cluster.coordinators(), loop, calls);
+  private static Topology joinOtherRouters(RouterRoster roster) {
     return new Topology(roster::routers, roster::sharedNanos, Topology.DIRECT_OWNERS);
   }
 

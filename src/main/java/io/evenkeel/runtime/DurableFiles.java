@@ -33,14 +33,31 @@ public final class DurableFiles {
     write(file, out -> out.write(text.getBytes(UTF_8)), true, attributes);
   }
 
+  /**
+   * For a process that writes files without end, and so cannot have each draft remembered until its
+   * exit.
+   */
+  public static void replace(Path file, byte[] bytes) throws IOException {
+    complete(draftOf(file), file, out -> out.write(bytes), true);
+  }
+
   /** Unless it is to {@code replace} one, it fails if the file exists when the content is whole. */
   public static void write(
       Path file, Content content, boolean replace, FileAttribute<?>... attributes)
       throws IOException {
+    Path draft = draftOf(file, attributes);
+    draft.toFile().deleteOnExit();
+    complete(draft, file, content, replace);
+  }
+
+  private static Path draftOf(Path file, FileAttribute<?>... attributes) throws IOException {
     String name =
         "%s.%x.partial".formatted(file.getFileName(), ThreadLocalRandom.current().nextLong());
-    Path draft = Files.createFile(file.resolveSibling(name), attributes);
-    draft.toFile().deleteOnExit();
+    return Files.createFile(file.resolveSibling(name), attributes);
+  }
+
+  private static void complete(Path draft, Path file, Content content, boolean replace)
+      throws IOException {
     try {
       try (OutputStream out = Files.newOutputStream(draft)) {
         content.writeTo(out);

@@ -169,6 +169,16 @@ public final class Schema {
     return (aliases.isEmpty() ? copy.without("aliases") : copy.set("aliases", aliases)).toString();
   }
 
+  /** The note that it is still being restored, which this package does not read, or null. */
+  public @Nullable JsonNode restore() {
+    return definition.get("restore");
+  }
+
+  public String withRestore(@Nullable JsonNode note) {
+    ObjectNode copy = definition();
+    return (note == null ? copy.without("restore") : copy.set("restore", note)).toString();
+  }
+
   /** The definition with that {@linkplain WordKeys word space}, which no other index may have. */
   public String inWordSpace(int space) {
     return definition.deepCopy().put("word_space", space).toString();

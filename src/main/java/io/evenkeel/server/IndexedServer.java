@@ -4,6 +4,16 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.index.ServerIndexes;
 import io.evenkeel.map.Replica;
 import io.evenkeel.redefine.Redefiner;
+import io.evenkeel.replication.server.Replication;
+import io.evenkeel.runtime.HeapShare;
+import io.evenkeel.snapshot.Mark;
+import io.evenkeel.snapshot.blob.Storage;
+import io.evenkeel.snapshot.work.Copies;
+import io.evenkeel.snapshot.work.RecentWrites;
+import io.evenkeel.snapshot.work.Shipper;
+import io.evenkeel.snapshot.work.Uploader;
+import io.evenkeel.snapshot.work.Work;
+import io.evenkeel.snapshot.work.Workshop;
 import io.evenkeel.statistics.Publisher;
 import io.evenkeel.tasks.TaskBoard;
 import io.evenkeel.vitals.DiskReport;
@@ -23,6 +33,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
       Replica self,
       ServerWiring.Host host,
       Supplier<List<DiskReport>> disks,
+      Storage storage,
       InstantSource time) {
     var index =
         ServerIndexes.start(
@@ -32,13 +43,16 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             host.store(),
             host.maps(),
             host.headroom());
+    var recent =
+        new RecentWrites(
+            self, host.maps()::current, time, HeapShare.UNSHIPPED_WRITES::limitWhileHolding);
     var wiring =
         new ServerWiring(
             cluster,
             self,
             host,
             new ServerWiring.Index(
-                index,
+                new ServerWiring.Both(index, recent),
                 index,
                 new ServedShares(index),
                 index::readHeld,
@@ -58,7 +72,31 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             index::build,
             index::position,
             edition -> wiring.replication().cutoffs(edition.indexId(), edition.number())));
+    serveSnapshots(host, wiring.replication(), storage, recent, time);
     return new IndexedServer(index, wiring);
+  }
+
+  private static void serveSnapshots(
+      ServerWiring.Host host,
+      Replication replication,
+      Storage storage,
+      RecentWrites recent,
+      InstantSource time) {
+    var copies =
+        new Copies(
+            new Copies.Source(
+                replication::scan,
+                (group, indexId) -> Mark.of(replication.leasedState(group), indexId)),
+            host.loop(),
+            host.maps()::current,
+            host.headroom());
+    var workshop = new Workshop(host.loop(), host.calls(), storage);
+    workshop.offer(
+        Work.Upload.class, host.threads().backgroundPool("snapshot", 1), new Uploader(copies));
+    workshop.offer(
+        Work.Ship.class,
+        host.threads().backgroundPool("log-shipping", 1),
+        new Shipper(copies, recent, time));
   }
 
   /** Stop replication first, and close the store afterwards. */

@@ -20,6 +20,7 @@ import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.IdleTime;
 import io.evenkeel.runtime.SystemThreads;
 import io.evenkeel.runtime.ThreadLoop;
+import io.evenkeel.snapshot.blob.Storage;
 import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
@@ -147,6 +148,7 @@ public final class ServerNode implements AutoCloseable {
             self,
             host,
             () -> DiskReport.notable(node.name(), records(node)),
+            new Storage(node.settings()),
             InstantSource.system());
     closers.push(parts::close);
     ServerWiring wiring = parts.wiring();

@@ -223,7 +223,7 @@ public final class ServerWiring implements AutoCloseable {
     placement.close();
   }
 
-  private record Both(ChangeListener first, ChangeListener second) implements ChangeListener {
+  record Both(ChangeListener first, ChangeListener second) implements ChangeListener {
     @Override
     public void applied(int group, LogPoint point, List<Change> changes) {
       first.applied(group, point, changes);

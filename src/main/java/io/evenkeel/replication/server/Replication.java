@@ -21,8 +21,10 @@ import io.evenkeel.replication.PeerMessage.Owe;
 import io.evenkeel.replication.PeerMessage.Progress;
 import io.evenkeel.replication.PeerMessage.ReadPage;
 import io.evenkeel.replication.ReplicationParts;
+import io.evenkeel.replication.ScanPage;
 import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.catchup.Mending;
 import io.evenkeel.replication.catchup.Scrub;
 import io.evenkeel.replication.log.Admissions;
@@ -37,6 +39,7 @@ import io.evenkeel.replication.reads.Reads;
 import io.evenkeel.replication.reads.Refreshes;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.store.Excerpt;
+import io.evenkeel.store.GroupState;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.wire.Codec;
 import java.time.Duration;
@@ -115,6 +118,21 @@ public final class Replication implements ShareGuard, Mover {
   /** How far each group has committed in which this run is in sync. */
   public List<LogPosition> commits() {
     return Positions.committed(members.values());
+  }
+
+  /** Reads a page for this server itself. Call it on the loop. */
+  public CompletableFuture<ScanPage> scan(ScanGroup request) {
+    return reads.scan(request);
+  }
+
+  /** A group's state with every acknowledged write, or else a 503. Call it on the loop. */
+  public GroupState leasedState(int group) {
+    Member member = members.get(group);
+    Standing standing = member == null ? null : member.standing();
+    if (standing == null || !standing.leased(host.now())) {
+      throw WriteErrors.unreadable(group);
+    }
+    return standing.log().state();
   }
 
   /** Leaves every group and tells the neighbours, which then need not wait for a lease to end. */

@@ -32,7 +32,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
                 _ ->
                     RestResponse.text(
                         200,
-                        "/_cat/aliases\n/_cat/count\n/_cat/health\n/_cat/indices\n/_cat/nodes\n/_cat/shards\n"))
+                        "/_cat/aliases\n/_cat/count\n/_cat/health\n/_cat/indices\n/_cat/nodes\n/_cat/repositories\n/_cat/shards\n/_cat/snapshots/{repository}\n"))
             .on("GET", "/_cat"),
         table("cat_aliases", this::aliases).on("GET", "/_cat/aliases", "/_cat/aliases/{name}"),
         table("cat_health", _ -> health()).on("GET", "/_cat/health"),
@@ -42,7 +42,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
         table("cat_shards", this::shards).on("GET", "/_cat/shards", "/_cat/shards/{index}"));
   }
 
-  private static Route table(String name, Function<Params, Table> table) {
+  public static Route table(String name, Function<Params, Table> table) {
     return Route.blocking(
             name, Role.READ, request -> table.apply(request.params()).render(request.params()))
         .params(Table.PARAMETERS)

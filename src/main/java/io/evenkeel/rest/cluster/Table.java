@@ -12,17 +12,17 @@ import java.util.Comparator;
 import java.util.List;
 
 /** The answer of a {@code _cat} endpoint, as aligned text or JSON. For one thread. */
-final class Table {
+public final class Table {
   static final List<String> PARAMETERS = List.of("v", "h", "s", "format");
 
   private final List<String> columns;
   private final List<List<Object>> rows = new ArrayList<>();
 
-  Table(String... columns) {
+  public Table(String... columns) {
     this.columns = List.of(columns);
   }
 
-  Table add(Object... cells) {
+  public Table add(Object... cells) {
     rows.add(List.of(cells));
     return this;
   }

@@ -89,7 +89,7 @@ public final class Admin {
   }
 
   private RestResponse delete(RestRequest request) {
-    IndexExpression doomed = IndexExpression.of(request.params()).withoutAliases();
+    IndexExpression doomed = IndexExpression.of(request.params()).withoutAliases().withUnrestored();
     indexes.change(
         request.permit(), change -> doomed.select(change.before()).forEach(change::delete));
     return RestResponse.ok(acknowledged());

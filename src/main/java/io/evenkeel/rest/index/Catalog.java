@@ -73,7 +73,7 @@ public final class Catalog {
   /** The one index that a read by id of that name goes to, or null if there is no such one. */
   @Nullable OpenIndex toRead(String name) {
     List<OpenIndex> found = resolve(name);
-    return found.size() == 1 ? found.getFirst() : null;
+    return found.size() == 1 && found.getFirst().isWhole() ? found.getFirst() : null;
   }
 
   /** The index that writes to that name go to, or null if there is none. */
@@ -81,16 +81,24 @@ public final class Catalog {
     List<OpenIndex> found = resolve(name);
     for (OpenIndex index : found) {
       if (index.schema().aliasOptions(name).path("is_write_index").asBoolean(found.size() == 1)) {
-        return index;
+        return index.isWhole() ? index : null;
       }
     }
     return null;
   }
 
+  /** Why a name stands for no whole index. */
+  ApiException absent(String name) {
+    OpenIndex unrestored = index(name);
+    return unrestored == null
+        ? ApiException.noSuchIndex(name)
+        : RestoredIndexes.refusal(unrestored);
+  }
+
   /** Why {@link #toRead} gives none. */
   ApiException unreadable(String name) {
-    return resolve(name).isEmpty()
-        ? ApiException.noSuchIndex(name)
+    return resolve(name).stream().noneMatch(OpenIndex::isWhole)
+        ? absent(name)
         : ApiException.badRequest(
             "alias [%s] has more than one index associated with it %s, can't execute a single index op"
                 .formatted(name, OpenIndex.names(resolve(name))));
@@ -98,8 +106,8 @@ public final class Catalog {
 
   /** Why {@link #toWrite} gives none. */
   ApiException unwritable(String name) {
-    return resolve(name).isEmpty()
-        ? ApiException.noSuchIndex(name)
+    return resolve(name).stream().noneMatch(OpenIndex::isWhole)
+        ? absent(name)
         : ApiException.badRequest(
             "no write index is defined for alias ["
                 + name

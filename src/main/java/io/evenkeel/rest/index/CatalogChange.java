@@ -29,6 +29,7 @@ final class CatalogChange {
   /** The aliases that each index will have, by its name. */
   private final SortedMap<String, ObjectNode> aliases = new TreeMap<>();
 
+  private final Map<Long, Schema> schemas = new HashMap<>();
   private Command.ChangeIndexes.@Nullable NewIndex created;
 
   CatalogChange(Catalog before) {
@@ -41,7 +42,7 @@ final class CatalogChange {
   }
 
   void create(String name, Schema schema, ObjectNode ownAliases, long nowMillis) {
-    IndexNames.check(name);
+    IndexNames.checkLowercase("index", name);
     if (before.index(name) != null) {
       throw new ApiException(
           400, "resource_already_exists_exception", "index [" + name + "] already exists");
@@ -62,6 +63,10 @@ final class CatalogChange {
                     before.all().stream().noneMatch(index -> index.schema().wordSpace() == space))
             .toArray();
     return free[Platform.random().nextInt(free.length)];
+  }
+
+  void redefine(OpenIndex index, Schema next) {
+    schemas.put(index.id(), next);
   }
 
   void delete(OpenIndex index) {
@@ -87,11 +92,13 @@ final class CatalogChange {
       ObjectNode next = aliases.get(index.name());
       if (next == null) {
         deleted.add(index.id());
-      } else if (touched.stream()
-          .anyMatch(alias -> next.has(alias) || before.resolve(alias).contains(index))) {
+      } else if (schemas.containsKey(index.id())
+          || touched.stream()
+              .anyMatch(alias -> next.has(alias) || before.resolve(alias).contains(index))) {
         // Even if its own aliases stay. The new mapping version is what makes its servers turn away
         // a router that has the old meaning.
-        redefined.put(index.id(), index.schema().withAliases(next));
+        redefined.put(
+            index.id(), schemas.getOrDefault(index.id(), index.schema()).withAliases(next));
       }
     }
     return new Command.ChangeIndexes(

@@ -16,13 +16,15 @@ import java.util.TreeSet;
  * @param expands wildcards match open indexes, and every index is open
  * @param throughAliases an alias stands for its indexes, as it does except in changes to their
  *     names
+ * @param unrestored it selects indexes that are still being restored too
  */
 public record IndexExpression(
     List<String> parts,
     boolean ignoreUnavailable,
     boolean allowNone,
     boolean expands,
-    boolean throughAliases) {
+    boolean throughAliases,
+    boolean unrestored) {
   /** The URL parameters that {@link #of} reads, and one for frozen indexes, which do not exist. */
   public static final List<String> PARAMETERS =
       List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled");
@@ -42,23 +44,33 @@ public record IndexExpression(
         params.flag("ignore_unavailable", ignoresByDefault),
         params.flag("allow_no_indices", true),
         !params.has("expand_wildcards") || expandsOpen(params.list("expand_wildcards")),
-        true);
+        true,
+        false);
   }
 
   /** These names, aliases and wildcards, with the usual options. */
   public static IndexExpression of(List<String> parts) {
+    return of(parts, false);
+  }
+
+  public static IndexExpression of(List<String> parts, boolean ignoreUnavailable) {
     return new IndexExpression(
-        parts.equals(List.of("_all")) ? ALL : parts, false, true, true, true);
+        parts.equals(List.of("_all")) ? ALL : parts, ignoreUnavailable, true, true, true, false);
   }
 
   /** The indexes of an action on aliases. */
   static IndexExpression concrete(List<String> parts) {
     return new IndexExpression(
-        parts.equals(List.of("_all")) ? ALL : parts, false, false, true, false);
+        parts.equals(List.of("_all")) ? ALL : parts, false, false, true, false, false);
   }
 
   IndexExpression withoutAliases() {
-    return new IndexExpression(parts, ignoreUnavailable, allowNone, expands, false);
+    return new IndexExpression(parts, ignoreUnavailable, allowNone, expands, false, unrestored);
+  }
+
+  /** For requests that read no listing. */
+  public IndexExpression withUnrestored() {
+    return new IndexExpression(parts, ignoreUnavailable, allowNone, expands, throughAliases, true);
   }
 
   private static boolean expandsOpen(List<String> states) {
@@ -74,7 +86,7 @@ public record IndexExpression(
   List<OpenIndex> select(Catalog catalog) {
     List<OpenIndex> plain =
         parts.size() == 1 && throughAliases ? catalog.resolve(parts.getFirst()) : List.of();
-    if (!plain.isEmpty()) {
+    if (!plain.isEmpty() && plain.getFirst().isWhole()) {
       return plain;
     }
     var selected = new TreeSet<>(Comparator.comparing(OpenIndex::name));
@@ -87,7 +99,8 @@ public record IndexExpression(
       }
       List<OpenIndex> matched =
           expands || !wildcard ? matching(new Glob(name), catalog) : List.of();
-      boolean barredAlias = matched.isEmpty() && !catalog.resolve(name).isEmpty();
+      boolean barredAlias =
+          matched.isEmpty() && catalog.resolve(name).stream().anyMatch(OpenIndex::isWhole);
       if (excludes && !barredAlias) {
         matched.forEach(selected::remove);
       } else if (!excludes && ((wildcard ? allowNone : ignoreUnavailable) || !matched.isEmpty())) {
@@ -98,7 +111,7 @@ public record IndexExpression(
                 "The provided expression ["
                     + name
                     + "] matches an alias, specify the corresponding concrete indices instead.")
-            : ApiException.noSuchIndex(part);
+            : catalog.absent(part);
       }
     }
     if (selected.isEmpty() && !allowNone) {
@@ -111,6 +124,7 @@ public record IndexExpression(
     return catalog.names().stream()
         .filter(name -> pattern.matches(name) && (throughAliases || catalog.index(name) != null))
         .flatMap(name -> catalog.resolve(name).stream())
+        .filter(index -> unrestored || index.isWhole())
         .toList();
   }
 

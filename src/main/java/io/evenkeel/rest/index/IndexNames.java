@@ -6,25 +6,29 @@ import io.evenkeel.runtime.ApiException;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** OpenSearch's rules for the name of a new index or alias. */
-final class IndexNames {
+/** OpenSearch's rules for the name of a new index or alias, and of the like. */
+public final class IndexNames {
   private static final String FORBIDDEN = "\\/*?\"<>| ,#:";
   private static final int MAX_BYTES = 255;
 
   private IndexNames() {}
 
-  static void check(String name) {
+  public static void checkLowercase(String kind, String name) {
     String problem =
         name.toLowerCase(Locale.ROOT).equals(name) ? problem(name) : "must be lowercase";
     if (problem != null) {
-      throw invalid("index", name, problem);
+      throw invalid(kind, name, problem);
     }
   }
 
   static void checkAlias(String alias) {
-    String problem = problem(alias);
+    check("alias", alias);
+  }
+
+  public static void check(String kind, String name) {
+    String problem = problem(name);
     if (problem != null) {
-      throw invalid("alias", alias, problem);
+      throw invalid(kind, name, problem);
     }
   }
 

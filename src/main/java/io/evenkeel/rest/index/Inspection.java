@@ -71,7 +71,7 @@ public final class Inspection {
     if (!params.flag("local", false)) {
       indexes.catchUp();
     }
-    return indexes.select(which).join();
+    return indexes.select(which.withUnrestored()).join();
   }
 
   private RestResponse exists(RestRequest request) {

@@ -19,7 +19,11 @@ public record OpenIndex(IndexInfo info, Schema schema) {
     return info.name();
   }
 
-  /** Whether this is the index's name or one of its aliases. */
+  /** False while it is {@linkplain RestoredIndexes being restored}. */
+  public boolean isWhole() {
+    return schema.restore() == null;
+  }
+
   public static List<String> names(List<OpenIndex> indexes) {
     return indexes.stream().map(OpenIndex::name).toList();
   }

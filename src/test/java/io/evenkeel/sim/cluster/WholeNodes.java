@@ -13,6 +13,7 @@ import io.evenkeel.server.IndexedServer;
 import io.evenkeel.server.ServerWiring;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.snapshot.blob.Storage;
 import io.evenkeel.store.RecordStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -82,7 +83,8 @@ final class WholeNodes implements AutoCloseable {
     node.threads()
         .within(
             () -> {
-              runs.put(node, IndexedServer.of(config, self, host, List::of, time));
+              runs.put(
+                  node, IndexedServer.of(config, self, host, List::of, new Storage(null), time));
               runs.get(node).wiring().start();
             });
     return new SimServer(node, self, store, null, runs.get(node).wiring().replication());
@@ -94,7 +96,9 @@ final class WholeNodes implements AutoCloseable {
     var host =
         new RouterApi.Host(
             node.threads(), node, node.network(), node.calls(), process.maps, memory);
-    var api = RouterApi.start(config, process.toString(), host, new Departure(node), time);
+    var api =
+        RouterApi.start(
+            config, process.toString(), host, new Departure(node), new Storage(null), time);
     return new SimHttp(node.threads(), api.routes(), memory);
   }
 

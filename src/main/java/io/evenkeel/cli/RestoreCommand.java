@@ -1,0 +1,122 @@
+package io.evenkeel.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.CommandException;
+import io.evenkeel.client.Json;
+import io.evenkeel.client.Request;
+import io.evenkeel.load.Progress;
+import io.evenkeel.local.Wait;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.stream.Collectors;
+import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description =
+        "Restore indexes that the cluster does not have, and pin their words. It goes on if this command is stopped.")
+final class RestoreCommand extends SnapshotCommand.InRepository {
+  @Parameters(paramLabel = "NAME", description = "The snapshot.")
+  private String name = "";
+
+  @Option(names = "--index", split = ",", description = "Names, with commas. Default: all.")
+  private List<String> indexes = List.of();
+
+  @Option(names = "--as", paramLabel = "NAME", description = "A new name for the one index.")
+  private @Nullable String newName;
+
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      description = "Add the logged writes up to a time such as 2027-01-31T09:30:00Z, or 'latest'.")
+  private @Nullable String until;
+
+  @Override
+  void run(ClusterClient client, String repository) {
+    String path = repository + "/" + Request.escape(name);
+    List<String> sources =
+        indexes.isEmpty()
+            ? client
+                .send(Request.get(path))
+                .orThrow()
+                .json()
+                .at("/snapshots/0/indices")
+                .valueStream()
+                .map(JsonNode::asText)
+                .toList()
+            : indexes;
+    if (sources.isEmpty()) {
+      throw new CommandException(
+          "Snapshot " + name + " has no index, or is damaged; see 'evenkeel snapshot list'.");
+    }
+    ObjectNode body =
+        Json.object()
+            .put("indices", String.join(",", sources))
+            .put("include_global_state", true)
+            .put("until", until);
+    if (newName != null) {
+      if (sources.size() > 1) {
+        throw new CommandException(
+            "--as renames one index; choose one of " + sources + " with --index.");
+      }
+      body.put("rename_pattern", ".+").put("rename_replacement", Matcher.quoteReplacement(newName));
+    }
+    long startNanos = System.nanoTime();
+    JsonNode accepted =
+        client.send(Request.post(path + "/_restore", body).withTimeout(LONG)).orThrow().json();
+    String targets =
+        accepted
+            .path("indices")
+            .propertyStream()
+            .map(Map.Entry::getKey)
+            .collect(Collectors.joining(","));
+    follow(client, "/" + Request.escape(targets));
+    System.out.printf(
+        Locale.ROOT, "Restored %s in %.1f s.%n", targets, (System.nanoTime() - startNanos) / 1e9);
+    JsonNode given = get(client, "/" + Request.escape(targets) + "/_alias");
+    accepted
+        .path("indices")
+        .forEachEntry(
+            (index, wanted) ->
+                wanted
+                    .path("aliases")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .filter(alias -> !given.path(index).path("aliases").has(alias))
+                    .forEach(
+                        alias ->
+                            System.out.printf(
+                                "The alias %s is in use, and stays where it is.%n", alias)));
+  }
+
+  private void follow(ClusterClient client, String targets) {
+    var told = new HashSet<String>();
+    try (ProgressBar bar = Progress.bar("Restoring", 1).build()) {
+      String path = targets + "/_recovery?active_only";
+      for (JsonNode active = get(client, path); !active.isEmpty(); active = get(client, path)) {
+        JsonNode shard = active.elements().next().at("/shards/0");
+        if (shard.path("stage").asText().equals("FAILED")) {
+          client.send(Request.delete(targets)).orThrow();
+          throw new CommandException(
+              "Snapshot " + name + " cannot be restored: " + shard.path("reason").asText());
+        }
+        tell(shard.path("reason"), told);
+        if (shard.at("/listings/total").asLong() > 0) {
+          bar.maxHint(shard.at("/listings/total").asLong())
+              .stepTo(shard.at("/listings/recovered").asLong());
+        }
+        Wait.sleep(POLL);
+      }
+      bar.stepTo(bar.getMax());
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.evenkeel.rest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.http.Json;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The entries of one kind in the map's registry, as JSON under keys that share a prefix. */
+public final class Registry<T> {
+  private record Parsed<T>(Map<String, String> from, SortedMap<String, T> entries) {}
+
+  private final Coordination coordination;
+  private final String prefix;
+  private final Class<T> type;
+  private volatile Parsed<T> last = new Parsed<>(Map.of(), new TreeMap<>());
+
+  public Registry(Coordination coordination, String prefix, Class<T> type) {
+    this.coordination = coordination;
+    this.prefix = prefix;
+    this.type = type;
+  }
+
+  /** By key, as this router knows them. */
+  public SortedMap<String, T> known() {
+    Map<String, String> now = coordination.map().registry();
+    Parsed<T> parsed = last;
+    if (!parsed.from.equals(now)) {
+      var entries = new TreeMap<String, T>();
+      now.forEach(
+          (key, text) -> {
+            if (key.startsWith(prefix)) {
+              entries.put(key.substring(prefix.length()), parse(text, type));
+            }
+          });
+      parsed = new Parsed<>(now, entries);
+      last = parsed;
+    }
+    return parsed.entries;
+  }
+
+  /** The same, with every change that was acknowledged before the call. */
+  public SortedMap<String, T> latest() {
+    coordination.latest().join();
+    return known();
+  }
+
+  /** Returns false if the entry is not as expected. A null stands for no entry. */
+  public boolean set(String key, @Nullable T expected, @Nullable T value, Permit permit) {
+    var command =
+        new Command.SetEntry(
+            prefix + key,
+            expected == null ? null : text(expected),
+            value == null ? null : text(value));
+    Optional<Outcome.Rejected> rejected = coordination.submit(command, permit);
+    if (rejected.isPresent() && rejected.get().reason() == Outcome.Reason.INVALID) {
+      throw ApiException.badRequest(rejected.get().detail());
+    }
+    return rejected.isEmpty();
+  }
+
+  public static String text(Object value) {
+    return Json.MAPPER.valueToTree(value).toString();
+  }
+
+  public static <T> T parse(String text, Class<T> type) {
+    return Json.MAPPER.convertValue(Json.parseObject(text.getBytes(UTF_8)), type);
+  }
+}

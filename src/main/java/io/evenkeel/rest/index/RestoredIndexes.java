@@ -1,0 +1,167 @@
+package io.evenkeel.rest.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Health;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
+import io.evenkeel.runtime.Permit;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.Surrogates;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Indexes that are being restored from a snapshot. Each has a {@link Note} in its definition, and
+ * until that is gone it takes no search, read or write, and has no alias. Every method blocks.
+ */
+public record RestoredIndexes(Indexes indexes) {
+  /**
+   * An alias to give at the end, unless an index has it by then which is not among the {@code
+   * sharers}.
+   */
+  public record Alias(String name, ObjectNode options, List<String> sharers) {}
+
+  /**
+   * Where an index comes from.
+   *
+   * @param index its name in the snapshot
+   * @param untilMillis the moment that it is restored to, or 0 for that of the snapshot
+   * @param together how many indexes the job restores
+   * @param failure why it will never be whole, if so
+   */
+  public record Note(
+      String job,
+      String repository,
+      String snapshot,
+      String index,
+      long untilMillis,
+      List<Alias> aliases,
+      int together,
+      @Nullable String failure) {
+    private Note with(int count, @Nullable String why) {
+      return new Note(job, repository, snapshot, index, untilMillis, aliases, count, why);
+    }
+  }
+
+  /** An index to create, with a definition as another map held it. */
+  public record Plan(String name, ObjectNode definition, Note note) {}
+
+  public static Note noteOf(OpenIndex index) {
+    return Json.MAPPER.convertValue(requireNonNull(index.schema().restore()), Note.class);
+  }
+
+  /** What to tell whoever asks for an index that is not whole. */
+  static ApiException refusal(OpenIndex index) {
+    return ApiException.blocked(describe(index));
+  }
+
+  private static String describe(OpenIndex index) {
+    Note note = noteOf(index);
+    String what =
+        "[%s] from snapshot [%s:%s]".formatted(index.name(), note.repository, note.snapshot);
+    return note.failure == null
+        ? "The restore of " + what + " is under way. The index opens when it is whole."
+        : "The restore of " + what + " has failed: " + note.failure + ". Delete the index.";
+  }
+
+  /** That health, but at best yellow while any index is not whole. */
+  public static Health addTo(Health health, ClusterMap map) {
+    Health all = health;
+    for (OpenIndex index : Lists.map(map.indexes(), OpenIndex::of)) {
+      all = index.isWhole() ? all : all.with(Health.Status.YELLOW, describe(index));
+    }
+    return all;
+  }
+
+  /** The job's indexes as this router knows them, in order of id. */
+  public List<OpenIndex> of(String job) {
+    return of(job, indexes.catalog());
+  }
+
+  private static List<OpenIndex> of(String job, Catalog catalog) {
+    return catalog.all().stream()
+        .filter(index -> !index.isWhole() && noteOf(index).job.equals(job))
+        .sorted(Comparator.comparingLong(OpenIndex::id))
+        .toList();
+  }
+
+  /** Creates one job's indexes and takes a last step. If any of that fails, it leaves no index. */
+  public void create(List<Plan> plans, long nowMillis, Permit permit, Runnable lastStep) {
+    try {
+      for (Plan plan : plans) {
+        plan.note.aliases.forEach(alias -> IndexNames.checkAlias(alias.name));
+        String body =
+            Surrogates.escaped(
+                plan.definition.deepCopy().retain("settings", "mappings").toString());
+        Schema schema =
+            noted(
+                Schema.parse(Schema.defineRestored(body.getBytes(UTF_8))),
+                plan.note.with(plans.size(), null));
+        indexes.change(
+            permit, change -> change.create(plan.name, schema, Json.object(), nowMillis));
+      }
+      lastStep.run();
+    } catch (RuntimeException e) {
+      plans.stream().limit(1).forEach(plan -> delete(plan.note.job, Permit.ALWAYS));
+      throw e;
+    }
+  }
+
+  /** Opens all the job's indexes and gives them their aliases, in one step. */
+  public void open(String job, Permit permit) {
+    indexes.change(
+        permit,
+        change -> {
+          List<OpenIndex> all = of(job, change.before());
+          for (OpenIndex index : all) {
+            Note note = noteOf(index);
+            if (all.size() < note.together) {
+              throw ApiException.notFound("another index of the same restore is missing");
+            }
+            change.redefine(index, Schema.parse(index.schema().withRestore(null)));
+            note.aliases.forEach(alias -> give(alias, index, change));
+          }
+        });
+  }
+
+  /** As with an export, an index joins an alias only if no search can then find a listing twice. */
+  private static void give(Alias alias, OpenIndex index, CatalogChange change) {
+
+    List<OpenIndex> holders = change.before().resolve(alias.name);
+    if (alias.sharers.containsAll(OpenIndex.names(holders))) {
+      ObjectNode options = alias.options.deepCopy();
+      if (holders.stream()
+          .anyMatch(
+              other ->
+                  other.schema().aliasOptions(alias.name).path("is_write_index").asBoolean())) {
+        options.remove("is_write_index");
+      }
+      change.aliasesOf(index).set(alias.name, options);
+    }
+  }
+
+  public void fail(String job, String reason, Permit permit) {
+    indexes.change(
+        permit,
+        change -> {
+          for (OpenIndex index : of(job, change.before())) {
+            Note note = noteOf(index);
+            change.redefine(index, noted(index.schema(), note.with(note.together, reason)));
+          }
+        });
+  }
+
+  public void delete(String job, Permit permit) {
+    indexes.change(permit, change -> of(job, change.before()).forEach(change::delete));
+  }
+
+  private static Schema noted(Schema schema, Note note) {
+    return Schema.parse(schema.withRestore(Json.MAPPER.valueToTree(note)));
+  }
+}

@@ -1,0 +1,106 @@
+package io.evenkeel.rest.snapshot;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Platform;
+import io.evenkeel.snapshot.HashRange;
+import io.evenkeel.snapshot.IndexId;
+import io.evenkeel.snapshot.SideBySide;
+import io.evenkeel.snapshot.blob.Blobs;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has each group's leader do its part of some work, through failures, changes of leader and splits.
+ */
+final class Leaders {
+  /**
+   * A repository that fails has been tried several times by its own client, and is often set up
+   * wrongly.
+   */
+  private static final Duration REPOSITORY_PATIENCE = Duration.ofSeconds(30);
+
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  /** One index's listings in a range. */
+  record Part(IndexId index, HashRange range) {}
+
+  /**
+   * Does one server's parts, and gives each one's result as it goes. It throws if any is left
+   * undone.
+   */
+  @FunctionalInterface
+  interface Errand<R> {
+    void run(Address server, List<Part> parts, BiConsumer<Part, R> done);
+  }
+
+  private Leaders() {}
+
+  /**
+   * Returns each index's results in order of range, for parts that cover it exactly once. Throws
+   * the last failure once nothing has been done for too long.
+   */
+  static <R> Map<IndexId, List<R>> cover(
+      Collection<IndexId> indexes, Coordination coordination, Turn turn, Errand<R> errand) {
+    List<Part> left = indexes.stream().map(index -> new Part(index, HashRange.ALL)).toList();
+    Map<Part, R> done = new ConcurrentHashMap<>();
+    for (long advancedNanos = Platform.nanoTime(); !left.isEmpty(); ) {
+      turn.require();
+      ClusterMap map = coordination.map();
+      List<Part> parts =
+          left.stream()
+              .flatMap(
+                  part ->
+                      part.range.cutBy(map.ranges()).stream()
+                          .map(range -> new Part(part.index, range)))
+              .toList();
+      Map<Integer, List<Part>> byLeader =
+          parts.stream()
+              .collect(Collectors.groupingBy(part -> map.groupOf(part.range.first()).leader()));
+      int total = done.size() + parts.size();
+      var failure = new AtomicReference<@Nullable ApiException>();
+      SideBySide.each(
+          List.copyOf(byLeader.entrySet()),
+          byLeader.size(),
+          own -> {
+            try {
+              errand.run(
+                  map.server(own.getKey()).address(),
+                  own.getValue(),
+                  (part, result) -> {
+                    done.put(part, result);
+                    turn.report(done.size(), total);
+                  });
+            } catch (RuntimeException e) {
+              failure.set(Turn.passing(e));
+            }
+          });
+      left = parts.stream().filter(part -> !done.containsKey(part)).toList();
+      advancedNanos = left.size() < parts.size() ? Platform.nanoTime() : advancedNanos;
+      ApiException trouble = failure.get();
+      if (trouble != null) {
+        Duration patience = trouble.type().equals(Blobs.FAILURE) ? REPOSITORY_PATIENCE : PATIENCE;
+        if (Platform.nanoTime() - advancedNanos > patience.toNanos()) {
+          throw trouble;
+        }
+        turn.pause(trouble);
+      }
+    }
+    return done.entrySet().stream()
+        .sorted(Comparator.comparing(each -> each.getKey().range, HashRange.ORDER))
+        .collect(
+            Collectors.groupingBy(
+                each -> each.getKey().index,
+                Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+  }
+}

@@ -1,0 +1,184 @@
+package io.evenkeel.rest.snapshot;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
+import io.evenkeel.runtime.Platform;
+import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.HashRange;
+import io.evenkeel.snapshot.Log;
+import io.evenkeel.snapshot.Manifest;
+import io.evenkeel.snapshot.Piece;
+import io.evenkeel.snapshot.Replay;
+import io.evenkeel.snapshot.SideBySide;
+import io.evenkeel.snapshot.SnapshotId;
+import io.evenkeel.snapshot.Stretch;
+import io.evenkeel.snapshot.work.Work;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/** Brings a snapshot's indexes up to a later moment, from the repository's log. */
+record Moments(SnapshotParts parts, Job job) {
+  /** How long after a round was due a restore still waits for it. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private static final Duration PAUSE = Duration.ofMillis(250);
+  private static final int MOST_STRETCHES_HELD = 500_000;
+  private static final int MOST_STRETCHES_SENT = 20_000;
+
+  /** An index with its definition at a moment, which is 0 for that of the snapshot itself. */
+  record Moment(Manifest.Index index, String definition, long millis) {}
+
+  /** Throws a 400 unless the log can bring the index to that time, which may be {@code latest}. */
+  Moment find(Manifest.Index index, @Nullable String until, Permit client) {
+    var itself = new Moment(index, index.definition(), 0);
+    if (until == null) {
+      return itself;
+    }
+    Archive archive = parts.archive(job.repository().writable());
+    long endMillis = requireNonNull(snapshot(archive).end()).millis();
+    var log = new Log(archive.blobs());
+    long millis =
+        until.equals("latest")
+            ? Replay.latest(log, rounds(archive), index.id()).orElse(0)
+            : parse(until);
+    if (millis >= endMillis) {
+      return new Moment(
+          index,
+          awaitLog(new Replay(index, millis), archive, millis <= parts.time().millis(), client),
+          millis);
+    } else if (until.equals("latest")) {
+      return itself;
+    }
+    throw ApiException.badRequest(
+        "[until] is before %s, when %s ended. Choose an earlier snapshot"
+            .formatted(Instant.ofEpochMilli(endMillis), job.label()));
+  }
+
+  private static long parse(String time) {
+    try {
+      return time.matches("\\d{13}") ? Long.parseLong(time) : Instant.parse(time).toEpochMilli();
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw ApiException.badRequest(
+          "[until] must be a time such as 2027-01-31T09:30:00Z, milliseconds since 1970, or latest, but was ["
+              + time
+              + "]");
+    }
+  }
+
+  /** Returns the definition at the moment. One that has just passed is in the next round. */
+  private String awaitLog(Replay replay, Archive archive, boolean passed, Permit client) {
+    Duration wait =
+        parts.jobs().in(job.repository().name()).stream()
+            .filter(each -> passed && each.kind() == Job.Kind.LOG)
+            .findAny()
+            .flatMap(each -> Shipping.intervalOf(each.repository()))
+            .map(PATIENCE::plus)
+            .orElse(Duration.ZERO);
+    var read = new HashSet<String>();
+    for (long startNanos = Platform.nanoTime(); ; Platform.parkNanos(PAUSE.toNanos())) {
+      client.require();
+      Optional<String> definition =
+          replay.run(
+              new Log(archive.blobs()),
+              rounds(archive).stream().filter(read::add).toList(),
+              _ -> {});
+      if (definition.isPresent() || Platform.nanoTime() - startNanos >= wait.toNanos()) {
+        return definition.orElseThrow(() -> endsEarly(replay));
+      }
+    }
+  }
+
+  private static ApiException endsEarly(Replay replay) {
+    return replay.refusal("ends at %s");
+  }
+
+  /** The index with more layers, which stay until {@link #discard}. The routers share the work. */
+  Manifest.Index fold(Manifest.Index index, long untilMillis, Turn turn) {
+    Archive archive = parts.archive(job.repository());
+    archive.begin(
+        scratch(), new Archive.Start(parts.time().millis(), List.of(), false, "{}", 0, List.of()));
+    var pieces = new ArrayList<>(index.pieces());
+    var held = new ArrayList<Stretch>();
+    Runnable spill =
+        () -> {
+          var byRange = new HashMap<HashRange, List<Stretch>>();
+          held.forEach(
+              stretch ->
+                  index
+                      .piecesIn(stretch.range())
+                      .forEach(
+                          piece ->
+                              byRange
+                                  .computeIfAbsent(piece.range(), _ -> new ArrayList<>())
+                                  .add(stretch)));
+          Collections.copy(
+              pieces,
+              SideBySide.map(
+                  pieces,
+                  parts.batchesAtOnce(),
+                  piece ->
+                      fold(
+                          piece,
+                          byRange.getOrDefault(piece.range(), List.of()),
+                          untilMillis,
+                          turn)));
+          held.clear();
+        };
+    var replay = new Replay(index, untilMillis);
+    var _ =
+        replay
+            .run(
+                new Log(archive.blobs()),
+                rounds(archive),
+                stretches -> {
+                  if (held.addAll(stretches) && held.size() > MOST_STRETCHES_HELD) {
+                    spill.run();
+                  }
+                })
+            .orElseThrow(() -> endsEarly(replay));
+    spill.run();
+    return new Manifest.Index(index.id(), index.definition(), pieces);
+  }
+
+  private Piece fold(Piece piece, List<Stretch> stretches, long untilMillis, Turn turn) {
+    Piece folded = piece;
+    for (List<Stretch> some :
+        stretches.stream().gather(Gatherers.windowFixed(MOST_STRETCHES_SENT)).toList()) {
+      var fold = new Work.Fold(job.repository(), scratch().folder(), folded, some, untilMillis);
+      folded =
+          parts.askSomeRouter(Platform.random().nextInt(), fold, Work.Stored.class, turn).piece();
+    }
+    return folded;
+  }
+
+  /** The next sweep frees the room. */
+  void discard() {
+    parts.archive(job.repository()).delete(scratch());
+  }
+
+  /** An unfinished snapshot, whose files sweeps leave alone. */
+  private SnapshotId scratch() {
+    return new SnapshotId(SnapshotId.SCRATCH, job.id());
+  }
+
+  private Archive.Snapshot snapshot(Archive archive) {
+    return archive
+        .find(job.snapshot())
+        .orElseThrow(() -> Snapshots.missing(job.repository(), job.snapshot().name()));
+  }
+
+  private List<String> rounds(Archive archive) {
+    return Log.since(snapshot(archive).startMillis(), new Log(archive.blobs()).rounds());
+  }
+}

@@ -1,0 +1,285 @@
+package io.evenkeel.rest.snapshot;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.map.Command;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.rest.index.IndexExpression;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.rest.index.RestoredIndexes;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
+import io.evenkeel.runtime.Permit;
+import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.Damage;
+import io.evenkeel.snapshot.Manifest;
+import io.evenkeel.snapshot.blob.Repository;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The endpoints that start a restore and show how far it has got. */
+record Restores(SnapshotParts parts, Repositories repositories) {
+  private static final Set<String> FIELDS =
+      Set.of(
+          "indices",
+          "ignore_unavailable",
+          "include_global_state",
+          "include_aliases",
+          "partial",
+          "until",
+          "rename_pattern",
+          "rename_replacement",
+          "rename_alias_pattern",
+          "rename_alias_replacement");
+
+  List<Route> routes() {
+    return List.of(
+        SnapshotApi.route("restore_snapshot", this::restore)
+            .on("POST", Snapshots.PATH + "/_restore")
+            .params("wait_for_completion")
+            .body(Snapshots.BODY_BYTES),
+        Route.blocking("recovery", Role.READ, this::recovery)
+            .on("GET", "/_recovery", "/{index}/_recovery")
+            .params("active_only", "detailed"));
+  }
+
+  private RestResponse restore(RestRequest request) {
+    boolean waits = request.params().flag("wait_for_completion", false);
+    ObjectNode body = request.json();
+    Invalid.refuseUnknownFields("the body", body, FIELDS);
+    Params options = Json.scalars(body);
+    options.choice("partial", "false");
+    boolean pins = options.flag("include_global_state", false);
+    Repository repository = repositories.named(request.params());
+    if (!parts.coordination().map().laidOut()) {
+      throw ApiException.blocked("the cluster's first servers have not all started yet");
+    }
+    Archive archive = parts.archive(repository);
+    String name = request.params().require("snapshot");
+    Job job =
+        Job.of(
+            Job.Kind.RESTORE,
+            repository,
+            archive.ids().stream()
+                .filter(id -> id.name().equals(name))
+                .findAny()
+                .orElseThrow(() -> Snapshots.missing(repository, name)));
+    Manifest manifest;
+    List<Moments.Moment> moments;
+    try {
+      manifest = archive.manifest(job.snapshot());
+      List<Manifest.Index> chosen = choose(manifest, body);
+      archive.requireLayers(new Manifest(chosen, List.of()));
+      moments =
+          Lists.map(
+              chosen,
+              index -> new Moments(parts, job).find(index, options.get("until"), request.permit()));
+    } catch (Damage damage) {
+      throw refusal(job, damage.reason());
+    }
+    List<RestoredIndexes.Plan> plans =
+        Lists.map(moments, moment -> plan(job, moment, manifest, options));
+    Permit client = request.permit();
+    var _ =
+        parts
+            .jobs()
+            .start(
+                job,
+                client,
+                () -> {
+                  parts
+                      .restored()
+                      .create(
+                          plans,
+                          parts.time().millis(),
+                          client,
+                          () -> {
+                            if (pins) {
+                              parts
+                                  .coordination()
+                                  .apply(
+                                      new Command.ChangePins(manifest.pinnedWords(), List.of()),
+                                      client);
+                            }
+                          });
+                });
+    return waits ? await(job, plans, client) : accepted(plans);
+  }
+
+  private static RestResponse accepted(List<RestoredIndexes.Plan> plans) {
+    ObjectNode body = Json.object().put("accepted", true);
+    ObjectNode byName = body.putObject("indices");
+    plans.forEach(
+        plan ->
+            byName
+                .putObject(plan.name())
+                .putPOJO("aliases", Lists.map(plan.note().aliases(), RestoredIndexes.Alias::name)));
+    return RestResponse.ok(body);
+  }
+
+  private static List<Manifest.Index> choose(Manifest manifest, JsonNode body) {
+    boolean lenient = Json.scalars(body).flag("ignore_unavailable", false);
+    var patterns = new ArrayList<>(SnapshotApi.indices(body));
+    if (patterns.getFirst().startsWith("-")) {
+      patterns.addFirst("*");
+    }
+    return SnapshotApi.select(
+        manifest.indexes(),
+        index -> index.id().name(),
+        patterns,
+        missing -> {
+          if (!lenient) {
+            throw ApiException.noSuchIndex(missing);
+          }
+        });
+  }
+
+  private static RestoredIndexes.Plan plan(
+      Job job, Moments.Moment moment, Manifest manifest, Params options) {
+    Manifest.Index index = moment.index();
+    ObjectNode definition = parse(moment.definition());
+    var aliases = new ArrayList<RestoredIndexes.Alias>();
+    if (options.flag("include_aliases", true)) {
+      definition
+          .path("aliases")
+          .forEachEntry(
+              (alias, settings) -> {
+                List<String> sharers =
+                    manifest.indexes().stream()
+                        .filter(
+                            other ->
+                                !other.id().equals(index.id())
+                                    && parse(other.definition()).path("aliases").has(alias))
+                        .flatMap(
+                            other ->
+                                Stream.of(
+                                    other.id().name(),
+                                    renamed(other.id().name(), "rename", options)))
+                        .distinct()
+                        .toList();
+                aliases.add(
+                    new RestoredIndexes.Alias(
+                        renamed(alias, "rename_alias", options), (ObjectNode) settings, sharers));
+              });
+    }
+    var note =
+        new RestoredIndexes.Note(
+            job.id(),
+            job.repository().name(),
+            job.snapshot().name(),
+            index.id().name(),
+            moment.millis(),
+            aliases,
+            0,
+            null);
+    return new RestoredIndexes.Plan(
+        renamed(index.id().name(), "rename", options), definition, note);
+  }
+
+  private static ObjectNode parse(String definition) {
+    return Json.parseObject(definition.getBytes(UTF_8));
+  }
+
+  private static String renamed(String name, String option, Params options) {
+    if (!options.has(option + "_pattern") && !options.has(option + "_replacement")) {
+      return name;
+    }
+    try {
+      return name.replaceAll(
+          options.require(option + "_pattern"), options.require(option + "_replacement"));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw ApiException.badRequest(
+          "[%s_pattern] or its replacement is wrong: %s".formatted(option, e.getMessage()));
+    }
+  }
+
+  /** A client that is told of a failure needs no index to be left behind as a sign of it. */
+  private RestResponse await(Job job, List<RestoredIndexes.Plan> plans, Permit client) {
+    parts.jobs().await(job, client);
+    List<OpenIndex> unfinished = parts.restored().of(job.id());
+    if (!unfinished.isEmpty()) {
+      parts.restored().delete(job.id(), client);
+      throw refusal(job, String.valueOf(RestoredIndexes.noteOf(unfinished.getFirst()).failure()));
+    }
+    ObjectNode result = Json.object().put("snapshot", job.snapshot().name());
+    ArrayNode names = result.putArray("indices");
+    for (RestoredIndexes.Plan plan : plans) {
+      List<OpenIndex> found = parts.indexes().catalog().resolve(plan.name());
+      if (found.isEmpty()) {
+        throw refusal(job, "index [" + plan.name() + "] was deleted meanwhile");
+      }
+      names.add(plan.name());
+      plan.note().aliases().stream()
+          .map(RestoredIndexes.Alias::name)
+          .filter(alias -> !found.getFirst().schema().aliases().has(alias))
+          .forEach(alias -> result.withArrayProperty("aliases_in_use").add(alias));
+    }
+    int ranges = plans.size() * parts.coordination().map().groups().size();
+    result.putObject("shards").put("total", ranges).put("failed", 0).put("successful", ranges);
+    return RestResponse.ok(Json.object().set("snapshot", result));
+  }
+
+  private static ApiException refusal(Job job, String why) {
+    return new ApiException(
+        500, "snapshot_restore_exception", job.label() + " cannot be restored: " + why);
+  }
+
+  /** OpenSearch lists each shard. Here an index is one. */
+  private RestResponse recovery(RestRequest request) {
+    boolean activeOnly = request.params().flag("active_only", false);
+    ObjectNode byName = Json.object();
+    List<OpenIndex> selected =
+        parts.indexes().selectLatest(IndexExpression.of(request.params()).withUnrestored());
+    Collection<Job> jobs = parts.jobs().all();
+    for (OpenIndex index : selected) {
+      if (!activeOnly || !index.isWhole()) {
+        ObjectNode shard =
+            byName
+                .putObject(index.name())
+                .putArray("shards")
+                .addObject()
+                .put("id", 0)
+                .put("primary", true);
+        if (index.isWhole()) {
+          shard.put("type", "EXISTING_STORE").put("stage", "DONE");
+        } else {
+          describe(shard, RestoredIndexes.noteOf(index), jobs);
+        }
+      }
+    }
+    return RestResponse.ok(byName);
+  }
+
+  private void describe(ObjectNode shard, RestoredIndexes.Note note, Collection<Job> jobs) {
+    Turn.Progress progress =
+        jobs.stream()
+            .filter(job -> job.id().equals(note.job()))
+            .findAny()
+            .map(parts.jobs()::progress)
+            .orElse(Turn.Progress.UNKNOWN);
+    shard.put("type", "SNAPSHOT").put("stage", note.failure() == null ? "INDEX" : "FAILED");
+    shard
+        .putObject("source")
+        .put("repository", note.repository())
+        .put("snapshot", note.snapshot())
+        .put("index", note.index());
+    shard.putObject("listings").put("recovered", progress.done()).put("total", progress.total());
+    String reason = requireNonNullElse(note.failure(), progress.trouble());
+    if (!reason.isEmpty()) {
+      shard.put("reason", reason);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.evenkeel.rest.snapshot;
+
+import io.evenkeel.http.Errors;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.rest.index.RestoredIndexes;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
+import io.evenkeel.runtime.Platform;
+import io.evenkeel.snapshot.Batches;
+import io.evenkeel.snapshot.Damage;
+import io.evenkeel.snapshot.Manifest;
+import io.evenkeel.snapshot.SideBySide;
+import io.evenkeel.snapshot.work.Work;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The job that fills the indexes which a restore has created, through all the routers, and then
+ * opens them together. It outwaits every failure but damage.
+ */
+final class Restoring {
+
+  private static final Duration SAVE_EVERY = Duration.ofSeconds(10);
+
+  /**
+   * How far it has got: the indexes below that id are whole, and so many of its batches, with so
+   * many items.
+   */
+  record Cursor(int lanes, long indexId, int batches, long items) {}
+
+  private final SnapshotParts parts;
+  private final Turn turn;
+  private final RestoredIndexes restored;
+  private final Map<Integer, Long> doneAhead = new HashMap<>();
+  private Cursor cursor;
+  private long savedNanos = Platform.nanoTime();
+  private long earlierItems;
+  private long allItems;
+
+  Restoring(SnapshotParts parts, Turn turn) {
+    this.parts = parts;
+    this.turn = turn;
+    restored = parts.restored();
+    cursor =
+        turn.job()
+            .saved(Cursor.class)
+            .orElse(new Cursor(parts.coordination().map().groups().size(), 0, 0, 0));
+  }
+
+  void run() {
+    Job job = turn.job();
+    List<OpenIndex> targets = restored.of(job.id());
+    try {
+      Manifest manifest =
+          turn.persist(() -> parts.archive(job.repository()).manifest(job.snapshot()));
+
+      allItems = targets.stream().mapToLong(target -> sourceOf(target, manifest).items()).sum();
+      for (OpenIndex target : targets) {
+        Manifest.Index source = sourceOf(target, manifest);
+        if (target.id() >= cursor.indexId) {
+          fill(target, source);
+        }
+        earlierItems += source.items();
+      }
+      turn.persistIn(() -> refresh(OpenIndex.names(targets)));
+      turn.persistIn(() -> restored.open(job.id(), turn));
+      var _ = parts.coordination().spread();
+    } catch (RuntimeException e) {
+      String reason = Errors.explain(e).reason();
+      turn.persistIn(() -> restored.fail(job.id(), reason, turn));
+      throw e;
+    } finally {
+      if (turn.state() == Permit.State.HOLDS && !job.repository().readOnly()) {
+        new Moments(parts, job).discard();
+      }
+    }
+  }
+
+  private static Manifest.Index sourceOf(OpenIndex target, Manifest manifest) {
+    String name = RestoredIndexes.noteOf(target).index();
+    return manifest.indexes().stream()
+        .filter(index -> index.id().name().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private void fill(OpenIndex target, Manifest.Index stored) {
+    long untilMillis = RestoredIndexes.noteOf(target).untilMillis();
+    Manifest.Index source =
+        untilMillis == 0
+            ? stored
+            : turn.persist(() -> new Moments(parts, turn.job()).fold(stored, untilMillis, turn));
+    // Another router may have cut the same moment into other batches.
+    if (target.id() > cursor.indexId || untilMillis != 0) {
+      cursor = new Cursor(cursor.lanes, target.id(), 0, 0);
+    }
+    List<Batches.Batch> batches = Batches.of(source.items(), source.itemBytes(), cursor.lanes);
+    SideBySide.each(
+        IntStream.range(cursor.batches, batches.size()).boxed().toList(),
+        parts.batchesAtOnce(),
+        number ->
+            advance(number, load(target, source, batches.get(number), number))
+                .ifPresent(turn::save));
+    if (cursor.items < stored.items() || cursor.items > source.items()) {
+      throw new Damage(
+          source.id().name(),
+          "has %d listings and tombstones, and should have %d"
+              .formatted(cursor.items, stored.items()));
+    }
+  }
+
+  private long load(OpenIndex target, Manifest.Index source, Batches.Batch batch, int number) {
+    List<Work.Slice> slices =
+        batch.ranges().stream()
+            .flatMap(
+                range ->
+                    source.piecesIn(range).stream()
+                        .map(piece -> new Work.Slice(range.within(piece.range()), piece.layers())))
+            .toList();
+    var load = new Work.Load(turn.job().repository(), target.id(), slices);
+    // In a wide cluster a router keeps to the same lanes, whose layers' contents it has cached.
+    int router = batch.stride() >= parts.batchesAtOnce() ? batch.firstLane() : number;
+    return parts.askSomeRouter(router, load, Work.Counted.class, turn).items();
+  }
+
+  /** Notes that a batch is written. Returns the cursor if it is time to save it. */
+  private synchronized Optional<Cursor> advance(int batch, long items) {
+    doneAhead.put(batch, items);
+    for (Long next; (next = doneAhead.remove(cursor.batches)) != null; ) {
+      cursor = new Cursor(cursor.lanes, cursor.indexId, cursor.batches + 1, cursor.items + next);
+    }
+    turn.report(Math.min(allItems, earlierItems + cursor.items), allItems);
+    if (Platform.nanoTime() - savedNanos < SAVE_EVERY.toNanos()) {
+      return Optional.empty();
+    }
+    savedNanos = Platform.nanoTime();
+    return Optional.of(cursor);
+  }
+
+  private void refresh(List<String> names) {
+    List<String> missing = parts.refresher().documents().refreshAll(names).join();
+    if (!missing.isEmpty()) {
+      throw ApiException.unanswered(missing + " have yet to make the listings searchable");
+    }
+    parts.refresher().searches().refreshStatistics().join();
+  }
+}

@@ -1,0 +1,142 @@
+package io.evenkeel.rest.snapshot;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Refresher;
+import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Lists;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Threads;
+import io.evenkeel.schema.json.Glob;
+import io.evenkeel.snapshot.LayerReader;
+import io.evenkeel.snapshot.blob.Storage;
+import io.evenkeel.snapshot.work.Compactor;
+import io.evenkeel.snapshot.work.Work;
+import io.evenkeel.snapshot.work.Workshop;
+import java.time.InstantSource;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Wires this package into a router. */
+public final class SnapshotApi {
+  /**
+   * What the router's process provides.
+   *
+   * @param routers those that are running, with this one
+   */
+  public record Host(
+      Threads threads,
+      Loop loop,
+      Calls calls,
+      Storage storage,
+      Supplier<Set<Address>> routers,
+      InstantSource time) {}
+
+  private SnapshotApi() {}
+
+  public static List<Route> start(Host host, Indexes indexes, Refresher refresher) {
+    Coordination coordination = refresher.coordination();
+    var workshop = new Workshop(host.loop, host.calls, host.storage);
+    Executor threads = host.threads.pool("restore", SnapshotParts.BATCHES_PER_ROUTER);
+    workshop.offer(Work.Fold.class, threads, new Compactor());
+    workshop.offer(
+        Work.Load.class, threads, new Loader(indexes, refresher.documents(), new LayerReader()));
+    var jobs = new Jobs(coordination, host.calls);
+    var parts =
+        new SnapshotParts(
+            coordination,
+            indexes,
+            refresher,
+            host.storage,
+            workshop,
+            jobs,
+            () ->
+                host.routers.get().stream()
+                    .sorted(Comparator.comparing(Address::toString))
+                    .toList(),
+            host.time);
+    jobs.runWith(
+        Map.of(
+            Job.Kind.SNAPSHOT,
+            turn -> new Taking(parts, turn).run(),
+            Job.Kind.RESTORE,
+            turn -> new Restoring(parts, turn).run(),
+            Job.Kind.LOG,
+            turn -> new Shipping(parts, turn).run()),
+        host.loop);
+    var repositories = new Repositories(parts);
+    var lists = new SnapshotLists(parts, repositories);
+    return Stream.of(
+            repositories.routes(),
+            lists.routes(),
+            new Snapshots(parts, repositories).routes(),
+            new Restores(parts, repositories).routes())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  static Route route(String name, Function<RestRequest, RestResponse> handler) {
+    return Route.blocking(name, Role.ADMIN, handler).params(Coordination.TIMEOUT_PARAMETERS);
+  }
+
+  static RestResponse acknowledged() {
+    return RestResponse.ok(Json.object().put("acknowledged", true));
+  }
+
+  /** The {@code indices} of a body, as a list or with commas. None means all. */
+  static List<String> indices(JsonNode body) {
+    JsonNode given = body.path("indices");
+    List<JsonNode> parts =
+        given.isMissingNode()
+            ? List.of()
+            : given.isArray() ? given.valueStream().toList() : List.of(given);
+    if (!parts.stream().allMatch(JsonNode::isTextual)) {
+      throw ApiException.badRequest("[indices] must be a string or an array of strings");
+    }
+    return parts.isEmpty()
+        ? List.of("*")
+        : new Params(Map.of("indices", String.join(",", Lists.map(parts, JsonNode::asText))))
+            .names("indices");
+  }
+
+  /**
+   * Those that names, wildcards and exclusions select, in their own order. No pattern means all.
+   *
+   * @param missing told of each plain name that none has
+   */
+  static <T> List<T> select(
+      Collection<T> all,
+      Function<T, String> nameOf,
+      List<String> patterns,
+      Consumer<String> missing) {
+    var chosen = new HashSet<T>(patterns.isEmpty() ? all : List.of());
+    for (String pattern : patterns) {
+      boolean excludes = pattern.startsWith("-");
+      var glob = new Glob(pattern.equals("_all") ? "*" : pattern.substring(excludes ? 1 : 0));
+      List<T> matched = all.stream().filter(each -> glob.matches(nameOf.apply(each))).toList();
+      matched.forEach(excludes ? chosen::remove : chosen::add);
+      if (matched.isEmpty() && glob.isLiteral() && !excludes) {
+        missing.accept(pattern);
+      }
+    }
+    return all.stream().filter(chosen::contains).toList();
+  }
+}

@@ -1,0 +1,158 @@
+package io.evenkeel.rest.snapshot;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Route;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.rest.index.IndexExpression;
+import io.evenkeel.rest.index.IndexNames;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
+import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.Damage;
+import io.evenkeel.snapshot.IndexId;
+import io.evenkeel.snapshot.SnapshotId;
+import io.evenkeel.snapshot.Sweep;
+import io.evenkeel.snapshot.blob.Repository;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The endpoints that take and delete snapshots. */
+record Snapshots(SnapshotParts parts, Repositories repositories) {
+  static final int BODY_BYTES = 64 << 10;
+  static final String PATH = "/_snapshot/{repository}/{snapshot}";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
+  private static final int METADATA_BYTES = 1024;
+
+  List<Route> routes() {
+    return List.of(
+        SnapshotApi.route("create_snapshot", this::create)
+            .on("PUT POST", PATH)
+            .params("wait_for_completion")
+            .body(BODY_BYTES),
+        SnapshotApi.route("delete_snapshot", this::delete).on("DELETE", PATH));
+  }
+
+  static ApiException missing(Repository repository, String name) {
+    return new ApiException(
+        404, "snapshot_missing_exception", "[" + repository.name() + ":" + name + "] is missing");
+  }
+
+  private RestResponse create(RestRequest request) {
+    boolean waits = request.params().flag("wait_for_completion", false);
+    Repository repository = repositories.named(request.params()).writable();
+    String name = request.params().require("snapshot");
+    IndexNames.checkLowercase("snapshot", name);
+    Job job = Job.of(Job.Kind.SNAPSHOT, repository, SnapshotId.create(name));
+    Archive archive = parts.archive(repository);
+    Archive.Start start = plan(request.json(), archive);
+    var taken =
+        new ApiException(
+            400,
+            "invalid_snapshot_name_exception",
+            "%s Invalid snapshot name [%s], snapshot with the same name already exists"
+                .formatted(job.label(), name));
+    Turn turn =
+        parts
+            .jobs()
+            .start(
+                job,
+                request.permit(),
+                () -> {
+                  if (archive.ids().stream().anyMatch(other -> other.name().equals(name))) {
+                    throw taken;
+                  }
+                  archive.begin(job.snapshot(), start);
+                });
+    if (turn == null) {
+      throw taken;
+    }
+    if (!waits) {
+      return RestResponse.ok(Json.object().put("accepted", true));
+    }
+    parts.jobs().await(job, request.permit());
+    Archive.Snapshot snapshot =
+        archive.find(job.snapshot()).orElseThrow(() -> missing(repository, name));
+    if (snapshot.problem() != null) {
+      // A failure that the repository could not take is known only to the turn.
+      String why = snapshot.end() == null ? ". " + turn.progress().trouble() : "";
+      throw new ApiException(
+          500, "snapshot_exception", job.label() + " " + snapshot.problem() + why);
+    }
+    return RestResponse.ok(
+        Json.object()
+            .set("snapshot", new SnapshotView(snapshot, null, parts.time().millis()).info()));
+  }
+
+  private Archive.Start plan(ObjectNode body, Archive archive) {
+    Invalid.refuseUnknownFields(
+        "the body",
+        body,
+        Set.of("indices", "ignore_unavailable", "include_global_state", "partial", "metadata"));
+    Params options = Json.scalars(body);
+    options.choice("partial", "false");
+    JsonNode metadata = body.hasNonNull("metadata") ? body.get("metadata") : Json.object();
+    if (!metadata.isObject() || metadata.toString().getBytes(UTF_8).length > METADATA_BYTES) {
+      throw Invalid.request("metadata must be an object of at most " + METADATA_BYTES + " bytes");
+    }
+    var which =
+        IndexExpression.of(SnapshotApi.indices(body), options.flag("ignore_unavailable", false));
+    List<IndexId> indexes =
+        Lists.map(parts.indexes().selectLatest(which), index -> IndexId.of(index.info()));
+    Map<IndexId, SnapshotId> newest = archive.newest();
+    return new Archive.Start(
+        parts.time().millis(),
+        indexes,
+        options.flag("include_global_state", true),
+        metadata.toString(),
+        indexes.size() * parts.coordination().map().groups().size(),
+        indexes.stream()
+            .flatMap(index -> Stream.ofNullable(newest.get(index)))
+            .distinct()
+            .toList());
+  }
+
+  /** As in OpenSearch, this also stops a snapshot that is being taken. */
+  private RestResponse delete(RestRequest request) {
+    Repository repository = repositories.named(request.params()).writable();
+    Archive archive = parts.archive(repository);
+    List<SnapshotId> doomed =
+        SnapshotApi.select(
+            archive.ids(),
+            SnapshotId::name,
+            request.params().names("snapshot"),
+            name -> {
+              throw missing(repository, name);
+            });
+    List<Job> users =
+        parts.jobs().all().stream().filter(job -> doomed.contains(job.snapshot())).toList();
+    for (Job job : users) {
+      if (job.kind() == Job.Kind.RESTORE) {
+        throw new ApiException(
+            503,
+            "concurrent_snapshot_execution_exception",
+            job.label() + " cannot delete snapshot during a restore");
+      }
+    }
+    users.forEach(job -> parts.jobs().cancel(job, request.permit()));
+    request.permit().require();
+    doomed.forEach(archive::delete);
+    try {
+      var _ = Sweep.run(archive);
+    } catch (Damage damage) {
+      LOG.warn("No room was freed in [{}]: {}", repository.name(), damage.reason());
+    }
+    return SnapshotApi.acknowledged();
+  }
+}

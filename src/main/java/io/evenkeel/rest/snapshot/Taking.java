@@ -1,0 +1,111 @@
+package io.evenkeel.rest.snapshot;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.http.Errors;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
+import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.Damage;
+import io.evenkeel.snapshot.IndexId;
+import io.evenkeel.snapshot.Layer;
+import io.evenkeel.snapshot.Manifest;
+import io.evenkeel.snapshot.Piece;
+import io.evenkeel.snapshot.work.Work;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** The job that takes a snapshot. A router that takes it over uploads everything again. */
+record Taking(SnapshotParts parts, Turn turn) {
+  void run() {
+    Job job = turn.job();
+    Archive archive = parts.archive(job.repository());
+    if (job.saved().isEmpty()) {
+      Archive.Snapshot snapshot = turn.persist(() -> archive.find(job.snapshot())).orElse(null);
+      if (snapshot == null || snapshot.start() == null || snapshot.end() != null) {
+        return;
+      }
+      // The map decides between two routers that both get this far, so all write the same end.
+      turn.save(attempt(archive, snapshot.start()));
+    }
+    Archive.End end = turn.job().saved(Archive.End.class).orElseThrow();
+    if (end.manifest() == null) {
+      archive.finish(job.snapshot(), end);
+    } else {
+      turn.persistIn(() -> archive.finish(job.snapshot(), end));
+    }
+  }
+
+  private Archive.End attempt(Archive archive, Archive.Start start) {
+    try {
+      Manifest manifest = upload(start, turn.persist(() -> bases(archive, start)));
+      return turn.persist(
+          () -> archive.store(turn.job().snapshot(), manifest, parts.time().millis()));
+    } catch (RuntimeException e) {
+      turn.require();
+      ApiException failure = Errors.explain(e);
+      turn.note(failure);
+      return new Archive.End(
+          parts.time().millis(), null, failure.reason(), Archive.Size.NONE, Archive.Size.NONE);
+    }
+  }
+
+  /** For any part, the layers to build on. Those of a base that is gone or damaged are left out. */
+  private static Function<Leaders.Part, List<Layer>> bases(Archive archive, Archive.Start start) {
+    var newest = new HashMap<IndexId, Manifest.Index>();
+    for (Archive.Snapshot base : archive.read(start.bases())) {
+      try {
+        archive.manifest(base.id()).indexes().forEach(index -> newest.put(index.id(), index));
+      } catch (Damage _) {
+        // Its indexes are stored in full.
+      }
+    }
+    Predicate<Layer> whole = archive.wholeLayers();
+    return part ->
+        Optional.ofNullable(newest.get(part.index())).stream()
+            .flatMap(index -> index.piecesIn(part.range()).stream())
+            .filter(piece -> piece.range().contains(part.range()))
+            .flatMap(piece -> piece.worthKeeping().stream().takeWhile(whole))
+            .toList();
+  }
+
+  private Manifest upload(Archive.Start start, Function<Leaders.Part, List<Layer>> bases) {
+    Job job = turn.job();
+    Map<IndexId, List<Piece>> pieces =
+        Leaders.cover(
+            start.indexes(),
+            parts.coordination(),
+            turn,
+            (server, own, done) -> {
+              for (Leaders.Part part : own) {
+                long indexId = find(part.index(), parts.coordination().map()).id();
+                var upload =
+                    new Work.Upload(
+                        job.repository(), job.snapshot(), indexId, part.range(), bases.apply(part));
+                done.accept(
+                    part, parts.workshop().ask(server, upload, Work.Stored.class, turn).piece());
+              }
+            });
+    // The definitions come last, so that they have every field that a stored listing brought.
+    ClusterMap map = turn.persist(() -> parts.coordination().latest().join());
+    return new Manifest(
+        Lists.map(
+            start.indexes(),
+            index ->
+                new Manifest.Index(
+                    index, find(index, map).definition(), requireNonNull(pieces.get(index)))),
+        start.globalState() ? map.pinnedWords() : List.of());
+  }
+
+  private static IndexInfo find(IndexId index, ClusterMap map) {
+    return Optional.ofNullable(map.index(index.number()))
+        .orElseThrow(
+            () -> ApiException.notFound("index [" + index.name() + "] was deleted meanwhile"));
+  }
+}

@@ -1,0 +1,190 @@
+package io.evenkeel.snapshot;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.evenkeel.snapshot.blob.Blobs;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The snapshots in one repository. One exists for as long as its start file does. */
+public record Archive(Blobs blobs) {
+  /**
+   * What is known of a snapshot when it begins.
+   *
+   * @param metadata the user's, as JSON
+   * @param bases the finished snapshots whose layers it may share
+   */
+  public record Start(
+      long millis,
+      List<IndexId> indexes,
+      boolean globalState,
+      String metadata,
+      int ranges,
+      List<SnapshotId> bases) {}
+
+  /**
+   * How a snapshot ended.
+   *
+   * @param manifest its file, or null if it failed
+   * @param added the part of {@code stored} that no earlier snapshot had
+   */
+  public record End(
+      long millis, @Nullable String manifest, String failure, Size stored, Size added) {}
+
+  /** The files of some layers. */
+  public record Size(long files, long bytes) {
+    public static final Size NONE = new Size(0, 0);
+
+    static Size of(List<Layer> layers) {
+      return new Size(
+          layers.stream().mapToLong(Layer::files).sum(),
+          layers.stream().mapToLong(Layer::storedBytes).sum());
+    }
+  }
+
+  /**
+   * A snapshot as it is listed. A file that it lacks is null, and so is one that has {@code
+   * damage}.
+   */
+  public record Snapshot(
+      SnapshotId id, @Nullable Start start, @Nullable End end, @Nullable String damage) {
+    /** Why it cannot be restored, or null if nothing is known against it. */
+    public @Nullable String problem() {
+      if (damage != null || end == null) {
+        return requireNonNullElse(damage, "it is unfinished");
+      }
+      return end.manifest == null ? "it failed: " + end.failure : null;
+    }
+
+    public long startMillis() {
+      return start == null ? 0 : start.millis;
+    }
+
+    public List<IndexId> indexes() {
+      return start == null ? List.of() : start.indexes;
+    }
+  }
+
+  static final Packing<Start> START = Packing.of(Start.class);
+  static final Packing<End> END = Packing.of(End.class);
+  static final Packing<Manifest> MANIFEST = Packing.of(Manifest.class);
+
+  /** These change whenever a snapshot begins, ends or is deleted. */
+  public Set<String> recordFiles() {
+    return blobs.list(SnapshotId.RECORDS).keySet();
+  }
+
+  public List<SnapshotId> ids() {
+    return idsWithScratch().stream().filter(id -> !id.name().equals(SnapshotId.SCRATCH)).toList();
+  }
+
+  List<SnapshotId> idsWithScratch() {
+    return recordFiles().stream().flatMap(file -> SnapshotId.startedBy(file).stream()).toList();
+  }
+
+  /** Those of them that still exist, the oldest first. */
+  public List<Snapshot> read(List<SnapshotId> ids) {
+    return SideBySide.map(ids, SideBySide.REQUESTS, this::find).stream()
+        .flatMap(Optional::stream)
+        .sorted(Comparator.comparingLong(Snapshot::startMillis))
+        .toList();
+  }
+
+  public Optional<Snapshot> find(SnapshotId id) {
+    // In this order, since a deletion takes the start first.
+    byte[] end = blobs.read(id.endFile());
+    byte[] start = blobs.read(id.startFile());
+    if (start == null) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          new Snapshot(
+              id,
+              START.unpack(id.startFile(), start),
+              end == null ? null : END.unpack(id.endFile(), end),
+              null));
+    } catch (Damage damage) {
+      return Optional.of(new Snapshot(id, null, null, damage.reason()));
+    }
+  }
+
+  /** For each index, the newest finished snapshot that has it. */
+  public Map<IndexId, SnapshotId> newest() {
+    var newest = new HashMap<IndexId, SnapshotId>();
+    for (Snapshot each : read(ids())) {
+      if (each.problem() == null) {
+        each.indexes().forEach(index -> newest.put(index, each.id));
+      }
+    }
+    return newest;
+  }
+
+  public void begin(SnapshotId id, Start start) {
+    START.write(blobs, id.startFile(), start);
+  }
+
+  /**
+   * Stores the manifest, once every layer is found whole. It counts for nothing until it is
+   * {@linkplain #finish named}.
+   */
+  public End store(SnapshotId id, Manifest manifest, long nowMillis) {
+    requireLayers(manifest);
+    String file = id.folder() + SnapshotId.unique() + ".manifest";
+    MANIFEST.write(blobs, file, manifest);
+    return new End(
+        nowMillis,
+        file,
+        "",
+        Size.of(manifest.layers().toList()),
+        Size.of(manifest.layers().filter(layer -> layer.name().startsWith(id.folder())).toList()));
+  }
+
+  public void finish(SnapshotId id, End end) {
+    END.write(blobs, id.endFile(), end);
+  }
+
+  /** Throws {@link Damage} unless the snapshot exists and has succeeded. */
+  public Manifest manifest(SnapshotId id) {
+    Snapshot snapshot = find(id).orElseThrow(() -> new Damage(id.name(), "has been deleted"));
+    if (snapshot.problem() != null) {
+      throw new Damage(id.name(), "is of no use: " + snapshot.problem());
+    }
+    return MANIFEST.read(blobs, requireNonNull(requireNonNull(snapshot.end).manifest));
+  }
+
+  /**
+   * Tells whether a layer's files were all there at this call, at their full size. It reads none.
+   */
+  public Predicate<Layer> wholeLayers() {
+    var sizes = new HashMap<String, Long>();
+    blobs
+        .list(SnapshotId.DATA)
+        .forEach((file, size) -> sizes.merge(Layer.nameOf(file), size, Long::sum));
+    return layer -> sizes.getOrDefault(layer.name(), 0L) == layer.storedBytes();
+  }
+
+  public void requireLayers(Manifest manifest) {
+    manifest
+        .layers()
+        .filter(wholeLayers().negate())
+        .findFirst()
+        .ifPresent(
+            layer -> {
+              throw new Damage(
+                  layer.name() + ".*", "is damaged: a file is missing or has the wrong size");
+            });
+  }
+
+  /** Its files stay until the next {@link Sweep}. */
+  public void delete(SnapshotId id) {
+    blobs.delete(id.startFile());
+  }
+}

@@ -1,0 +1,100 @@
+package io.evenkeel.snapshot;
+
+import io.evenkeel.runtime.Lists;
+import io.evenkeel.snapshot.blob.Blobs;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/**
+ * The writes that are shipped to a repository between snapshots. In each <em>round</em> every
+ * group's leader stores a {@link Stretch} for each index, and then one file lists them all. All of
+ * a round's files are named by the time at which it began.
+ */
+public record Log(Blobs blobs) {
+  private static final String ROUNDS = "log/";
+  private static final Pattern ROUND_FILE =
+      Pattern.compile(ROUNDS + "\\d{13}\\.[0-9a-f]{24}\\.round");
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+  /** If routers' clocks differ by more, a restore may find a gap and be refused. */
+  private static final long SKEW_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  /** One index's part of a round, with its stretches in order of range. */
+  public record Part(IndexId index, String definition, List<Stretch> stretches) {
+    public Part {
+      HashRange.requireAll(Lists.map(stretches, Stretch::range));
+    }
+
+    public long throughMillis() {
+      return stretches.stream().mapToLong(Stretch::throughMillis).min().orElseThrow();
+    }
+
+    long blurredUntilMillis() {
+      return stretches.stream().mapToLong(Stretch::blurredUntilMillis).max().orElseThrow();
+    }
+  }
+
+  /** What one round stored. */
+  public record Round(List<Part> parts) {
+    public Optional<Part> of(IndexId index) {
+      return parts.stream().filter(part -> part.index.equals(index)).findAny();
+    }
+  }
+
+  static final Packing<Round> ROUND = Packing.of(Round.class);
+
+  static String changesOf(long roundMillis) {
+    return hourOf(roundMillis) + digits(roundMillis);
+  }
+
+  private static String hourOf(long millis) {
+    return "changes/" + millis / HOUR_MILLIS + "/";
+  }
+
+  private static String digits(long millis) {
+    return String.format(Locale.ROOT, "%013d", millis);
+  }
+
+  private static long millisOf(String round) {
+    return Long.parseLong(round.substring(ROUNDS.length(), round.indexOf('.')));
+  }
+
+  /** The rounds' files, the oldest first. */
+  public List<String> rounds() {
+    return blobs.list(ROUNDS).keySet().stream().filter(ROUND_FILE.asMatchPredicate()).toList();
+  }
+
+  /** Those of the rounds that may have writes which a snapshot begun at that time lacks. */
+  public static List<String> since(long snapshotMillis, List<String> rounds) {
+    long earlier =
+        rounds.stream().takeWhile(round -> millisOf(round) < snapshotMillis - SKEW_MILLIS).count();
+    return rounds.subList((int) Math.max(0, earlier - 1), rounds.size());
+  }
+
+  public Round read(String round) {
+    return ROUND.read(blobs, round);
+  }
+
+  public void append(long roundMillis, Round round) {
+    ROUND.write(blobs, ROUNDS + digits(roundMillis) + "." + SnapshotId.unique() + ".round", round);
+  }
+
+  /**
+   * Gives the sizes of the files of the oldest rounds, an hour's at a time, and their lists last.
+   */
+  void filesOf(List<String> oldest, Consumer<Map<String, Long>> reader) {
+    if (!oldest.isEmpty()) {
+      String end = changesOf(millisOf(oldest.getLast())) + Character.MAX_VALUE;
+      oldest.stream()
+          .map(round -> hourOf(millisOf(round)))
+          .distinct()
+          .forEach(hour -> reader.accept(blobs.list(hour).headMap(end)));
+      reader.accept(blobs.list(ROUNDS).headMap(oldest.getLast(), true));
+    }
+  }
+}

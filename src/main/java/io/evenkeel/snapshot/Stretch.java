@@ -1,0 +1,81 @@
+package io.evenkeel.snapshot;
+
+import io.evenkeel.snapshot.blob.Blobs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The writes to one range of one index between two marks, in order.
+ *
+ * @param throughMillis no write after {@code to} was acknowledged by then
+ * @param blurredUntilMillis 0 if it has every write with its time. Otherwise it has only each id's
+ *     last, as a scan found it that ended then
+ * @param name that of the files which have its blocks
+ */
+public record Stretch(
+    HashRange range,
+    Mark from,
+    Mark to,
+    long throughMillis,
+    long blurredUntilMillis,
+    String name,
+    List<Block> blocks) {
+  /** A write, and when a server applied it. */
+  public record Write(long millis, Item item) {}
+
+  record Writes(List<Write> writes) {}
+
+  static final Packing<Writes> WRITES = Packing.of(Writes.class);
+
+  public void read(Blobs blobs, Consumer<Write> reader) {
+    Block.read(blobs, name, blocks, WRITES, block -> block.writes.forEach(reader));
+  }
+
+  /** Writes several stretches, one after another, into one row of files. */
+  public static final class Writer {
+    private static final int BLOCK_BYTES = 256 << 10;
+
+    private final String name;
+    private final Block.Writer files;
+    private final List<Write> block = new ArrayList<>();
+    private final List<Block> blocks = new ArrayList<>();
+    private long blockBytes;
+
+    public Writer(Blobs blobs, long roundMillis) {
+      name = Log.changesOf(roundMillis) + "." + SnapshotId.unique();
+      files = new Block.Writer(blobs, name);
+    }
+
+    public void add(Write write) {
+      block.add(write);
+      blockBytes += write.item.bytes();
+      if (blockBytes >= BLOCK_BYTES) {
+        endBlock();
+      }
+    }
+
+    private void endBlock() {
+      if (!block.isEmpty()) {
+        blocks.add(files.add(WRITES, new Writes(block)));
+        block.clear();
+        blockBytes = 0;
+      }
+    }
+
+    /** The stretch of the writes since the last call. It can be read after {@link #flush}. */
+    public Stretch end(
+        HashRange range, Mark from, Mark to, long throughMillis, long blurredUntilMillis) {
+      endBlock();
+      List<Block> own = List.copyOf(blocks);
+      blocks.clear();
+      return own.isEmpty()
+          ? new Stretch(range, from, to, throughMillis, 0, "", own)
+          : new Stretch(range, from, to, throughMillis, blurredUntilMillis, name, own);
+    }
+
+    public void flush() {
+      files.flush();
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.evenkeel.snapshot.blob;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.DurableFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A folder that every server and router has mounted at the same path. */
+public record FolderBlobs(Path root) implements Blobs {
+  @Override
+  public void write(String name, byte[] bytes) {
+    Path file = root.resolve(name);
+    try {
+      DurableFiles.createFolder(requireNonNull(file.getParent()));
+      DurableFiles.replace(file, bytes);
+    } catch (IOException e) {
+      throw failure("write", name, e);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] read(String name) {
+    return read(name, 0, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public byte @Nullable [] read(String name, int offset, int length) {
+    try (InputStream in = Files.newInputStream(root.resolve(name))) {
+      return in.skip(offset) == offset ? in.readNBytes(length) : new byte[0];
+    } catch (NoSuchFileException _) {
+      return null;
+    } catch (IOException e) {
+      throw failure("read", name, e);
+    }
+  }
+
+  @Override
+  public NavigableMap<String, Long> list(String folder) {
+    var sizes = new TreeMap<String, Long>();
+    try {
+      Files.walkFileTree(
+          root.resolve(folder),
+          new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+              sizes.put(root.relativize(file).toString(), attributes.size());
+              return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
+              return e instanceof NoSuchFileException
+                  ? FileVisitResult.CONTINUE
+                  : super.visitFileFailed(file, e);
+            }
+          });
+    } catch (IOException e) {
+      throw failure("list", folder, e);
+    }
+    return sizes;
+  }
+
+  /** The last file takes its folder with it, unless that is directly under the root. */
+  @Override
+  public void delete(String name) {
+    Path file = root.resolve(name);
+    try {
+      Files.deleteIfExists(file);
+      if (Path.of(name).getNameCount() > 2) {
+        Files.deleteIfExists(requireNonNull(file.getParent()));
+      }
+    } catch (DirectoryNotEmptyException _) {
+      // It was not the last.
+    } catch (IOException e) {
+      throw failure("delete", name, e);
+    }
+  }
+
+  private ApiException failure(String verb, String name, IOException cause) {
+    return Blobs.failure("cannot %s [%s]: %s".formatted(verb, root.resolve(name), cause));
+  }
+}

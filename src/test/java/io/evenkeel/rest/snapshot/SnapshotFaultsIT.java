@@ -1,0 +1,84 @@
+package io.evenkeel.rest.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.Endpoint;
+import io.evenkeel.local.LocalCluster;
+import io.evenkeel.testing.TestCluster;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SnapshotFaultsIT {
+  @Test
+  void snapshotsLogsAndRestoresOutlastKilledAndPausedNodes() {
+    try (TestCluster cluster = TestCluster.start(3, 2);
+        ClusterClient client0 = router(cluster, 0);
+        ClusterClient client1 = router(cluster, 1)) {
+      LocalCluster nodes = cluster.local();
+      var first = new Backups(client0);
+      var second = new Backups(client1);
+      first.ok("PUT", "/jobs", Backups.DEFINITION);
+      first.ok(
+          "PUT",
+          "/_snapshot/b",
+          "{'type': 'fs', 'settings': {'location': 'b', 'log_interval': '2s'}}");
+      first.write(0, 30_000, 1);
+      Set<JsonNode> stored = first.contents("jobs");
+
+      // The paused server keeps the snapshot from ending before its router is killed.
+      nodes.node("server-1").pause();
+      first.ok("PUT", "/_snapshot/b/base", "");
+      nodes.node("router-0").kill();
+      assertThat(
+              second.send("POST", "/_snapshot/b/base/_restore", Backups.as("early", "")).reason())
+          .contains("unfinished");
+      Backups.await(
+          () -> !second.ok("GET", "/_snapshot/b/base", "").toString().contains("IN_PROGRESS"));
+      nodes.node("server-1").resume();
+      nodes.up();
+
+      // The log's router is paused, so the killed leader has shipped none of these writes.
+      nodes.node("router-1").pause();
+      first.write(29_500, 30_500, 2);
+      Set<JsonNode> logged = first.contents("jobs");
+      String moment = Backups.moment();
+      first.write(29_000, 30_000, 3);
+      nodes.node("server-0").kill();
+      nodes.node("router-1").resume();
+      second.ok(
+          "POST",
+          "/_snapshot/b/base/_restore?wait_for_completion",
+          Backups.as("then", ", 'until': '" + moment + "'"));
+      second.assertHolds("then", logged);
+      nodes.up();
+
+      first.ok("POST", "/_snapshot/b/base/_restore", Backups.as("copy", ""));
+      Backups.await(
+          () ->
+              first
+                      .ok("GET", "/copy/_recovery", "")
+                      .at("/copy/shards/0/listings/recovered")
+                      .asInt(1)
+                  > 0);
+      nodes.node("router-0").pause();
+      nodes.node("server-2").kill();
+      assertThat(second.send("GET", "/copy/_count", "").reason()).contains("is under way");
+      Backups.await(() -> second.send("GET", "/copy/_count", "").ok());
+      second.assertHolds("copy", stored);
+
+      // The first router wakes with batches in hand, which must not bring these back.
+      second.ok("POST", "/copy/_delete_by_query", "{'query': {'match_all': {}}}");
+      nodes.node("router-0").resume();
+      nodes.up();
+      assertThat(first.contents("copy").stream().filter(each -> each.has("_source")).count())
+          .isZero();
+    }
+  }
+
+  private static ClusterClient router(TestCluster cluster, int number) {
+    Endpoint all = cluster.local().endpoint();
+    return new ClusterClient(all.only(all.urls().get(number)));
+  }
+}

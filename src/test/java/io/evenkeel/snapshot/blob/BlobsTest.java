@@ -1,0 +1,80 @@
+package io.evenkeel.snapshot.blob;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.snapshot.SideBySide;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlobsTest {
+  @TempDir Path dir;
+
+  @Test
+  void aFolderKeepsFiles() {
+    keepsFiles(new FolderBlobs(dir));
+  }
+
+  @Test
+  void aBucketKeepsFilesAndListsPastOnePage() throws IOException {
+    try (var s3 = new S3Server(dir)) {
+      keepsFiles(s3.blobs("some/path/"));
+      Blobs many = s3.blobs("");
+      SideBySide.each(
+          IntStream.range(0, 1010).boxed().toList(), 16, i -> many.write("many/" + i, new byte[1]));
+      assertThat(many.list("many/")).hasSize(1010);
+    }
+  }
+
+  private static void keepsFiles(Blobs blobs) {
+    String name = "a/b/caf%C3%A9+1.0";
+    blobs.write(name, new byte[] {1, 2, 3, 4});
+    blobs.write("ab/c", new byte[1]);
+
+    assertThat(blobs.list("a/")).isEqualTo(Map.of(name, 4L));
+    assertThat(blobs.read(name)).containsExactly(1, 2, 3, 4);
+    assertThat(blobs.read(name, 1, 2)).containsExactly(2, 3);
+    assertThat(blobs.read(name, 3, 9)).containsExactly(4);
+    assertThat(blobs.read(name, 7, 2)).isEmpty();
+    blobs.delete(name);
+    blobs.delete(name);
+    assertThat(blobs.read(name)).isNull();
+    assertThat(blobs.read(name, 0, 1)).isNull();
+    assertThat(blobs.list("a/")).isEmpty();
+  }
+
+  @Test
+  void aLocationMustBeUnderAnAllowedFolder() throws IOException {
+    Path other = Files.createDirectories(dir.resolve("snapshots-other")).toRealPath();
+    Files.createSymbolicLink(
+        Files.createDirectories(dir.resolve("snapshots")).resolve("link"), other);
+    assertThat(folder("nightly"))
+        .isEqualTo(new FolderBlobs(dir.toRealPath().resolve("snapshots/nightly")));
+    for (String outside : List.of("..", "a/../../b", "link/new", other.toString())) {
+      assertThatThrownBy(() -> folder(outside)).hasMessageContaining("is not under");
+    }
+
+    Files.writeString(dir.resolve(Storage.FILE), "{\"folders\": [\"" + other + "\"]}");
+    assertThat(folder(other + "/a")).isEqualTo(new FolderBlobs(other.resolve("a")));
+  }
+
+  @Test
+  void aBrokenFileOfKeysIsNotQuoted() throws IOException {
+    Files.writeString(
+        dir.resolve(Storage.FILE), "{\"s3\": {\"default\": {\"secret_key\": hunter2}}}");
+    assertThatThrownBy(() -> folder("a"))
+        .hasMessageContaining("is not valid JSON")
+        .hasMessageNotContaining("hunter2")
+        .hasNoCause();
+  }
+
+  private Blobs folder(String location) {
+    return new Storage(dir).open(new Repository("r", "fs", Map.of("location", location)));
+  }
+}
