@@ -22,8 +22,10 @@ import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Network;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,7 @@ public final class Coordinator {
   private final Assurance assurance;
   private final Membership membership;
   private final MapFeed feed;
+  private final LevelRaiser levels;
   private @Nullable Leadership leadership;
 
   private Coordinator(
@@ -62,6 +65,13 @@ public final class Coordinator {
     parts = new RaftRunner.Parts(cluster, tuning, loop, network, this::applied);
     membership = new Membership(parts, index, disk, calls, excuses);
     feed = MapFeed.forCoordinator(loop, network, this::inTouch, this::heard);
+    Set<Address> routers = RouterRoster.keep(loop, calls);
+    levels =
+        new LevelRaiser(
+            network.level().newest(),
+            () -> Stream.concat(cluster.coordinators().stream(), routers.stream()),
+            loop,
+            calls);
   }
 
   /** The first-time step: gives one of a new cluster's coordinators its first store. */
@@ -95,7 +105,6 @@ public final class Coordinator {
     calls.serve(CoordinatorCalls.Excuse.class, loop, coordinator::excuse);
     calls.serve(CoordinatorCalls.Inquire.class, loop, _ -> completedFuture(coordinator.standing()));
     coordinator.bypass.runErrands();
-    RouterRoster.keep(loop, calls);
     calls.serve(Assurance.Confer.class, loop, ask -> completedFuture(coordinator.conferred(ask)));
     loop.every(TICK, coordinator::tick);
     coordinator.membership.start();
@@ -182,7 +191,9 @@ public final class Coordinator {
     Leadership duties = leadership();
     if (duties != null) {
       duties.tick();
+      levels.tick(map(), duties::submitOwn);
     }
+    parts.network().level().raise(map().featureLevel());
   }
 
   /**

@@ -97,7 +97,7 @@ final class Leadership {
     return server == null || server.state() == ServerInfo.State.GONE;
   }
 
-  private void submitOwn(Command command) {
+  void submitOwn(Command command) {
     var _ = submit(List.of(command));
   }
 

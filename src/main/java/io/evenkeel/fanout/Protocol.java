@@ -3,6 +3,7 @@ package io.evenkeel.fanout;
 import io.evenkeel.index.Share;
 import io.evenkeel.query.result.Glossary;
 import io.evenkeel.runtime.Request;
+import io.evenkeel.wire.Tag;
 import java.util.List;
 
 /** The messages of a fan-out. Costly frames and their replies keep off the urgent connection. */
@@ -26,6 +27,7 @@ final class Protocol {
       implements AskFrame {}
 
   /** Says that nobody waits for a request any longer. It follows that on the same connection. */
+  @Tag("FanOut$Cancel")
   record Cancel(long request, boolean costly) implements Request<Boolean> {
     @Override
     public boolean bulky() {

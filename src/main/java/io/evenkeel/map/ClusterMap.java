@@ -1,5 +1,6 @@
 package io.evenkeel.map;
 
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.wire.Since;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param indexes in order of id. Two versions share the list unless an index has changed
  * @param pinnedWords the words that an operator wants tracked
  * @param lineage a {@code map.log} before format 5 has none
- * @param registry small texts that routers share, such as where snapshots go. This package does not
- *     read them
+ * @param registry small texts that routers share, such as where snapshots go.
  * @param growth how far the groups are to split
  */
 public record ClusterMap(
@@ -29,6 +29,8 @@ public record ClusterMap(
     @Since(5) Lineage lineage,
     @Since(9) Map<String, String> registry,
     @Since(9) Growth growth) {
+
+  private static final String LEVEL_ENTRY = "feature-level";
 
   /** The map of a cluster in which nothing has happened, and of a node that has heard nothing. */
   public static final ClusterMap EMPTY =
@@ -76,6 +78,17 @@ public record ClusterMap(
 
   public ClusterMap withServers(List<ServerInfo> others) {
     return new ClusterMap(version, others, groups, indexes, pinnedWords, lineage, registry, growth);
+  }
+
+  /** The cluster's {@link FeatureLevel}. */
+  public int featureLevel() {
+    String level = registry.get(LEVEL_ENTRY);
+    return level == null ? FeatureLevel.FIRST : Integer.parseInt(level);
+  }
+
+  /** The command that sets another. */
+  public Command raising(int level) {
+    return new Command.SetEntry(LEVEL_ENTRY, registry.get(LEVEL_ENTRY), Integer.toString(level));
   }
 
   /** Whether the groups exist yet. */

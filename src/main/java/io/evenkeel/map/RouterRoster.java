@@ -10,6 +10,7 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Request;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,8 +64,11 @@ public final class RouterRoster {
     routers = new Routers(Set.of(calls.self()), Set.of());
   }
 
-  /** Makes this node, a coordinator, take routers' reports. */
-  public static void keep(Loop loop, Calls calls) {
+  /**
+   * Makes this node, a coordinator, take routers' reports. Returns a view of who has reported, for
+   * use on the loop.
+   */
+  public static Set<Address> keep(Loop loop, Calls calls) {
     Map<Address, Heard> heardAtNanos = new LinkedHashMap<>();
     calls.serve(
         Report.class,
@@ -76,6 +80,7 @@ public final class RouterRoster {
           return completedFuture(
               new Reports(heardAtNanos.values().stream().map(Heard::report).toList(), now));
         });
+    return Collections.unmodifiableSet(heardAtNanos.keySet());
   }
 
   /** Puts this node, a router, on the roster. */

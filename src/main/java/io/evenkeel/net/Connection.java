@@ -4,7 +4,6 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
-import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -29,7 +28,6 @@ final class Connection extends ByteToMessageDecoder {
   private static final int MAX_HELLO_BYTES = 1024;
   private static final long CROSSING_NANOS = Duration.ofSeconds(2).toNanos();
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-  private static final Codec<Message> MESSAGES = Codec.of(Message.class);
 
   private static final int REUSED_BYTES = 1 << 20;
 
@@ -61,7 +59,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void send(Message message) {
-    byte[] frame = MESSAGES.encode(message);
+    byte[] frame = network.level().encode(message);
     if (frame.length > MAX_BYTES) {
       LOG.warn("Dropped a {} of {} bytes", message.getClass().getSimpleName(), frame.length);
       return;
@@ -152,7 +150,7 @@ final class Connection extends ByteToMessageDecoder {
     int bytes = frame.remaining();
     Message message;
     try {
-      message = MESSAGES.read(frame);
+      message = network.level().read(frame);
     } catch (MalformedException e) {
       // Normal while this node is starting and does not yet listen for everything.
       LOG.debug("Dropped a message from {}: {}", from, e.getMessage());

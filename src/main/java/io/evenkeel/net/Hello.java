@@ -1,14 +1,17 @@
 package io.evenkeel.net;
 
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
 
-/** The first frame on a connection. Its version comes first, so any release can read that. */
+/**
+ * The first frame on a connection. The levels that its sender speaks come first, and its layout
+ * never changes.
+ */
 record Hello(String clusterId, Address sender, Lane.Kind kind) {
-  static final int WIRE_VERSION = 15;
 
   private static final int MAGIC = 0x45564b4c; // "EVKL"
   private static final Codec<Hello> CODEC = Codec.of(Hello.class);
@@ -16,7 +19,8 @@ record Hello(String clusterId, Address sender, Lane.Kind kind) {
   ByteWriter encode() {
     var out = new ByteWriter();
     out.writeInt(MAGIC);
-    out.writeInt(WIRE_VERSION);
+    out.writeInt(FeatureLevel.NEWEST);
+    out.writeInt(FeatureLevel.OLDEST);
     CODEC.write(out, this);
     return out;
   }
@@ -25,9 +29,13 @@ record Hello(String clusterId, Address sender, Lane.Kind kind) {
     if (in.readInt() != MAGIC) {
       throw new MalformedException("it is not an Evenkeel node");
     }
-    int version = in.readInt();
-    if (version != WIRE_VERSION) {
-      throw new MalformedException("it speaks wire version " + version + ", not " + WIRE_VERSION);
+    int newest = in.readInt();
+    if (newest < FeatureLevel.OLDEST) {
+      throw new MalformedException("it is too old: it speaks no feature level above " + newest);
+    }
+    int oldest = in.readInt();
+    if (oldest > FeatureLevel.NEWEST) {
+      throw new MalformedException("it is too new: it speaks no feature level below " + oldest);
     }
     Hello hello = CODEC.read(in);
     if (!hello.clusterId.equals(clusterId)) {

@@ -85,6 +85,11 @@ public final class Calls {
     // A random start keeps a reply meant for an earlier boot from matching a call of this one.
     nextId = loop.random().nextLong() >>> 2;
     lateness = new Lateness(network, loop);
+    var supported = new FeatureLevel.Supported(network.level().newest());
+    serve(
+        FeatureLevel.AskSupported.class,
+        Runnable::run,
+        _ -> CompletableFuture.completedFuture(supported));
     network.listen(Envelope.class, Runnable::run, this::receive);
     network.onUnreachable(Runnable::run, this::unreachable);
   }
@@ -130,9 +135,9 @@ public final class Calls {
     Codec.accept(family);
   }
 
-  /** Lets this process read the reply type that a kind of request declares. */
-  public static void expectRepliesTo(Class<?> request) {
-    REPLY_TYPES.get(request);
+  /** Lets this process read the reply type that a kind of request declares, and returns it. */
+  public static Class<?> expectRepliesTo(Class<?> request) {
+    return REPLY_TYPES.get(request);
   }
 
   private void receive(Address from, Envelope envelope) {

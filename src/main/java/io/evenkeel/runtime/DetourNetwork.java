@@ -1,6 +1,6 @@
 package io.evenkeel.runtime;
 
-import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.MalformedException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -13,7 +13,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class DetourNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(DetourNetwork.class);
-  private static final Codec<Message> MESSAGES = Codec.of(Message.class);
   private static final char SEPARATOR = '!';
 
   sealed interface Parcel extends Message {}
@@ -45,6 +44,11 @@ public final class DetourNetwork implements Network {
   }
 
   @Override
+  public FeatureLevel level() {
+    return direct.level();
+  }
+
+  @Override
   public void send(Address to, Message message) {
     String host = to.host();
     int separator = host.indexOf(SEPARATOR);
@@ -56,7 +60,7 @@ public final class DetourNetwork implements Network {
     var between =
         new Address(host.substring(0, colon), Integer.parseInt(host, colon + 1, separator, 10));
     var node = new Address(host.substring(separator + 1), to.port());
-    direct.send(between, new PassOn(node, MESSAGES.encode(message), message.bulky()));
+    direct.send(between, new PassOn(node, level().encode(message), message.bulky()));
   }
 
   @Override
@@ -93,7 +97,7 @@ public final class DetourNetwork implements Network {
     private void open(Address between, PassedOn parcel) {
       Message message;
       try {
-        message = MESSAGES.decode(parcel.message);
+        message = direct.level().read(new ByteReader(parcel.message));
       } catch (MalformedException e) {
         // Normal while this node is starting and does not yet listen for everything.
         LOG.debug("Dropped a message from {}: {}", parcel.from, e.getMessage());

@@ -1,8 +1,9 @@
 package io.evenkeel.runtime;
 
 /**
- * A public record that travels between nodes. Its class name identifies it on the wire and its
- * components are its layout, so a change to either is a change of the wire format.
+ * A public record that travels between nodes. Its {@link io.evenkeel.wire.Tag} identifies it on the
+ * wire and its components are its layout. Once released, it can only gain components, at a new
+ * {@link FeatureLevel}.
  */
 public interface Message {
   /** A small message whose delay gets its sender evicted, and so never waits for any other. */

@@ -14,6 +14,9 @@ public interface Network {
   /** The address at which the others reach this node. */
   Address self();
 
+  /** The level at which this node speaks. */
+  FeatureLevel level();
+
   /** Sends without blocking. The message must not change afterwards. A node may send to itself. */
   void send(Address to, Message message);
 

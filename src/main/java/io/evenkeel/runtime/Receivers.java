@@ -12,6 +12,12 @@ import java.util.function.Consumer;
 public abstract class Receivers implements Network {
   private final Map<Class<?>, Receiver<Message>> receivers = new ConcurrentHashMap<>();
   private final List<Consumer<Address>> unreachable = new CopyOnWriteArrayList<>();
+  private final FeatureLevel level = new FeatureLevel();
+
+  @Override
+  public final FeatureLevel level() {
+    return level;
+  }
 
   @Override
   public final <M extends Message> void listen(

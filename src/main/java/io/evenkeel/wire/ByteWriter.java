@@ -18,6 +18,9 @@ public final class ByteWriter {
   private byte[] bytes;
   private int size;
 
+  /** Decides which components that are marked {@link Since} are written. */
+  int format = Integer.MAX_VALUE;
+
   public ByteWriter() {
     this(128);
   }

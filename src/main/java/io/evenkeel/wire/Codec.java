@@ -50,15 +50,29 @@ public final class Codec<T> {
         .toList();
   }
 
+  /** See {@link Tag}. */
+  public static String tagOf(Class<?> type) {
+    Tag tag = type.getAnnotation(Tag.class);
+    return tag != null
+        ? tag.value()
+        : type.getName().substring(type.getName().lastIndexOf('.') + 1);
+  }
+
   public byte[] encode(T value) {
     return encodeAfter(NO_BYTES, value);
   }
 
   /** Those bytes, and then the value's. */
   public byte[] encodeAfter(byte[] prefix, T value) {
+    return encodeAfter(prefix, value, Integer.MAX_VALUE);
+  }
+
+  /** The same, without what is newer than that format. See {@link Since}. */
+  public byte[] encodeAfter(byte[] prefix, T value, int format) {
     ByteWriter out = Objects.requireNonNullElseGet(SPARE.get(), ByteWriter::new);
     SPARE.set(null); // A record's accessor may encode another value.
     out.clear();
+    out.format = format;
     for (byte each : prefix) {
       out.writeByte(each);
     }
@@ -81,8 +95,7 @@ public final class Codec<T> {
   public T decodeFrom(int offset, byte[] bytes, int format) {
     var in = new ByteReader(bytes);
     in.seek(offset);
-    in.format = format;
-    T value = read(in);
+    T value = read(in, format);
     if (in.remaining() > 0) {
       throw new MalformedException(in.remaining() + " bytes follow a " + type.getSimpleName());
     }
@@ -97,8 +110,19 @@ public final class Codec<T> {
     return type.cast(requireNonNull(layout.read(in)));
   }
 
+  /** Reads a value that was written in that format. */
+  public T read(ByteReader in, int format) {
+    in.format = format;
+    return read(in);
+  }
+
   /** The whole layout as text. A test that pins it notices any change to a stored format. */
   public String describe() {
-    return layout.describe(new HashSet<>());
+    return describe(Integer.MAX_VALUE);
+  }
+
+  /** The same, without what is newer than that format. */
+  public String describe(int format) {
+    return layout.describe(new Description(format, new HashSet<>()));
   }
 }

@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the layout of a declared type. */
@@ -28,6 +27,11 @@ final class Layouts {
 
   static Layout of(Class<?> type) {
     return BY_CLASS.get(type);
+  }
+
+  static String simpleTag(Class<?> type) {
+    String tag = Codec.tagOf(type);
+    return tag.substring(tag.lastIndexOf('$') + 1);
   }
 
   static Layout of(AnnotatedType type) {
@@ -71,7 +75,9 @@ final class Layouts {
   private record Added(Layout present, int format) implements Layout {
     @Override
     public void write(ByteWriter out, @Nullable Object value) {
-      present.write(out, value);
+      if (out.format >= format) {
+        present.write(out, value);
+      }
     }
 
     @Override
@@ -80,8 +86,8 @@ final class Layouts {
     }
 
     @Override
-    public String describe(Set<Class<?>> seen) {
-      return present.describe(seen);
+    public String describe(Description of) {
+      return present.describe(of);
     }
   }
 
@@ -100,8 +106,8 @@ final class Layouts {
     }
 
     @Override
-    public String describe(Set<Class<?>> seen) {
-      return present.describe(seen) + "?";
+    public String describe(Description of) {
+      return present.describe(of) + "?";
     }
   }
 
@@ -133,8 +139,8 @@ final class Layouts {
     }
 
     @Override
-    public String describe(Set<Class<?>> seen) {
-      return "List<" + item.describe(seen) + ">";
+    public String describe(Description of) {
+      return "List<" + item.describe(of) + ">";
     }
   }
 
@@ -159,8 +165,8 @@ final class Layouts {
     }
 
     @Override
-    public String describe(Set<Class<?>> seen) {
-      return "Map<" + key.describe(seen) + ", " + item.describe(seen) + ">";
+    public String describe(Description of) {
+      return "Map<" + key.describe(of) + ", " + item.describe(of) + ">";
     }
   }
 }

@@ -3,12 +3,11 @@ package io.evenkeel.wire;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash of the value's class name, then the value. Only classes that this process has asked to
+ * A hash of the value's {@link Tag}, then the value. Only classes that this process has asked to
  * receive are ever read, so a peer cannot make it load or build anything else.
  */
 record OpenLayout(Class<?> declared) implements Layout {
@@ -17,7 +16,7 @@ record OpenLayout(Class<?> declared) implements Layout {
       new ClassValue<>() {
         @Override
         protected Integer computeValue(Class<?> type) {
-          return (int) Hashes.of(type.getName());
+          return (int) Hashes.of(Codec.tagOf(type));
         }
       };
 
@@ -45,7 +44,7 @@ record OpenLayout(Class<?> declared) implements Layout {
   }
 
   @Override
-  public String describe(Set<Class<?>> seen) {
+  public String describe(Description of) {
     return "any " + declared.getSimpleName();
   }
 }

@@ -8,7 +8,6 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -67,13 +66,15 @@ final class RecordLayout implements Layout {
   }
 
   @Override
-  public String describe(Set<Class<?>> seen) {
-    if (!seen.add(type)) {
-      return type.getSimpleName();
+  public String describe(Description of) {
+    if (!of.seen().add(type)) {
+      return Layouts.simpleTag(type);
     }
-    var text = new StringJoiner(", ", type.getSimpleName() + "(", ")");
+    var text = new StringJoiner(", ", Layouts.simpleTag(type) + "(", ")");
     for (int i = 0; i < components.length; i++) {
-      text.add(components[i].getName() + ": " + parts().layouts().get(i).describe(seen));
+      if (of.has(components[i].getAnnotatedType())) {
+        text.add(components[i].getName() + ": " + parts().layouts().get(i).describe(of));
+      }
     }
     return text.toString();
   }

@@ -6,7 +6,6 @@ import java.lang.invoke.MethodType;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ final class Scalars {
     }
 
     @Override
-    public String describe(Set<Class<?>> seen) {
+    public String describe(Description of) {
       return name;
     }
   }

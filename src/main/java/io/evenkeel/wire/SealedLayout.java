@@ -6,12 +6,11 @@ import static java.util.stream.Collectors.joining;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A two-byte tag, then the variant. The tag is a hash of the variant's simple name, so adding a
- * variant leaves stored bytes as they were.
+ * A two-byte tag, then the variant. The tag is a hash of the variant's {@linkplain Tag name}, so
+ * adding a variant leaves stored bytes as they were.
  */
 final class SealedLayout implements Layout {
   private record Variant(short tag, Layout layout) {}
@@ -23,7 +22,7 @@ final class SealedLayout implements Layout {
   SealedLayout(Class<?> type) {
     this.type = type;
     for (Class<?> each : Codec.variantsOf(type)) {
-      var variant = new Variant((short) Hashes.of(each.getSimpleName()), Layouts.of(each));
+      var variant = new Variant((short) Hashes.of(Layouts.simpleTag(each)), Layouts.of(each));
       byClass.put(each, variant);
       if (byTag.put(variant.tag, variant.layout) != null) {
         throw new IllegalArgumentException(each.getName() + " shares a tag and needs another name");
@@ -48,13 +47,14 @@ final class SealedLayout implements Layout {
   }
 
   @Override
-  public String describe(Set<Class<?>> seen) {
-    if (!seen.add(type)) {
+  public String describe(Description of) {
+    if (!of.seen().add(type)) {
       return type.getSimpleName();
     }
     List<Class<?>> variants = Codec.variantsOf(type);
     return variants.stream()
-        .map(each -> Layouts.of(each).describe(seen))
+        .filter(of::has)
+        .map(each -> Layouts.of(each).describe(of))
         .collect(joining(" | ", type.getSimpleName() + "{", "}"));
   }
 }

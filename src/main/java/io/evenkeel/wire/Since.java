@@ -7,7 +7,9 @@ import java.lang.annotation.Target;
 
 /**
  * Marks a record's component that bytes of an earlier format lack. When {@linkplain
- * Codec#decode(byte[], int) those are read}, the constructor is given null for it.
+ * Codec#decode(byte[], int) those are read}, the constructor is given null for it. On a record, it
+ * marks a variant or message that nobody may write in an earlier format. Feature levels and stored
+ * formats share one series of numbers from 16 on.
  */
 @Target(ElementType.TYPE_USE)
 @Retention(RetentionPolicy.RUNTIME)

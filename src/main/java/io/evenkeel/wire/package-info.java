@@ -3,7 +3,8 @@
  *
  * <p>A <em>layout</em> is derived from a type's declaration, so no message has a codec of its own.
  * An <em>open</em> type is one that is neither a record nor sealed; its values carry a hash of
- * their class name. Codecs are thread-safe; readers and writers belong to one thread.
+ * their {@link io.evenkeel.wire.Tag}. Codecs are thread-safe; readers and writers belong to one
+ * thread.
  */
 @NullMarked
 package io.evenkeel.wire;

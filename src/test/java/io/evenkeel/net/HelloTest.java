@@ -9,14 +9,20 @@ import org.junit.jupiter.api.Test;
 
 class HelloTest {
   @Test
-  void aPeerWithAnotherWireVersionIsRefusedByItsNumber() {
+  void aPeerIsRefusedOnlyIfNoLevelIsCommon() {
     var hello = new Hello("ours", new Address("a.example", 1), Lane.Kind.BULKY);
     byte[] frame = hello.encode().toByteArray();
     assertThat(Hello.read(new ByteReader(frame), "ours")).isEqualTo(hello);
 
     frame[7] = 99;
+    assertThat(Hello.read(new ByteReader(frame), "ours")).isEqualTo(hello);
 
+    frame[11] = 98;
     assertThatThrownBy(() -> Hello.read(new ByteReader(frame), "ours"))
-        .hasMessage("it speaks wire version 99, not " + Hello.WIRE_VERSION);
+        .hasMessage("it is too new: it speaks no feature level below 98");
+
+    frame[7] = 14;
+    assertThatThrownBy(() -> Hello.read(new ByteReader(frame), "ours"))
+        .hasMessage("it is too old: it speaks no feature level above 14");
   }
 }

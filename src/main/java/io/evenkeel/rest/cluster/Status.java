@@ -57,6 +57,7 @@ public record Status(
             .put("cluster", coordination.cluster().clusterId())
             .put("router", routerName)
             .put("map_version", map.version())
+            .put("feature_level", map.featureLevel())
             .put("health", health.status().toString())
             .put(
                 "placement",

@@ -1,0 +1,95 @@
+package io.evenkeel.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.wire.ByteReader;
+import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.MalformedException;
+import io.evenkeel.wire.Since;
+import io.evenkeel.wire.Tag;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class FeatureLevelTest {
+  record Greeting(String before, @Since(21) String added, String after) implements Message {}
+
+  private static final Greeting WHOLE = new Greeting("a", "b", "c");
+
+  private final FeatureLevel old = new FeatureLevel(19, 20);
+  private final FeatureLevel upgraded = new FeatureLevel(20, 21);
+  private final FeatureLevel other = new FeatureLevel(20, 21);
+
+  @BeforeAll
+  static void accept() {
+    Codec.accept(Greeting.class);
+  }
+
+  @Test
+  void aNewComponentIsLeftOutUntilTheLevelRises() {
+    assertThat(pass(upgraded, old)).isEqualTo(new Greeting("a", null, "c"));
+  }
+
+  @Test
+  void whoeverReadsARaisedFramePassesItOnWhole() {
+    upgraded.raise(21);
+
+    assertThat(pass(upgraded, other)).isEqualTo(WHOLE);
+    assertThat(pass(other, new FeatureLevel(20, 21))).isEqualTo(WHOLE);
+  }
+
+  @Test
+  void aFrameFromBeforeTheRiseIsStillReadAndLowersNothing() {
+    other.raise(20);
+    upgraded.raise(21);
+
+    assertThat(pass(other, upgraded)).isEqualTo(new Greeting("a", null, "c"));
+    assertThat(upgraded.current()).isEqualTo(21);
+  }
+
+  @Test
+  void aNodeThatSkippedAReleaseRaisesNobody() {
+    var tooNew = new FeatureLevel(21, 22);
+
+    pass(tooNew, upgraded);
+
+    assertThat(upgraded.current()).isEqualTo(20);
+    assertThatThrownBy(() -> pass(tooNew, old)).isInstanceOf(MalformedException.class);
+  }
+
+  @Test
+  void anOldReleaseInARaisedClusterEndsAndSaysWhy() throws InterruptedException {
+    upgraded.raise(21);
+    var first = new CompletableFuture<Throwable>();
+
+    Thread.ofPlatform()
+        .uncaughtExceptionHandler((_, failure) -> first.complete(failure))
+        .start(() -> pass(upgraded, old))
+        .join();
+
+    assertThat(first.resultNow())
+        .hasMessageContaining("level 21, and this release speaks none above 20");
+  }
+
+  sealed interface Before {
+    record Name(int value) implements Before {}
+  }
+
+  sealed interface After {
+    @Tag("FeatureLevelTest$Before$Name")
+    record Renamed(int value) implements After {}
+  }
+
+  @Test
+  void aTagKeepsARenamedRecordsBytes() {
+    assertThat(Codec.of(After.class).encode(new After.Renamed(1)))
+        .isEqualTo(Codec.of(Before.class).encode(new Before.Name(1)));
+    assertThat(Codec.of(Object.class).encode(new After.Renamed(1)))
+        .isEqualTo(Codec.of(Object.class).encode(new Before.Name(1)));
+  }
+
+  private static Message pass(FeatureLevel from, FeatureLevel to) {
+    return to.read(new ByteReader(from.encode(WHOLE)));
+  }
+}
