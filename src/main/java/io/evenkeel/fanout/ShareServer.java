@@ -318,7 +318,7 @@ public final class ShareServer {
         shares.stream()
             .map(Share::group)
             .distinct()
-            .filter(group -> !guard.canAnswer(group, indexId, asOf.version()))
+            .filter(group -> !guard.canAnswer(group, indexId, asOf))
             .toList();
     return shares.stream().filter(share -> !barred.contains(share.group())).toList();
   }

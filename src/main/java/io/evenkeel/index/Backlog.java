@@ -19,14 +19,21 @@ import org.jspecify.annotations.Nullable;
 final class Backlog implements AutoCloseable {
   private static final int BYTES_PER_ENTRY = 200;
 
-  /** One log entry's changes, with what had been heard of its group once it came. */
+  /**
+   * One log entry's changes, with what had been heard of its group once it came. A split of the
+   * group takes its turn as an entry with no changes.
+   */
   record Entry(
       int group,
       Heard heard,
       LogPoint point,
       List<Change> changes,
       long bytes,
-      long arrivedNanos) {}
+      long arrivedNanos,
+      @Nullable Split split) {}
+
+  /** A group of that depth gave its upper half to another. */
+  record Split(int group, int depth, int child) {}
 
   /**
    * What has been reported of a group: its number of resets, and its newest move since the last.
@@ -62,6 +69,8 @@ final class Backlog implements AutoCloseable {
   private final Room room;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Heard> groups = new ConcurrentHashMap<>();
+  private final Map<Integer, Split> origins = new ConcurrentHashMap<>();
+  private final Set<Integer> unborn = ConcurrentHashMap.newKeySet();
   private final AtomicLong bytes = new AtomicLong();
   private final AtomicLong revision = new AtomicLong();
 
@@ -85,10 +94,29 @@ final class Backlog implements AutoCloseable {
       note(group, new Heard(heard.resets(), generation));
     }
     bytes.addAndGet(size);
-    entries.add(new Entry(group, heard(group), point, changes, size, nowNanos));
+    entries.add(new Entry(group, heard(group), point, changes, size, nowNanos, null));
+  }
+
+  synchronized void split(Split split, long nowNanos) {
+    Heard whole = heard(split.group);
+    origins.put(split.child, split);
+    unborn.add(split.child);
+    note(split.child, new Heard(heard(split.child).resets() + 1, whole.generation()));
+    entries.add(new Entry(split.group, whole, LogPoint.ORIGIN, List.of(), 0, nowNanos, split));
+  }
+
+  /** The split that made a group, unless it has been reset since. */
+  @Nullable Split origin(int group) {
+    return origins.get(group);
+  }
+
+  /** Whether entries from before the split that made the group may still wait here. */
+  boolean isUnborn(int group) {
+    return unborn.contains(group);
   }
 
   synchronized void reset(int group) {
+    origins.remove(group);
     note(group, new Heard(heard(group).resets() + 1, 0));
   }
 
@@ -98,7 +126,11 @@ final class Backlog implements AutoCloseable {
   }
 
   void done() {
-    bytes.addAndGet(-entries.remove().bytes());
+    Entry entry = entries.remove();
+    bytes.addAndGet(-entry.bytes());
+    if (entry.split != null) {
+      unborn.remove(entry.split.child);
+    }
   }
 
   long bytes() {

@@ -52,6 +52,11 @@ final class Feed {
     index.reset(group);
   }
 
+  void split(int group, int depth, int child) {
+    groups.put(child, groups.computeIfAbsent(group, _ -> new Fed(0, 0, clock.nowNanos())));
+    index.split(group, depth, child);
+  }
+
   /** Returns whether the entry has anything for the index. */
   boolean applied(int group, LogPoint point, List<Change> changes) {
     List<Change> own = changes.stream().filter(change -> change.latest().indexId() == id).toList();
@@ -65,6 +70,10 @@ final class Feed {
       index.applied(group, point, own);
     }
     return !own.isEmpty();
+  }
+
+  boolean has(int group) {
+    return groups.containsKey(group);
   }
 
   long searchablePosition(int group) {

@@ -1,7 +1,10 @@
 package io.evenkeel.index;
 
 import com.carrotsearch.hppc.IntLongHashMap;
+import io.evenkeel.index.segment.GroupFilter;
+import io.evenkeel.index.segment.Role;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.store.Change;
@@ -11,10 +14,11 @@ import io.evenkeel.store.RecordReader;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +34,10 @@ final class Follower implements AutoCloseable {
   private final Analysis analysis;
   private final Map<Integer, Mark> marks = new HashMap<>();
 
-  /** The groups that are still as a checkpoint left them, and have not begun to be reconciled. */
+  /**
+   * The {@linkplain Role#range ranges} that are still as a checkpoint left them, and have not begun
+   * to be reconciled.
+   */
   private final Map<Integer, Checkpoint.Group> restored = new HashMap<>();
 
   private @Nullable Reconciliation reconciling;
@@ -40,6 +47,12 @@ final class Follower implements AutoCloseable {
 
   /** What the scan stands at, until the listing changes or the edition is no longer being built. */
   private Analysis.@Nullable Unreadable unreadable;
+
+  /** Those of the map when a group last began to be reconciled. */
+  private Ranges ranges = ClusterMap.EMPTY.ranges();
+
+  /** The groups outside which it last found no listing. */
+  private @Nullable Set<Integer> lastKept;
 
   private long mostUnsavedBytes;
   private long publishedAtScan;
@@ -68,7 +81,11 @@ final class Follower implements AutoCloseable {
 
   /** Whether some waiting group needs only the little that has changed since a checkpoint. */
   boolean isResuming() {
-    return !restored.isEmpty() && backlog.groups().stream().anyMatch(restored::containsKey);
+    return !restored.isEmpty() && backlog.groups().stream().anyMatch(this::isRestored);
+  }
+
+  private boolean isRestored(int group) {
+    return restored.keySet().stream().anyMatch(range -> Role.groupIn(range) == group);
   }
 
   /** The most that a group has changed since the last call of {@link #checkpoint}. */
@@ -80,9 +97,9 @@ final class Follower implements AutoCloseable {
     unsavedBytes.clear();
     mostUnsavedBytes = 0;
     Map<Integer, LogPoint> points = new HashMap<>();
-    ready().forEach((group, mark) -> points.put(group, mark.point()));
-    points.keySet().removeIf(this::isWaiting);
-    Checkpoint checkpoint = index.checkpoint(points);
+    ready().forEach((group, mark) -> points.put(Role.range(group, mark.depth()), mark.point()));
+    points.keySet().removeIf(range -> isWaiting(Role.groupIn(range)));
+    Checkpoint checkpoint = index.checkpoint(points, ranges);
     checkpoint.groups().putAll(restored);
     return checkpoint;
   }
@@ -90,6 +107,11 @@ final class Follower implements AutoCloseable {
   /** Indexes an entry, unless a scan has covered it or will. The map must be no older than it. */
   void apply(Backlog.Entry entry, ClusterMap map) throws IOException {
     Mark mark = marks.get(entry.group());
+    Backlog.Split split = entry.split();
+    if (split != null) {
+      split(split, mark);
+      return;
+    }
     if (mark == null || mark.resets() != entry.heard().resets()) {
       return;
     }
@@ -109,12 +131,30 @@ final class Follower implements AutoCloseable {
     marks.put(entry.group(), mark.at(entry.point()));
   }
 
+  /** The listings stay where they are. Only a whole that was ready makes two halves that are. */
+  private void split(Backlog.Split split, @Nullable Mark whole) {
+    int childsResets = backlog.heard(split.child()).resets();
+    if (whole == null
+        || whole.depth() != split.depth()
+        || unready().contains(split.group())
+        || backlog.origin(split.child()) == null) {
+      backlog.reset(split.group());
+      backlog.reset(split.child());
+      return;
+    }
+    marks.put(split.group(), whole.half(whole.resets()));
+    marks.put(split.child(), whole.half(childsResets));
+    mostUnsavedBytes = Long.MAX_VALUE;
+    marksChanged = true;
+  }
+
   /**
    * A move takes a new slot as an edit does, so that a server's own listings always lie together.
    */
   private void write(int group, Change change) throws IOException {
     Listing before = change.before();
     Listing after = change.after();
+    int range = Role.range(group, mark(group).depth());
     AnalysedListing moved = null;
     if (reconciling != null && reconciling.group() == group) {
       reconciling.skip(change.latest());
@@ -127,10 +167,10 @@ final class Follower implements AutoCloseable {
       }
     }
     if (moved != null) {
-      index.add(group, change.latest(), moved);
+      index.add(range, change.latest(), moved);
     } else if (after != null && !after.deleted()) {
       try {
-        Intake.add(index, analysis, group, after, change.analysis());
+        Intake.add(index, analysis, range, after, change.analysis());
       } catch (Analysis.Unreadable _) {
         backlog.reset(group); // Its scan will stop at the listing, if that is still there.
       }
@@ -195,29 +235,50 @@ final class Follower implements AutoCloseable {
     }
     if (reconciling == null) {
       backlog.groups().stream()
-          .filter(group -> isWaiting(group) && group < map.groups().size())
-          .max(Comparator.comparing(restored::containsKey)) // The quick ones first.
-          .ifPresent(group -> begin(group, map.group(group).generation()));
+          .filter(
+              group -> isWaiting(group) && !backlog.isUnborn(group) && group < map.groups().size())
+          .max(Comparator.comparing(this::isRestored)) // The quick ones first.
+          .ifPresent(group -> begin(group, map));
     }
     return reconciling;
   }
 
-  private void begin(int group, long published) {
-    publishedAtScan = published;
+  private void begin(int group, ClusterMap map) {
+    publishedAtScan = map.group(group).generation();
+    ranges = map.ranges();
     Backlog.Heard heard = backlog.heard(group);
-    Checkpoint.Group saved = restored.remove(group);
-    RecordReader.Edited edited =
-        saved == null
-            ? null
-            : records.scanEdited(group, index.id(), saved.point(), saved.unfolded());
+    RecordReader.Edited edited = editedSinceCheckpoint(group);
     RecordReader.Scan scan = edited == null ? records.scan(group, index.id()) : edited.scan();
-    reconciling = new Reconciliation(group, scan, index);
-    marks.put(group, new Mark(heard.resets(), scan.point(), 0, heard.generation()));
+    int depth =
+        scan.depth() == RecordReader.Scan.NOT_HELD
+            ? ranges.depth(group)
+            : Math.max(scan.depth(), ranges.firstDepth(group));
+    restored
+        .keySet()
+        .removeIf(range -> ranges.overlap(group, depth, Role.groupIn(range), Role.depthIn(range)));
+
+    reconciling = new Reconciliation(ranges, group, depth, scan, index);
+    marks.put(group, new Mark(heard.resets(), depth, scan.point(), 0, heard.generation()));
     if (edited == null) {
       reconciling.start();
     } else {
       reconciling.start(edited);
     }
+  }
+
+  /** Null unless the checkpoint, the store and the map all give the group the same range. */
+  private RecordReader.@Nullable Edited editedSinceCheckpoint(int group) {
+    int depth = ranges.depth(group);
+    Checkpoint.Group saved = restored.get(Role.range(group, depth));
+    RecordReader.Edited edited =
+        saved == null
+            ? null
+            : records.scanEdited(group, index.id(), saved.point(), saved.unfolded());
+    if (edited != null && edited.scan().depth() != depth) {
+      edited.scan().close();
+      return null;
+    }
+    return edited;
   }
 
   private boolean isWaiting(int group) {
@@ -231,13 +292,21 @@ final class Follower implements AutoCloseable {
 
   /** Drops the listings of groups that left while the server was down, as an old map shows. */
   void dropGroupsThatLeft(ClusterMap settled) {
-    Predicate<Integer> left =
-        group ->
-            !marks.containsKey(group)
-                && group < settled.groups().size()
-                && !settled.group(group).involves(self);
-    restored.keySet().removeIf(left);
-    index.removeRoles(role -> left.test(role.group()));
+    if (!settled.laidOut()) {
+      return;
+    }
+    Ranges then = settled.ranges();
+    Set<Integer> kept = new HashSet<>();
+    settled.groupsOf(self).forEach(group -> kept.add(group.id()));
+    marks.forEach((group, mark) -> kept.addAll(then.heirsOf(group, mark.depth())));
+    if (!kept.equals(lastKept)) {
+      lastKept = kept;
+      restored
+          .keySet()
+          .removeIf(
+              range -> !kept.containsAll(then.heirsOf(Role.groupIn(range), Role.depthIn(range))));
+      index.remove(new GroupFilter(then, group -> !kept.contains(group), _ -> true));
+    }
   }
 
   /** Whether a snapshot would differ from the one at the last call. */

@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.segment.Role;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.store.Listing;
@@ -40,7 +41,7 @@ final class Intake {
   }
 
   /** Takes {@code shipped} as {@link Analysis#of} does. */
-  static void add(LocalIndex index, Analysis analysis, int group, Listing listing, byte[] shipped)
+  static void add(LocalIndex index, Analysis analysis, int range, Listing listing, byte[] shipped)
       throws IOException, Analysis.Unreadable {
     int bytes = listing.bytes() <= SMALL_BYTES ? 0 : (int) Math.min(listing.bytes(), MOST_BYTES);
     while (true) {
@@ -50,9 +51,9 @@ final class Intake {
       try {
         long allowed = bytes == MOST_BYTES ? Long.MAX_VALUE : GROWTH * Math.max(bytes, SMALL_BYTES);
         AnalysedListing values =
-            Budget.ifWithin(allowed, () -> analysis.of(group, listing, shipped));
+            Budget.ifWithin(allowed, () -> analysis.of(Role.groupIn(range), listing, shipped));
         if (values != null) {
-          index.add(group, listing, values);
+          index.add(range, listing, values);
           return;
         }
       } finally {

@@ -7,6 +7,7 @@ import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.schema.Schema;
@@ -42,7 +43,8 @@ public final class ListingsIndex implements AutoCloseable {
     return Kernel.search(
         ShownSegment.of(
             deltas.stream().map(delta -> LiveSegment.of(delta.view())).toList(),
-            new Selection(Map.of(0, new Selection.Owners(Long.MAX_VALUE, owners)))),
+            new Selection(
+                Ranges.equal(1), Map.of(0, new Selection.Owners(0, Long.MAX_VALUE, owners)))),
         plan);
   }
 

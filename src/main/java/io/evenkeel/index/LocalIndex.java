@@ -2,6 +2,7 @@ package io.evenkeel.index;
 
 import com.carrotsearch.hppc.LongHashSet;
 import io.evenkeel.index.base.SlotContents;
+import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Role;
@@ -9,6 +10,7 @@ import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.shelf.ChangeRate;
 import io.evenkeel.index.shelf.FoldPolicy;
 import io.evenkeel.index.shelf.Shelf;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.store.Listing;
@@ -24,7 +26,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
@@ -109,11 +110,14 @@ final class LocalIndex implements AutoCloseable {
     return edition.indexId();
   }
 
-  /** Indexes a listing that is not a tombstone, and whose id has no live slot. */
-  void add(int group, Listing listing, AnalysedListing values) throws IOException {
+  /**
+   * Indexes a listing in a {@linkplain Role#range range}. It must not be a tombstone, nor its id
+   * have a live slot.
+   */
+  void add(int range, Listing listing, AnalysedListing values) throws IOException {
     boolean own = listing.owner().server() == self;
     (own ? served : standby.get(Math.floorMod(listing.owner().server(), STANDBY_SHELVES)))
-        .add(group, listing, values, clock.nowNanos());
+        .add(range, listing, values, clock.nowNanos());
     servedChanges += own ? 1 : 0;
     changed = true;
   }
@@ -149,8 +153,9 @@ final class LocalIndex implements AutoCloseable {
     changed = true;
   }
 
-  /** Describes the index, of which those groups are at those points. */
-  Checkpoint checkpoint(Map<Integer, LogPoint> points) {
+  /** Describes the index, of which those {@linkplain Role#range ranges} are at those points. */
+  Checkpoint checkpoint(Map<Integer, LogPoint> points, Ranges ranges) {
+    int[] depths = points.keySet().stream().mapToInt(Role::depthIn).distinct().toArray();
     Map<Integer, Checkpoint.Group> groups = new HashMap<>();
     points.forEach((group, at) -> groups.put(group, new Checkpoint.Group(at, new ArrayList<>())));
     var buffer = new BytesRefBuilder();
@@ -158,9 +163,13 @@ final class LocalIndex implements AutoCloseable {
       Segment segment = delta.segment();
       delta.forEachLive(
           slot -> {
-            Checkpoint.Group group = groups.get(segment.roles().get(segment.role(slot)).group());
-            if (group != null) {
-              group.unfolded().add(segment.id(slot, buffer).utf8ToString());
+            long hash = segment.hash(slot, buffer);
+            for (int depth : depths) {
+              Checkpoint.Group group =
+                  groups.get(Role.range(ranges.atDepth(depth).groupOf(hash), depth));
+              if (group != null) {
+                group.unfolded().add(segment.id(slot, buffer).utf8ToString());
+              }
             }
           });
     }
@@ -188,13 +197,13 @@ final class LocalIndex implements AutoCloseable {
   }
 
   /** Returns the stamps of a group's listings, and removes any second slot with the same stamp. */
-  LongHashSet stamps(int group) {
+  LongHashSet stamps(GroupFilter group) {
     var stamps = new LongHashSet();
     removeIf(group, (segment, slot) -> !stamps.add(segment.stamp(slot)));
     return stamps;
   }
 
-  void removeStamped(int group, LongHashSet stamps) {
+  void removeStamped(GroupFilter group, LongHashSet stamps) {
     if (!stamps.isEmpty()) {
       removeIf(group, (segment, slot) -> stamps.contains(segment.stamp(slot)));
     }
@@ -204,26 +213,15 @@ final class LocalIndex implements AutoCloseable {
     boolean test(Segment segment, int slot);
   }
 
-  private void removeIf(int group, SlotTest test) {
-    removeIf(role -> role.group() == group, test);
-  }
-
-  void removeRoles(Predicate<Role> gone) {
+  void remove(GroupFilter gone) {
     removeIf(gone, (_, _) -> true);
   }
 
-  private void removeIf(Predicate<Role> among, SlotTest test) {
+  private void removeIf(GroupFilter among, SlotTest test) {
     Function<Segment, IntPredicate> doomed =
         segment -> {
-          boolean[] byRole = new boolean[segment.roles().size()];
-          boolean any = false;
-          for (int role = 0; role < byRole.length; role++) {
-            byRole[role] = among.test(segment.roles().get(role));
-            any |= byRole[role];
-          }
-          return any
-              ? slot -> byRole[segment.role(slot)] && test.test(segment, slot)
-              : Shelf.NO_SLOT;
+          IntPredicate picked = among.in(segment);
+          return picked == null ? Shelf.NO_SLOT : picked.and(slot -> test.test(segment, slot));
         };
     boolean fromServed = served.removeIf(doomed);
     servedChanges += fromServed ? 1 : 0;

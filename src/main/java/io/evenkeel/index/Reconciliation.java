@@ -1,7 +1,10 @@
 package io.evenkeel.index;
 
 import com.carrotsearch.hppc.LongHashSet;
+import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.Identity;
+import io.evenkeel.index.segment.Role;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
@@ -16,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * that differ. It goes a listing at a time, and later changes are applied meanwhile.
  */
 final class Reconciliation implements AutoCloseable {
-  private final int group;
+  private final int range;
+  private final GroupFilter group;
   private final RecordReader.Scan scan;
   private final LocalIndex index;
   private final Set<String> changedSinceScan = new HashSet<>();
@@ -28,8 +32,9 @@ final class Reconciliation implements AutoCloseable {
   private long generation;
 
   /** Takes over the scan. */
-  Reconciliation(int group, RecordReader.Scan scan, LocalIndex index) {
-    this.group = group;
+  Reconciliation(Ranges ranges, int group, int depth, RecordReader.Scan scan, LocalIndex index) {
+    range = Role.range(group, depth);
+    this.group = GroupFilter.of(ranges.atDepth(depth), group);
     this.scan = scan;
     this.index = index;
   }
@@ -48,7 +53,7 @@ final class Reconciliation implements AutoCloseable {
   }
 
   int group() {
-    return group;
+    return Role.groupIn(range);
   }
 
   /** The newest placement generation that the scan has shown. */
@@ -79,7 +84,7 @@ final class Reconciliation implements AutoCloseable {
     if (!listing.deleted()
         && !changedSinceScan.contains(listing.id())
         && !unchecked.remove(Identity.stamp(listing))) {
-      Intake.add(index, analysis, group, listing, Change.UNANALYSED);
+      Intake.add(index, analysis, range, listing, Change.UNANALYSED);
     }
     next = scan.next();
     return true;

@@ -85,6 +85,12 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
   }
 
   @Override
+  public void split(int group, int depth, int child) {
+    backlog.split(new Backlog.Split(group, depth, child), clock.nowNanos());
+    indexer.wake();
+  }
+
+  @Override
   public long searchablePosition(int group) {
     Mark mark = snapshot.mark(group, backlog);
     return mark == null ? NOT_READY : mark.position();

@@ -149,12 +149,19 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
 
   /** What this server is taken to answer for, and cannot. Searches wait for a new index. */
   public Unsearchable unsearchable() {
-    List<Group> own = servedGroups.in(parts.maps().current());
+    ClusterMap map = parts.maps().current();
+    List<Group> own = servedGroups.in(map);
     List<Unsearchable.Copy> copies = new ArrayList<>();
     searched.forEach(
         (indexId, feed) -> {
           for (Group group : own) {
-            if (feed.searchablePosition(group.id()) == NOT_READY && !isNew(indexId, feed)) {
+            // The map has a split a moment before the store does.
+            int held =
+                map.ranges().lineOf(group.id()).stream()
+                    .filter(feed::has)
+                    .findFirst()
+                    .orElse(group.id());
+            if (feed.searchablePosition(held) == NOT_READY && !isNew(indexId, feed)) {
               copies.add(new Unsearchable.Copy(parts.self(), indexId, group.id()));
             }
           }
@@ -238,6 +245,12 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   public synchronized void reset(int group) {
     current().values().forEach(feed -> feed.reset(group));
     groups.add(group);
+  }
+
+  @Override
+  public synchronized void split(int group, int depth, int child) {
+    current().values().forEach(feed -> feed.split(group, depth, child));
+    groups.add(child);
   }
 
   @Override

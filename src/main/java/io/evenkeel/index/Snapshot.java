@@ -58,7 +58,17 @@ final class Snapshot {
 
   /** How far a group is searchable, or null if it has been reset since it was last reconciled. */
   @Nullable Mark mark(int group, Backlog backlog) {
-    return withheld ? null : reconciled(group, backlog);
+    if (withheld) {
+      return null;
+    }
+    Mark own = reconciled(group, backlog);
+    Backlog.Split origin = own == null ? backlog.origin(group) : null;
+    if (origin == null) {
+      return own;
+    }
+    // Until the indexer gets to a split, both halves are searchable as far as the whole is.
+    Mark whole = mark(origin.group(), backlog);
+    return whole != null && whole.depth() <= origin.depth() ? whole : null;
   }
 
   HeldListings held(Backlog backlog) {
@@ -102,19 +112,41 @@ final class Snapshot {
           refused.add(group);
           continue;
         }
-        owners.put(group, new Selection.Owners(asOf.group(group).generation(), new HashSet<>()));
+        owners.put(
+            group,
+            new Selection.Owners(
+                asOf.ranges().depth(group), asOf.group(group).generation(), new HashSet<>()));
       }
       owners.get(group).servers().add(share.owner());
     }
-    return new View.Scope(ShownSegment.of(segments, new Selection(owners)), refused);
+    return new View.Scope(
+        ShownSegment.of(segments, new Selection(asOf.ranges().atDepth(0), owners)), refused);
   }
 
   private boolean answers(ClusterMap asOf, int group, Backlog backlog) {
-    Mark mark = mark(group, backlog);
-    if (mark == null || asOf.index(indexId) == null || group >= asOf.groups().size()) {
+    if (asOf.index(indexId) == null || group >= asOf.groups().size()) {
       return false;
     }
+    record Copy(int group, Mark mark) {}
+    List<Copy> copies =
+        asOf.ranges()
+            .cover(
+                group,
+                id -> {
+                  Mark mark = mark(id, backlog);
+                  return mark == null ? null : new Copy(id, mark);
+                },
+                copy -> copy.mark.depth());
     long generation = asOf.group(group).generation();
+    for (Copy copy : copies) {
+      if (!answers(generation, copy.group, copy.mark, backlog)) {
+        return false;
+      }
+    }
+    return !copies.isEmpty();
+  }
+
+  private static boolean answers(long generation, int group, Mark mark, Backlog backlog) {
     boolean movesPending = backlog.heard(group).generation() > mark.generation();
     return generation >= mark.floor() && !(movesPending && generation > mark.generation());
   }

@@ -1,5 +1,6 @@
 package io.evenkeel.map;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param count how many there are
  */
 public record Ranges(int founded, int count) {
-  /** What {@link #holderOf} gives for a range that has been split. */
-  public static final int SEVERAL = -1;
-
   /** Those of so many groups, none of which has split. */
   public static Ranges equal(int count) {
     return new Ranges(count, count);
@@ -61,6 +59,15 @@ public record Ranges(int founded, int count) {
     return new Ranges(founded, group).nextToSplit();
   }
 
+  /** The group, and then each that had its hashes before. */
+  public List<Integer> lineOf(int group) {
+    var line = new ArrayList<>(List.of(group));
+    while (line.getLast() >= founded) {
+      line.add(parentOf(line.getLast()));
+    }
+    return line;
+  }
+
   /** The group that takes the upper half, when that one splits at that depth. */
   public int childOf(int group, int depth) {
     return group + (founded << depth);
@@ -78,14 +85,18 @@ public record Ranges(int founded, int count) {
     return group < nextToSplit() || group >= lastRound() ? rounds + 1 : rounds;
   }
 
-  /** The one group that has all that a group has at some depth, or {@link #SEVERAL}. */
-  public int holderOf(int group, int depth) {
-    return childOf(group, depth) < count ? SEVERAL : ancestorOf(group);
+  /** Whether two groups, each at its own depth, share hashes. If so, one has all the other's. */
+  public boolean overlap(int group, int depth, int other, int othersDepth) {
+    return depth == othersDepth
+        ? group == other
+        : (group - other) % (founded << Math.min(depth, othersDepth)) == 0;
   }
 
-  /** The groups that have what an existing group had at some depth, starting with itself. */
+  /** The groups that have what a group has at some depth. */
   public List<Integer> heirsOf(int group, int depth) {
-    return IntStream.iterate(group, id -> id < count, id -> childOf(id, depth)).boxed().toList();
+    return IntStream.iterate(ancestorOf(group), id -> id < count, id -> childOf(id, depth))
+        .boxed()
+        .toList();
   }
 
   /** The depth at which a group began. */
@@ -103,8 +114,7 @@ public record Ranges(int founded, int count) {
     if (own != null) {
       return withHalves(own, group, depth(group), copies, depthOf);
     }
-    for (int id = group; id >= founded; ) {
-      id = parentOf(id);
+    for (int id : lineOf(group)) {
       T whole = copies.apply(id);
       if (whole != null && atDepth(depthOf.applyAsInt(whole)).ancestorOf(group) == id) {
         return List.of(whole);

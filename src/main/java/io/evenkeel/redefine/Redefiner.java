@@ -8,6 +8,7 @@ import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorClient;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Loop;
@@ -215,7 +216,9 @@ public final class Redefiner {
               }
               return failure == null
                   && build.unready() == 0
-                  && Set.copyOf(report.checked).size() == parts.maps().current().groups().size()
+                  && parts.maps().current().groups().stream()
+                      .map(Group::id)
+                      .allMatch(Set.copyOf(report.checked)::contains)
                   && hasAllAnswers(gathered.missing());
             },
             parts.loop());

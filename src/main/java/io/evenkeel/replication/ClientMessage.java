@@ -18,22 +18,27 @@ public sealed interface ClientMessage extends Message {
   /**
    * The writes of one request to one group. Its receipt may cover only the first of them.
    *
+   * @param depth that of the range which its router took the group to have
    * @param numbers one for each write, which its router gives to no other
    * @param ops the writes. On the wire it may leave out the first, if the leader has kept them
    * @param settled in a part with no writes, the ids whose earlier writes it settles
    * @param settler the arrival of the request that settles them, if it has one
    * @param bulk whether the whole request has many writes
+   * @param original the request whose receipt answers it: its own, unless it asks one half of a
+   *     group what became of a part that was sent to the whole
    */
   record Part(
       RequestId request,
       int group,
+      int depth,
       long indexId,
       long[] numbers,
       List<WriteOp> ops,
       List<String> settled,
       WriteOp.@Nullable Arrival settler,
       boolean bulk,
-      Stage stage) {
+      Stage stage,
+      RequestId original) {
     /** A part that names no id settles every id of the group, in every index. */
     public boolean settlesAll() {
       return numbers.length == 0 && settled.isEmpty() && stage != Stage.WITHDRAWN;
@@ -46,13 +51,36 @@ public sealed interface ClientMessage extends Message {
 
     public Part at(Stage next) {
       return next == Stage.WITHDRAWN
-          ? new Part(request, group, indexId, new long[0], List.of(), List.of(), null, bulk, next)
-          : new Part(request, group, indexId, numbers, ops, settled, settler, bulk, next);
+          ? new Part(
+              request,
+              group,
+              depth,
+              indexId,
+              new long[0],
+              List.of(),
+              List.of(),
+              null,
+              bulk,
+              next,
+              original)
+          : new Part(
+              request, group, depth, indexId, numbers, ops, settled, settler, bulk, next, original);
     }
 
     /** The same part, with these as the last of its writes. */
     public Part carrying(List<WriteOp> last) {
-      return new Part(request, group, indexId, numbers, last, settled, settler, bulk, stage);
+      return new Part(
+          request, group, depth, indexId, numbers, last, settled, settler, bulk, stage, original);
+    }
+
+    /** The part that asks one of the groups into which this one's has split what became of it. */
+    public Part inquiry(RequestId own, int half, int halfsDepth) {
+      return new Part(
+          own, half, halfsDepth, indexId, numbers, ops, settled, settler, bulk, stage, original);
+    }
+
+    public boolean isInquiry() {
+      return !original.equals(request);
     }
   }
 

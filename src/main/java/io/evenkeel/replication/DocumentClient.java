@@ -42,7 +42,7 @@ public interface DocumentClient {
    * @param idsByGroup an empty list stands for all the group's ids, in every index
    * @param arrival that of a request that found the listed ids unchanged, which is logged in their
    *     stamps. With none, nothing is logged
-   * @return why, for each group that did not
+   * @return why, for each of those groups that did not
    */
   CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
       long indexId,
@@ -51,10 +51,10 @@ public interface DocumentClient {
       Permit permit);
 
   /**
-   * {@linkplain #settle Settles} every id of every index, and logs nothing. By group, it gives when
-   * the request came and the last entry was logged. Any listing's stamps can be compared with those
-   * for as long as the request runs, whoever leads. It fails with the error of a group that did
-   * not.
+   * {@linkplain #settle Settles} every id of every index, and logs nothing. By group, or for one
+   * that is split off later by the group that it came from, it gives when the request came and the
+   * last entry was logged. Any listing's stamps can be compared with those for as long as the
+   * request runs, whoever leads. It fails with the error of a group that did not.
    */
   CompletableFuture<Map<Integer, Stamps>> settleAll(
       long indexId, WriteOp.Arrival arrival, Permit permit);
@@ -90,8 +90,8 @@ public interface DocumentClient {
       MemoryBudget.@Nullable Claim payer);
 
   /**
-   * Reads about {@code limit} listings in order of unsigned hash, from a range within one group. It
-   * fails with a 503 if no member of the group answers.
+   * Reads about {@code limit} listings in order of unsigned hash, from a range. A page ends where
+   * its group does. It fails with a 503 if no member of the group answers.
    */
   CompletableFuture<ScanPage> scan(long indexId, long fromHash, long lastHash, int limit);
 

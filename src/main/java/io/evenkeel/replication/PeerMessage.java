@@ -44,8 +44,12 @@ public sealed interface PeerMessage extends Message {
    */
   record LeaseRequest(long nanos, long pairNanos) {}
 
-  /** Asks one run of a server how much of a group's log it knows to be committed. */
-  record AskCommit(int group, long toBoot) implements PeerMessage, Request<KnownCommit> {}
+  /**
+   * Asks one run of a server how much of a group's log it knows to be committed. Only a copy of the
+   * same depth knows of the same listings.
+   */
+  record AskCommit(int group, int depth, long toBoot)
+      implements PeerMessage, Request<KnownCommit> {}
 
   /**
    * What a server knows that clients may have been shown.
@@ -64,7 +68,7 @@ public sealed interface PeerMessage extends Message {
    * @param wanted the position to owe, as far as its index has got
    * @param atLeast the position to owe even if it must refuse searches for that
    */
-  record Owe(int group, long toBoot, long wanted, long atLeast)
+  record Owe(int group, int depth, long toBoot, long wanted, long atLeast)
       implements PeerMessage, Request<Owing> {}
 
   /** The position that a server's index will show in every search that it answers. */
@@ -79,6 +83,9 @@ public sealed interface PeerMessage extends Message {
       return true;
     }
   }
+
+  /** Asks one run of a server whether it could now split its copy of a group at once. */
+  record AskReadyToSplit(int group, long toBoot) implements PeerMessage, Request<Boolean> {}
 
   /** What a server says of itself. */
   enum Health {

@@ -17,6 +17,11 @@ public interface ShareGuard {
    */
   boolean canAnswer(int group, long indexId, long mapVersion);
 
+  /** The same for all the hashes that the group has in that map, which a split may have changed. */
+  default boolean canAnswer(int group, long indexId, ClusterMap asOf) {
+    return canAnswer(group, indexId, asOf.version());
+  }
+
   /**
    * Completes with whether {@link #canAnswer} takes account of every edit of that owner's share
    * that any reply has shown so far. Ask once, when a search has come, and refuse the share if not.

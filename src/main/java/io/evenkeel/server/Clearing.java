@@ -12,6 +12,7 @@ import io.evenkeel.replication.PeerMessage.AskCommit;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.store.DamagedStore;
+import io.evenkeel.store.GroupState;
 import io.evenkeel.store.LogPoint;
 import java.io.IOException;
 import java.time.Duration;
@@ -68,7 +69,7 @@ final class Clearing {
   /** A map that covers the store's has every epoch in which this server took a write. */
   private void deleteIfSpare(DamagedStore store) throws IOException {
     if (MapMerger.covers(map, store.map())
-        && store.applied().entrySet().stream()
+        && store.states().entrySet().stream()
             .allMatch(each -> isHeldElsewhere(each.getKey(), each.getValue()))) {
       LOG.warn("Deleting {} to make room, since other servers have all its groups", store.path());
       store.delete();
@@ -80,22 +81,27 @@ final class Clearing {
     }
   }
 
-  private boolean isHeldElsewhere(int id, LogPoint applied) {
-    if (id >= map.groups().size()) {
-      return false;
-    }
-    Group group = map.group(id);
+  private boolean isHeldElsewhere(int id, GroupState state) {
+    return id < map.groups().size()
+        && map.ranges().heirsOf(id, state.depth()).stream()
+            .allMatch(heir -> isHeldElsewhere(map.group(heir), state.applied()));
+  }
+
+  private boolean isHeldElsewhere(Group group, LogPoint applied) {
     List<Replica> others =
         group.inSync().stream()
             .filter(run -> !map.server(run.server()).name().equals(name))
             .toList();
     return others.size() >= Math.clamp(group.members().size() - 1, 1, 2)
-        && others.stream().allMatch(run -> hasCommitted(run, id, applied));
+        && others.stream().allMatch(run -> hasCommitted(run, group.id(), applied));
   }
 
   private boolean hasCommitted(Replica run, int group, LogPoint point) {
     return calls
-        .call(map.server(run.server()).address(), new AskCommit(group, run.bootId()), TIMEOUT)
+        .call(
+            map.server(run.server()).address(),
+            new AskCommit(group, map.ranges().depth(group), run.bootId()),
+            TIMEOUT)
         .handle(
             (known, _) ->
                 known != null && known.point() != null && known.point().compareTo(point) >= 0)

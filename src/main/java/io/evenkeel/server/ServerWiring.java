@@ -235,5 +235,11 @@ public final class ServerWiring implements AutoCloseable {
       first.reset(group);
       second.reset(group);
     }
+
+    @Override
+    public void split(int group, int depth, int child) {
+      first.split(group, depth, child);
+      second.split(group, depth, child);
+    }
   }
 }

@@ -22,6 +22,7 @@ final class Application {
 
   private final RecordStore store;
   private final int slot;
+  private final int depth;
   private final List<LiveEntry> entries;
   private final List<List<Change>> changes = new ArrayList<>();
   private final List<Disk.Step> steps = new ArrayList<>();
@@ -37,6 +38,7 @@ final class Application {
     this.store = store;
     this.entries = entries;
     this.slot = slot;
+    depth = state.depth();
     applied = state.applied();
     marks = state.marks();
     moved = state.moved();
@@ -96,18 +98,12 @@ final class Application {
   }
 
   GroupState state() {
-    return new GroupState(applied, marks, moved, Collections.unmodifiableMap(shares));
+    return new GroupState(applied, marks, moved, Collections.unmodifiableMap(shares), depth);
   }
 
   private void discardListings(long indexId) {
     if (shares.remove(indexId) != null) {
-      for (byte kind : List.of(Keys.LISTING, Keys.TOMBSTONE, Keys.LASTING_TOMBSTONE)) {
-        steps.add(
-            new Disk.Step.DeleteRange(
-                Disk.Table.RECORDS,
-                Keys.of(slot, kind, indexId),
-                Keys.of(slot, kind, indexId + 1)));
-      }
+      steps.addAll(RecordStore.dropIndex(slot, indexId));
     }
   }
 
@@ -117,7 +113,7 @@ final class Application {
     Listing before = stored.listing();
     Listing after = edit.applyTo(before);
     if (before != null) {
-      count(before, -1);
+      GroupState.count(shares, before, -1);
       if (before.isOwnedTombstone()) {
         steps.add(RecordStore.delete(Keys.tombstone(slot, before)));
       } else if (!before.deleted() && edit instanceof Edit.Write) {
@@ -132,7 +128,7 @@ final class Application {
     if (after == null) {
       steps.add(RecordStore.delete(key));
     } else {
-      count(after, 1);
+      GroupState.count(shares, after, 1);
       steps.add(
           headerOnly
               ? RecordStore.put(Keys.headerOf(key), Header.CODEC.encode(Header.of(after)))
@@ -160,13 +156,5 @@ final class Application {
     replacedBytes += before.bytes();
     store.replacedBytes.addAndGet(before.bytes());
     return stored;
-  }
-
-  private void count(Listing listing, long step) {
-    Map<Integer, Long> owners = shares.computeIfAbsent(listing.indexId(), _ -> new TreeMap<>());
-    owners.merge(listing.owner().server(), step, (a, b) -> a + b == 0 ? null : a + b);
-    if (owners.isEmpty()) {
-      shares.remove(listing.indexId());
-    }
   }
 }

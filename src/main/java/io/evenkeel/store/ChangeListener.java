@@ -22,4 +22,13 @@ public interface ChangeListener {
    * this call, and skips later calls of {@link #applied} up to that scan's position.
    */
   void reset(int group);
+
+  /**
+   * Says that a group of that depth has given the upper half of its listings to another. Both go on
+   * from its position.
+   */
+  default void split(int group, int depth, int child) {
+    reset(group);
+    reset(child);
+  }
 }

@@ -14,9 +14,9 @@ import java.util.TreeMap;
  * of the disk than is free.
  *
  * @param map the newest that can be read of it
- * @param applied by group, the furthest that its files say it had got
+ * @param states by group, the furthest that its files say it had got
  */
-public record DamagedStore(Path path, ClusterMap map, Map<Integer, LogPoint> applied) {
+public record DamagedStore(Path path, ClusterMap map, Map<Integer, GroupState> states) {
   /** Those of that server beside its folder. It reads all their files, and writes none. */
   public static List<DamagedStore> beside(
       Path folder, String clusterId, String server, long freeBytes) throws IOException {
@@ -28,9 +28,9 @@ public record DamagedStore(Path path, ClusterMap map, Map<Integer, LogPoint> app
       var gleaning = new Gleaning(aside);
       KeptMap.Kept kept = Objects.requireNonNullElse(gleaning.kept(), KeptMap.LOST);
       if (gleaning.mayBeOf(clusterId) && kept.suits(server)) {
-        var applied = new TreeMap<Integer, LogPoint>();
-        gleaning.groups().forEach(group -> applied.put(group, gleaning.state(group).applied()));
-        found.add(new DamagedStore(aside.path(), kept.map(), applied));
+        var states = new TreeMap<Integer, GroupState>();
+        gleaning.groups().forEach(group -> states.put(group, gleaning.state(group)));
+        found.add(new DamagedStore(aside.path(), kept.map(), states));
       }
     }
     return found;

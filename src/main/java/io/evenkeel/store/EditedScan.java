@@ -16,6 +16,7 @@ final class EditedScan implements RecordReader.Scan {
   private final Disk.Cursor cursor;
   private final ListingCursor listings;
   private LogPoint now = LogPoint.ORIGIN;
+  private int depth;
   private Iterator<String> rest = Set.<String>of().iterator();
 
   private EditedScan(RecordStore store, int group, long indexId) {
@@ -47,6 +48,7 @@ final class EditedScan implements RecordReader.Scan {
       return null;
     }
     now = state.applied();
+    depth = state.depth();
     if (point.position() <= store.decode(RecordStore.POINT, start.value()).position()) {
       return null; // A copy or a repair starts the log afresh, and may have changed any listing.
     }
@@ -76,6 +78,11 @@ final class EditedScan implements RecordReader.Scan {
   @Override
   public LogPoint point() {
     return now;
+  }
+
+  @Override
+  public int depth() {
+    return depth;
   }
 
   @Override

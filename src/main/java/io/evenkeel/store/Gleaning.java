@@ -5,6 +5,7 @@ import io.evenkeel.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,9 @@ final class Gleaning {
   /** For a group with listings and no state. It must not pass for one that was never written. */
   private static final GroupState UNKNOWN =
       new GroupState(new LogPoint(0, 1), Marks.NONE, 0, Map.of());
+
+  private static final Comparator<GroupState> BY_AGE =
+      Comparator.comparing(GroupState::applied).thenComparing(GroupState::depth);
 
   private record Stamp(int format, String clusterId) {
     boolean isReadable() {
@@ -113,7 +117,8 @@ final class Gleaning {
             new LogPoint(term, state.applied().position() + 1),
             state.marks(),
             state.moved(),
-            state.shares());
+            state.shares(),
+            state.depth());
   }
 
   private GroupState stored(int group) {
@@ -171,7 +176,7 @@ final class Gleaning {
     } else if (Keys.isOfKind(key, Keys.STATE)) {
       GroupState state = stateIn(row.value());
       saw(groupOf(key), state.applied());
-      if (state.applied().compareTo(stored(groupOf(key)).applied()) > 0) {
+      if (BY_AGE.compare(state, stored(groupOf(key))) > 0) {
         states.put(groupOf(key), state);
         slots.put(groupOf(key), Keys.slotOf(key));
       }

@@ -1,9 +1,12 @@
 package io.evenkeel.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,13 +50,21 @@ public final class GroupLog {
   private long lastTakenNanos;
   private int truncations;
   private @Nullable Stop stop;
+  private @Nullable Runnable whenClosed;
+  private Consumer<Entry> onApplied = _ -> {};
   private Flaw flaw = Flaw.NONE;
   private boolean applying;
   private boolean closed;
   private LogPoint nextStart;
   private long bytesAfterNextStart;
 
-  private GroupLog(RecordStore store, int group, Loop loop, Observer observer, GroupState state) {
+  private GroupLog(
+      RecordStore store,
+      int group,
+      Loop loop,
+      Observer observer,
+      GroupState state,
+      Overwrites overwrites) {
     this.store = store;
     this.group = group;
     this.loop = loop;
@@ -63,30 +74,53 @@ public final class GroupLog {
     receipts = new Receipts(store, slot, loop);
     start = state.applied();
     recent = new RecentEdits(start.position());
-    overwrites = new Overwrites(start.position());
+    this.overwrites = overwrites;
     nextStart = start;
     committed = start.position();
     durable = committed;
     lastTakenNanos = loop.nowNanos();
   }
 
-  /** Reads the group from the store, where no write to it may be under way. */
-  public static GroupLog open(RecordStore store, int group, Loop loop, Observer observer) {
+  /**
+   * Reads the group from the store, where no write to it may be under way. One that is not there
+   * starts empty, at that depth.
+   */
+  public static GroupLog open(
+      RecordStore store, int group, int depth, Loop loop, Observer observer) {
     GroupState state = store.read(Keys.of(store.slot(group), Keys.STATE), RecordStore.STATE);
     if (state == null) {
-      return empty(store, group, loop, observer);
+      return empty(store, group, depth, loop, observer);
     }
-    var log = new GroupLog(store, group, loop, observer, state);
+    var log =
+        new GroupLog(
+            store, group, loop, observer, state, new Overwrites(state.applied().position()));
     log.load();
     observer.opened();
     return log;
   }
 
+  /**
+   * Opens one of the groups that this closed log's has been split into. It knows all that this did
+   * of commits and searches. Its observer is not told that it is opened.
+   */
+  public GroupLog half(int id, Observer itsObserver) {
+    GroupState stored =
+        requireNonNull(store.read(Keys.of(store.slot(id), Keys.STATE), RecordStore.STATE));
+    var half = new GroupLog(store, id, loop, itsObserver, stored, overwrites.copy());
+    half.load();
+    half.commit(committed);
+    half.lastTakenNanos = lastTakenNanos;
+    return half;
+  }
+
   /** Discards what is stored of the group. */
-  public static GroupLog empty(RecordStore store, int group, Loop loop, Observer observer) {
+  public static GroupLog empty(
+      RecordStore store, int group, int depth, Loop loop, Observer observer) {
     store.drop(group, () -> {});
-    var log = new GroupLog(store, group, loop, observer, GroupState.EMPTY);
-    store.disk().write(RecordStore.begin(log.slot, GroupState.EMPTY), log.onLoop(observer::opened));
+    var log =
+        new GroupLog(
+            store, group, loop, observer, GroupState.EMPTY.withDepth(depth), new Overwrites(0));
+    store.disk().write(RecordStore.begin(log.slot, log.state), log.onLoop(observer::opened));
     return log;
   }
 
@@ -109,6 +143,10 @@ public final class GroupLog {
       }
     }
     durable = last().position();
+  }
+
+  public int group() {
+    return group;
   }
 
   /** Any thread may ask. */
@@ -329,7 +367,7 @@ public final class GroupLog {
   /** Starts to apply the committed entries, up to a position, that need no later map version. */
   public void apply(long upTo, long mapVersion) {
     long due = Math.min(committed, upTo) - applied();
-    if (applying || closed || due <= 0 || flaw != Flaw.NONE) {
+    if (applying || closed || whenClosed != null || due <= 0 || flaw != Flaw.NONE) {
       return;
     }
     var entries = new ArrayList<LiveEntry>();
@@ -366,6 +404,7 @@ public final class GroupLog {
     List<LogPoint> points = done.stream().map(live -> live.entry().point()).toList();
     bytesAfterNextStart += done.stream().mapToLong(live -> live.entry().bytes()).sum();
     done.forEach(entry -> release(entry, true));
+    done.forEach(live -> onApplied.accept(live.entry()));
     done.clear();
     state = application.state();
     applying = false;
@@ -374,6 +413,7 @@ public final class GroupLog {
       observer.applied(points.get(i), changes.get(i));
     }
     observer.advanced();
+    closeIfDue();
   }
 
   /**
@@ -415,6 +455,24 @@ public final class GroupLog {
   /** Makes the log deaf to the disk, before the group is dropped or replaced. */
   public void close() {
     closed = true;
+  }
+
+  /** Closes it once the observer has heard of all that the store shows, and then runs the task. */
+  public void closeWhenIdle(Runnable task) {
+    whenClosed = task;
+    closeIfDue();
+  }
+
+  private void closeIfDue() {
+    if (whenClosed != null && !applying) {
+      close();
+      whenClosed.run();
+    }
+  }
+
+  /** Gives each entry to the task once the store shows it. It replaces any earlier task. */
+  public void onApplied(Consumer<Entry> task) {
+    onApplied = task;
   }
 
   private void hold(LiveEntry live) {

@@ -145,7 +145,8 @@ public final class GroupRepair {
     }
     steps.addAll(
         RecordStore.begin(
-            slot, new GroupState(committed, lastMarks, state.moved(), state.shares())));
+            slot,
+            new GroupState(committed, lastMarks, state.moved(), state.shares(), state.depth())));
     steps.addAll(List.of(RecordStore.dropLog(slot), RecordStore.mark(slot, Flaw.DOUBTED)));
     return steps;
   }
@@ -187,7 +188,7 @@ public final class GroupRepair {
    * its old end, so every other copy is behind it and must be replaced. What nothing confirms is
    * {@link SetAside} first.
    */
-  public List<Disk.Step> giveUpTheRest(long mapVersion) {
+  public List<Disk.Step> giveUpTheRest(long mapVersion, int depth) {
     Map<ListingId, byte[]> unconfirmed = setAsideUnconfirmed();
     var steps = new ArrayList<Disk.Step>();
     var nextSeqNos = new TreeMap<Long, Long>();
@@ -218,7 +219,8 @@ public final class GroupRepair {
             lastMarks.oldestMapVersion(),
             clock.get());
     var start = new LogPoint(last.epoch(), last.position() + GAP);
-    steps.addAll(RecordStore.begin(slot, new GroupState(start, marks, state.moved(), shares)));
+    steps.addAll(
+        RecordStore.begin(slot, new GroupState(start, marks, state.moved(), shares, depth)));
     steps.addAll(
         List.of(RecordStore.dropLog(slot), spares.dropAll(), RecordStore.mark(slot, Flaw.NONE)));
     return steps;

@@ -1,6 +1,9 @@
 package io.evenkeel.store;
 
+import io.evenkeel.wire.Since;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * What a group's listings amount to. It is written in the same batch as they are.
@@ -9,10 +12,39 @@ import java.util.Map;
  * @param moved how many listings have ever moved, tombstones aside
  * @param shares by index id, how many listings and tombstones each owner has; those with none are
  *     left out
+ * @param depth that of the {@linkplain io.evenkeel.map.Ranges range} which this copy has. It is
+ *     less than the map's until the copy has been {@linkplain GroupSplit split}
  */
 public record GroupState(
-    LogPoint applied, Marks marks, long moved, Map<Long, Map<Integer, Long>> shares) {
+    LogPoint applied,
+    Marks marks,
+    long moved,
+    Map<Long, Map<Integer, Long>> shares,
+    @Since(7) Integer depth) {
   static final GroupState EMPTY = new GroupState(LogPoint.ORIGIN, Marks.NONE, 0, Map.of());
+
+  public GroupState {
+    depth = Objects.requireNonNullElse(depth, 0);
+  }
+
+  /** The state of a group that has never split. */
+  public GroupState(
+      LogPoint applied, Marks marks, long moved, Map<Long, Map<Integer, Long>> shares) {
+    this(applied, marks, moved, shares, 0);
+  }
+
+  GroupState withDepth(int newDepth) {
+    return new GroupState(applied, marks, moved, shares, newDepth);
+  }
+
+  /** Adds a listing to some shares, or takes it out. */
+  static void count(Map<Long, Map<Integer, Long>> shares, Listing listing, long step) {
+    Map<Integer, Long> owners = shares.computeIfAbsent(listing.indexId(), _ -> new TreeMap<>());
+    owners.merge(listing.owner().server(), step, (a, b) -> a + b == 0 ? null : a + b);
+    if (owners.isEmpty()) {
+      shares.remove(listing.indexId());
+    }
+  }
 
   /** Whether the server owns a listing or a tombstone of any index. */
   public boolean hasShare(int server) {

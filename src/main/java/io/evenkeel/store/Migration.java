@@ -18,7 +18,7 @@ final class Migration {
   static final int FROM = 1;
 
   /** Their rows are {@linkplain RowCodec read as they are}, so they need only a new stamp. */
-  static final List<Integer> COMPATIBLE = List.of(2, 3, 4, 5);
+  static final List<Integer> COMPATIBLE = List.of(2, 3, 4, 5, 6);
 
   /** The format in the stamp of a store that is half rewritten, which no earlier release opens. */
   static final int UNDER_WAY = -2;

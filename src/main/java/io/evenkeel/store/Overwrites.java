@@ -40,6 +40,15 @@ public final class Overwrites {
     this.unknownUpTo = unknownUpTo;
   }
 
+  Overwrites copy() {
+    var copy = new Overwrites(unknownUpTo);
+    copy.entries.putAll(entries);
+    copy.byHash.addAll(byHash);
+    copy.inOrder.addAll(inOrder);
+    copy.cleared = cleared;
+    return copy;
+  }
+
   void add(Entry entry, long nowNanos) {
     entries.tailMap(entry.position()).clear();
     Set<Target> targets = new LinkedHashSet<>();

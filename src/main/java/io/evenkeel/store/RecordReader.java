@@ -11,11 +11,19 @@ import org.jspecify.annotations.Nullable;
 public interface RecordReader {
   /** A group's listings as they were at one position, in order of unsigned hash and then id. */
   interface Scan extends AutoCloseable {
+    /** The depth of a scan of a group that is not held. */
+    int NOT_HELD = -1;
+
     /**
      * The last entry whose changes the scan shows. A flawed copy is right at none, and gives the
      * origin.
      */
     LogPoint point();
+
+    /** See {@link GroupState#depth}. */
+    default int depth() {
+      return 0;
+    }
 
     default long position() {
       return point().position();

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Groups, listings and logs, laid out on a {@link Disk}. Any thread may read. */
 public final class RecordStore implements RecordReader, AutoCloseable {
   /** Raised with any change to the keys or to the layout of a stored record. */
-  public static final int FORMAT = 6;
+  public static final int FORMAT = 7;
 
   static final RowCodec<Listing> LISTING = new RowCodec<>(Listing.class);
   static final RowCodec<Entry> ENTRY = new RowCodec<>(Entry.class);
@@ -167,6 +167,11 @@ public final class RecordStore implements RecordReader, AutoCloseable {
       @Override
       public LogPoint point() {
         return state == null || flawed ? LogPoint.ORIGIN : state.applied();
+      }
+
+      @Override
+      public int depth() {
+        return state == null ? NOT_HELD : state.depth();
       }
 
       @Override
@@ -337,6 +342,16 @@ public final class RecordStore implements RecordReader, AutoCloseable {
         .<Disk.Step>map(
             table -> new Disk.Step.DeleteRange(table, Keys.slot(slot), Keys.slot(slot + 1)))
         .toList();
+  }
+
+  static List<Disk.Step> dropIndex(int slot, long indexId) {
+    return Stream.of(Keys.LISTING, Keys.TOMBSTONE, Keys.LASTING_TOMBSTONE)
+        .map(kind -> delete(Keys.of(slot, kind, indexId), Keys.of(slot, kind, indexId + 1)))
+        .toList();
+  }
+
+  static Disk.Step delete(byte[] from, byte[] to) {
+    return new Disk.Step.DeleteRange(Disk.Table.RECORDS, from, to);
   }
 
   static Disk.Step dropLog(int slot) {

@@ -107,6 +107,8 @@ final class Rescue {
     batch.add(RecordStore.put(Keys.KEPT_MAP, KeptMap.CODEC.encode(kept)));
     // States are asked for by key, which no damage nearby can hide.
     int groups = kept.map().laidOut() ? kept.map().groups().size() : MOST_GROUPS;
+    // The newest map that can be read may be from before a split.
+    groups = gleaning.groups().stream().map(id -> id + 1).reduce(groups, Math::max);
     for (int group = 0; group < groups; group++) {
       boolean copied =
           remains != null && (rescue(remains, group) || rescue(remains, Keys.besides(group)));

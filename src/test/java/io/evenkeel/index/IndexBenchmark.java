@@ -11,10 +11,12 @@ import io.evenkeel.corpus.Job;
 import io.evenkeel.corpus.Search;
 import io.evenkeel.corpus.Searches;
 import io.evenkeel.index.kernel.Kernel;
+import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.PlanCodec;
@@ -206,7 +208,7 @@ public final class IndexBenchmark implements Callable<Integer> {
 
   /** As a server does at a start: the files lack the last run's delta, and its dead slots. */
   private void reconcile(LocalIndex index) throws IOException {
-    LongHashSet held = index.stamps(0);
+    LongHashSet held = index.stamps(GroupFilter.of(Ranges.equal(1), 0));
     for (Listing listing : (Iterable<Listing>) served()::iterator) {
       if (!held.contains(Identity.stamp(listing))) {
         index.add(0, listing, schema.analyse(listing.source(), listing.mappingVersion()));
@@ -233,7 +235,8 @@ public final class IndexBenchmark implements Callable<Integer> {
   }
 
   private List<ShownSegment> shown(LocalIndex index) {
-    var selection = new Selection(Map.of(0, new Selection.Owners(0, Set.of(owner))));
+    var selection =
+        new Selection(Ranges.equal(1), Map.of(0, new Selection.Owners(0, 0, Set.of(owner))));
     return ShownSegment.of(segments(index).toList(), selection);
   }
 

@@ -10,6 +10,7 @@ import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.schema.Schema;
@@ -28,7 +29,8 @@ import java.util.function.Supplier;
 
 /** Segments made by hand from listings of group 0, which server 0 owns. Its bases stay mapped. */
 public final class SmallIndex {
-  private static final Selection ALL = new Selection(Map.of(0, new Selection.Owners(0, Set.of(0))));
+  private static final Selection ALL =
+      new Selection(Ranges.equal(1), Map.of(0, new Selection.Owners(0, 0, Set.of(0))));
 
   private SmallIndex() {}
 

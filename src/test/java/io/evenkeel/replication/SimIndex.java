@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
@@ -31,6 +32,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
         new TreeMap<>(Comparator.comparingLong(ListingId::indexId).thenComparing(ListingId::id));
     final List<Change> waiting = new ArrayList<>();
     boolean reset = true;
+    int depth;
     long applied;
     long searchable = NOT_READY;
   }
@@ -72,6 +74,17 @@ public final class SimIndex implements ChangeListener, IndexProgress {
         : held.listings.values().stream()
             .filter(listing -> !listing.deleted() && listing.indexId() == indexId)
             .toList();
+  }
+
+  /** The same for the hashes that the group has in those ranges, from the copies that have them. */
+  public List<Listing> searchable(int group, long indexId, Ranges ranges) {
+    return ranges
+        .cover(
+            group, id -> groups.containsKey(id) ? (Integer) id : null, id -> groups.get(id).depth)
+        .stream()
+        .flatMap(id -> searchable(id, indexId).stream())
+        .filter(listing -> ranges.groupOf(listing.hash()) == group)
+        .toList();
   }
 
   /** Stops making changes searchable, and says so through {@link #keepsUp} or else hides it. */
@@ -137,6 +150,29 @@ public final class SimIndex implements ChangeListener, IndexProgress {
     stepSoon();
   }
 
+  /** As the real index does, it keeps what it has of a group that is ready. */
+  @Override
+  public void split(int group, int depth, int child) {
+    Held whole = groups.get(group);
+    if (whole == null || whole.reset || whole.depth != depth) {
+      ChangeListener.super.split(group, depth, child);
+      return;
+    }
+    Ranges halves = maps.current().ranges().atDepth(depth + 1);
+    for (int id : List.of(group, child)) {
+      var half = new Held();
+      half.listings.putAll(whole.listings);
+      half.listings.values().removeIf(listing -> halves.groupOf(listing.hash()) != id);
+      half.waiting.addAll(whole.waiting);
+      half.waiting.removeIf(change -> halves.groupOf(change.latest().hash()) != id);
+      half.reset = false;
+      half.depth = depth + 1;
+      half.applied = whole.applied;
+      half.searchable = whole.searchable;
+      groups.put(id, half);
+    }
+  }
+
   private void refresh() {
     if (!stalled) {
       groups.forEach(this::refresh);
@@ -152,6 +188,10 @@ public final class SimIndex implements ChangeListener, IndexProgress {
       for (long indexId : indexIds()) {
         try (var scan = store.scan(group, indexId)) {
           held.applied = scan.position();
+          held.depth =
+              scan.depth() == RecordReader.Scan.NOT_HELD
+                  ? maps.current().ranges().depth(group)
+                  : scan.depth();
           for (Listing listing; (listing = scan.next()) != null; ) {
             held.listings.put(listing.fullId(), listing);
           }

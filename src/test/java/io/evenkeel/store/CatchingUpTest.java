@@ -60,7 +60,7 @@ class CatchingUpTest {
     private final GroupLog log;
 
     Member(RecordStore store, int group, ThreadLoop loop) {
-      log = GroupLog.empty(store, group, loop, this);
+      log = GroupLog.empty(store, group, 0, loop, this);
     }
 
     /** Commits an entry for each listing. Without a source, it is a delete. */

@@ -100,7 +100,7 @@ abstract class FilledStore {
           @Override
           public void advanced() {}
         };
-    return GroupLog.open(store, group, new SimWorld(1).boot(new Address("a", 1)), unheard);
+    return GroupLog.open(store, group, 0, new SimWorld(1).boot(new Address("a", 1)), unheard);
   }
 
   /** Mends the copy as the member does that goes on when no sound one is left. */
@@ -112,7 +112,7 @@ abstract class FilledStore {
       RecordStore.writeNow(store.disk(), repair.promote(repair.confirmedOf(page)));
       from = page.next();
     }
-    RecordStore.writeNow(store.disk(), repair.giveUpTheRest(1));
+    RecordStore.writeNow(store.disk(), repair.giveUpTheRest(1, 0));
     assertThat(store.flaw(store.slot(group))).isEqualTo(Flaw.NONE);
     assertThat(spares(store, group)).isEmpty();
   }

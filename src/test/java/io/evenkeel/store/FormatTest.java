@@ -28,7 +28,7 @@ class FormatTest {
 
   @Test
   void theLayoutOfStoredRecordsIsPinned() {
-    assertThat(RecordStore.FORMAT).isEqualTo(6);
+    assertThat(RecordStore.FORMAT).isEqualTo(7);
     assertThat(RecordStore.ENTRY.describe())
         .isEqualTo(
             "Entry(point: LogPoint(epoch: Long, position: Long), marks: Marks(mapVersion: "
@@ -49,7 +49,7 @@ class FormatTest {
             "GroupState(applied: LogPoint(epoch: Long, position: Long), marks: "
                 + "Marks(mapVersion: Long, counters: List<Counter(indexId: Long, nextSeqNo: Long)>, "
                 + "generation: Long, oldestMapVersion: Long, clockNanos: Long), moved: Long, "
-                + "shares: Map<Long, Map<Integer, Long>>)");
+                + "shares: Map<Long, Map<Integer, Long>>, depth: Integer)");
     assertThat(Header.CODEC.describe())
         .startsWith("Header(term: Long, seqNo: Long, owner: Owner(")
         .contains("), stamps: Stamps(");
@@ -66,7 +66,7 @@ class FormatTest {
   void theBytesOfAnEntryArePinned() {
     assertThat(hex(RecordStore.ENTRY.encode(ENTRY)))
         .isEqualTo(
-            "0d0a1002010e0a1200000313020e0302c3a901027b7d0601080a0c0204120000000000000019dc0e020161"
+            "0f0a1002010e0a1200000313020e0302c3a901027b7d0601080a0c0204120000000000000019dc0e020161"
                 + "04040030470e040162010204010106080a");
   }
 

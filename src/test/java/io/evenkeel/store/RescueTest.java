@@ -332,8 +332,8 @@ class RescueTest extends FilledStore {
     assertThat(DamagedStore.beside(folder, "ours", "server-0", 1 << 30)).isEmpty();
     assertThat(DamagedStore.beside(folder, "theirs", "server-0", 1)).isEmpty();
     assertThat(DamagedStore.beside(folder, "ours", "server-0", 1))
-        .extracting(DamagedStore::applied)
-        .containsExactly(Map.of(0, STATE.applied(), 1, STATE.applied()));
+        .extracting(DamagedStore::states)
+        .containsExactly(Map.of(0, STATE, 1, STATE));
   }
 
   @Test

@@ -46,7 +46,7 @@ public final class Base extends Segment {
     size = contents.size();
     roles = contents.roles();
     roles.forEach(
-        role -> newestGenerations.merge(role.group(), role.owner().generation(), Math::max));
+        role -> newestGenerations.merge(role.range(), role.owner().generation(), Math::max));
     idEntries =
         start
             + contents.terms().stream()

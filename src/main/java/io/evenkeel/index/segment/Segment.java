@@ -1,6 +1,7 @@
 package io.evenkeel.index.segment;
 
 import io.evenkeel.schema.LuceneLayout;
+import io.evenkeel.wire.Hashes;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +42,12 @@ public abstract class Segment {
 
   /** Returns the listing's id, which is valid until the buffer is used again. */
   public abstract BytesRef id(int slot, BytesRefBuilder buffer);
+
+  /** The hash of the listing's id, which is worked out anew. */
+  public final long hash(int slot, BytesRefBuilder buffer) {
+    BytesRef id = id(slot, buffer);
+    return Hashes.of(id.bytes, id.offset, id.length);
+  }
 
   public abstract long seqNo(int slot);
 

@@ -1,8 +1,8 @@
 package io.evenkeel.placement.counts;
 
 import io.evenkeel.index.segment.Children;
+import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.LiveSegment;
-import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TokenBuffer;
@@ -16,7 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRef;
@@ -68,24 +68,18 @@ final class IndexTally implements GroupTally {
     met = scratch.region();
   }
 
-  /** Runs the action on each live slot that has one of the wanted roles. */
-  static void forEachSlot(LiveSegment live, Predicate<Role> wanted, IntConsumer action) {
-    Segment segment = live.segment();
-    boolean[] byRole = new boolean[segment.roles().size()];
-    boolean any = false;
-    for (int role = 0; role < byRole.length; role++) {
-      byRole[role] = wanted.test(segment.roles().get(role));
-      any |= byRole[role];
-    }
-    for (int slot = 0; any && slot < segment.size(); slot++) {
-      if (byRole[segment.role(slot)] && live.isLive(slot)) {
+  /** Runs the action on each live slot that the filter picks. */
+  static void forEachSlot(LiveSegment live, GroupFilter wanted, IntConsumer action) {
+    IntPredicate picked = wanted.in(live.segment());
+    for (int slot = 0; picked != null && slot < live.segment().size(); slot++) {
+      if (live.isLive(slot) && picked.test(slot)) {
         action.accept(slot);
       }
     }
   }
 
   @Override
-  public int add(int group, List<LiveSegment> segments, Schema schema, Predicate<Role> served) {
+  public int add(int group, List<LiveSegment> segments, Schema schema, GroupFilter served) {
     listings = 0;
     metEnd = 0;
     Function<Segment, Level> levelOf = segment -> levelOf(segment, schema);

@@ -1,6 +1,7 @@
 package io.evenkeel.placement.counts;
 
 import io.evenkeel.index.HeldListings;
+import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.map.ClusterMap;
@@ -61,7 +62,8 @@ record Recount(int self, ClusterMap map, RecordReader records, GroupTally tally)
                   group,
                   held.segments(),
                   schema,
-                  role -> role.group() == group && role.owner().at(generation) == self);
+                  GroupFilter.of(map.ranges(), group)
+                      .ownedAs(owner -> owner.at(generation) == self));
           share.listings.put(held.indexId(), listings);
           share.countedAt.put(held.indexId(), positionOf(held, group));
         });
@@ -83,10 +85,11 @@ record Recount(int self, ClusterMap map, RecordReader records, GroupTally tally)
     for (LiveSegment live : held.segments()) {
       IndexTally.forEachSlot(
           live,
-          role ->
-              role.group() == group
-                  && role.owner().generation() > generation
-                  && (role.owner().server() == self || role.owner().previous() == self),
+          GroupFilter.of(map.ranges(), group)
+              .ownedAs(
+                  owner ->
+                      owner.generation() > generation
+                          && (owner.server() == self || owner.previous() == self)),
           slot -> {
             String id = live.segment().id(slot, buffer).utf8ToString();
             Listing stored = records.get(group, held.indexId(), Hashes.of(id), id);

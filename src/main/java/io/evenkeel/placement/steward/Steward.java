@@ -233,8 +233,9 @@ public final class Steward {
     }
     lackedCopies = lacksCopies;
     boolean changing =
-        map.groups().stream()
-            .anyMatch(g -> !g.leavingOwners().isEmpty() || !map.catchingUp(g).isEmpty());
+        map.isSplitting()
+            || map.groups().stream()
+                .anyMatch(g -> !g.leavingOwners().isEmpty() || !map.catchingUp(g).isEmpty());
     double listed = Math.max(worstTracked, state.worstAgainstFloor());
     double worst = current.isSound() ? listed : Math.max(listed, Math.nextUp(Caps.LIMIT));
     var _ =

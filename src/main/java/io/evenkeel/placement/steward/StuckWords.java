@@ -303,6 +303,7 @@ final class StuckWords {
 
   private static List<Spread.Holding> holdings(CountsBy byGroup, int at, ClusterMap map) {
     return byGroup.byId().entrySet().stream()
+        .filter(each -> each.getKey() < map.groups().size())
         .map(each -> new Spread.Holding(each.getValue()[at], map.group(each.getKey()).members()))
         .toList();
   }

@@ -34,7 +34,11 @@ final class CopyPace {
    * A whole core is taken to copy at the server's top rate, which is about right for a receiver.
    */
   void spend(List<Disk.Row> piece) {
-    long cost = bytes(piece) * Timing.SECOND / member.host.parts.limits().copyBytesPerSecond();
+    spend(bytes(piece));
+  }
+
+  void spend(long bytes) {
+    long cost = bytes * Timing.SECOND / member.host.parts.limits().copyBytesPerSecond();
     long now = member.host.now();
     restingUntilNanos =
         now + Math.max(0, restingUntilNanos - now) + Headroom.restNanos(cost, share());

@@ -1,5 +1,6 @@
 package io.evenkeel.replication.catchup;
 
+import io.evenkeel.map.Ranges;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.ReadPage;
 import io.evenkeel.replication.Timing;
@@ -10,6 +11,7 @@ import io.evenkeel.store.Disk;
 import io.evenkeel.store.Flaw;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.GroupRepair;
+import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import java.time.Duration;
 import java.util.Comparator;
@@ -161,6 +163,7 @@ public final class Mending {
   private final class Pass {
     private final GroupLog mended;
     private final GroupRepair repair;
+    private final Ranges ranges = member.ranges();
 
     Pass(GroupLog mended) {
       this.mended = mended;
@@ -205,7 +208,8 @@ public final class Mending {
     void promote(byte @Nullable [] from) {
       if (from == null) {
         long mapVersion = host.map.version();
-        finish(() -> repair.giveUpTheRest(mapVersion));
+        int depth = member.depth();
+        finish(() -> repair.giveUpTheRest(mapVersion, depth));
         return;
       }
       long last = mended.last().position();
@@ -215,8 +219,14 @@ public final class Mending {
           page ->
               host.offLoop(
                   () ->
-                      repair.promote(mayHaveForgotten ? repair.confirmedOf(page) : page.listings()),
+                      repair.promote(
+                          own(mayHaveForgotten ? repair.confirmedOf(page) : page.listings())),
                   steps -> mended.repair(steps, () -> promote(page.next()))));
+    }
+
+    /** A damaged store's files can still have the listings that a split took from the group. */
+    private List<Listing> own(List<Listing> found) {
+      return found.stream().filter(each -> ranges.groupOf(each.hash()) == member.id).toList();
     }
 
     void finish(Supplier<List<Disk.Step>> ending) {

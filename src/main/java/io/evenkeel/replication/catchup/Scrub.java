@@ -110,7 +110,7 @@ public final class Scrub {
     // With a power of two, the cuts stay where they are as the group grows.
     int parts = (int) Long.highestOneBit(Math.max(1, 2 * listings / LISTINGS_IN_A_SLICE));
     double from = reached.computeIfAbsent(member.id, _ -> host.loop.random().nextDouble());
-    Ranges ranges = host.map.ranges();
+    Ranges ranges = member.ranges();
     return new GroupSlice.Part(
         (int) (from * parts), parts, ranges.firstHash(member.id), ranges.lastHash(member.id));
   }
@@ -123,7 +123,7 @@ public final class Scrub {
 
   private CompletableFuture<Digest> read(ReadSlice request) {
     Member member = request.toBoot() == host.self.bootId() ? members.get(request.group()) : null;
-    if (member == null) {
+    if (member == null || member.ranges().lastHash(member.id) != request.part().lastHash()) {
       throw WriteErrors.unreadable(request.group());
     }
     reached.put(member.id, (double) request.part().number() / request.part().of());

@@ -1,11 +1,12 @@
 package io.evenkeel.replication.client;
 
-import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
@@ -30,8 +31,8 @@ final class Bulk {
 
   static final int FEW_WRITES = 32;
 
-  /** A group, and what completes once all its writes have their results. */
-  private record Queue(int group, CompletableFuture<Boolean> over) {}
+  /** A group at some depth, and what completes once all its writes have their results. */
+  private record Queue(int group, int depth, CompletableFuture<Boolean> over) {}
 
   private final WriteSender sender;
   private final List<WriteOp> ops;
@@ -77,43 +78,63 @@ final class Bulk {
   }
 
   /** The positions of each group's writes. It needs no loop, so callers do the hashing. */
-  static Map<Integer, List<Integer>> split(List<WriteOp> ops, ClusterMap map) {
-    var slots = new TreeMap<Integer, List<Integer>>();
-    for (int slot = 0; slot < ops.size(); slot++) {
-      int group = map.groupOf(Hashes.of(ops.get(slot).id())).id();
-      slots.computeIfAbsent(group, _ -> new ArrayList<>()).add(slot);
+  static Map<Integer, List<Integer>> split(List<WriteOp> ops, Ranges ranges) {
+    return split(ops, IntStream.range(0, ops.size()).boxed().toList(), ranges);
+  }
+
+  private static Map<Integer, List<Integer>> split(
+      List<WriteOp> ops, List<Integer> slots, Ranges ranges) {
+    var byGroup = new TreeMap<Integer, List<Integer>>();
+    for (Integer slot : slots) {
+      int group = ranges.groupOf(Hashes.of(ops.get(slot).id()));
+      byGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(slot);
     }
-    return slots;
+    return byGroup;
   }
 
   static void send(
       WriteSender sender,
       Turns turns,
       List<WriteOp> ops,
+      Ranges ranges,
       Map<Integer, List<Integer>> slotsByGroup,
       Permit permit,
       CompletableFuture<List<WriteResult>> done) {
     var bulk = new Bulk(sender, ops, permit, done);
-    slotsByGroup.forEach((group, slots) -> bulk.sendInTurn(turns, group, slots));
+    slotsByGroup.forEach(
+        (group, slots) -> bulk.sendInTurn(turns, group, ranges.depth(group), slots));
   }
 
-  /** Sends writes to one group whose turn has come. */
+  /** Sends writes to one id whose turn has come. */
   static CompletableFuture<List<WriteResult>> sendNow(
-      WriteSender sender, int group, List<WriteOp> ops, Permit permit) {
+      WriteSender sender, List<WriteOp> ops, Permit permit) {
     var bulk = new Bulk(sender, ops, permit, new CompletableFuture<>());
-    List<Integer> slots = IntStream.range(0, ops.size()).boxed().toList();
-    bulk.sendNext(new Queue(group, new CompletableFuture<>()), slots, slots.size());
+    var _ = bulk.sendToTheirGroups(IntStream.range(0, ops.size()).boxed().toList());
     return bulk.done;
   }
 
-  private void sendInTurn(Turns turns, int group, List<Integer> slots) {
+  /** Completes once those writes, whose turn has come, have their results. */
+  private CompletableFuture<?> sendToTheirGroups(List<Integer> slots) {
+    Ranges ranges = sender.ranges();
+    var ends = new ArrayList<CompletableFuture<Boolean>>();
+    split(ops, slots, ranges)
+        .forEach(
+            (group, own) -> {
+              var queue = new Queue(group, ranges.depth(group), new CompletableFuture<>());
+              ends.add(queue.over);
+              sendNext(queue, own, own.size());
+            });
+    return Futures.all(ends);
+  }
+
+  private void sendInTurn(Turns turns, int group, int depth, List<Integer> slots) {
     var over = new CompletableFuture<Boolean>();
     turns
         .take(group, slots.stream().map(ops::get).toList(), permit, over)
         .thenAccept(
             inTime -> {
               if (inTime) {
-                sendNext(new Queue(group, over), slots, slots.size());
+                sendNext(new Queue(group, depth, over), slots, slots.size());
               } else {
                 refuse(slots, WriteErrors.refused(group, Obstacle.OVERLOADED));
                 over.complete(true);
@@ -148,7 +169,7 @@ final class Bulk {
     }
     var history = new PendingPart.History(begunGroups.add(queue.group), sentBefore, roomByNanos);
     sender
-        .send(queue.group, numbers, taken, ops.size() > FEW_WRITES, permit, history)
+        .send(queue.group, queue.depth, numbers, taken, ops.size() > FEW_WRITES, permit, history)
         .thenAccept(some -> answered(queue, slots, some));
   }
 
@@ -170,6 +191,8 @@ final class Bulk {
     } else if (some.contains(WriteErrors.DEFERRED) && isOverdue(rest.getFirst())) {
       refuse(rest, WriteErrors.refused(queue.group, Obstacle.UNEVEN));
       queue.over.complete(true);
+    } else if (sender.ranges().depth(queue.group) != queue.depth) {
+      var _ = sendToTheirGroups(rest).thenRun(() -> queue.over.complete(true));
     } else {
       sendNext(queue, rest, Math.max(LEAST_WRITES, 4 * some.size()));
     }

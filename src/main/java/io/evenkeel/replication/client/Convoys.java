@@ -105,7 +105,7 @@ final class Convoys {
         over.complete(true);
         return;
       }
-      Bulk.sendNow(sender, group, riders.stream().map(Rider::op).toList(), this)
+      Bulk.sendNow(sender, riders.stream().map(Rider::op).toList(), this)
           .thenAccept(this::answered);
     }
 

@@ -79,6 +79,22 @@ final class PendingPart {
     createdNanos = nowNanos;
   }
 
+  /** Whether some attempt may have been admitted. */
+  boolean isInDoubt() {
+    return !open.isEmpty();
+  }
+
+  /** An inquiry about this part, under way. It ends as unknown, and by when, this would have. */
+  PendingPart continuedBy(Part inquiry, long nowNanos) {
+    var next = new PendingPart(inquiry, 0, permit, new History(false, 0, deadlineNanos), nowNanos);
+    next.start(nowNanos);
+    next.open.addAll(open);
+    next.lastExpiryNanos = lastExpiryNanos;
+    next.startedNanos = startedNanos;
+    next.heardNanos = heardNanos;
+    return next;
+  }
+
   void start(long nowNanos) {
     startedNanos = nowNanos;
     progressed(nowNanos);
@@ -91,6 +107,9 @@ final class PendingPart {
   @Nullable Part due(long nowNanos, long epoch) {
     if ((nowNanos - dueNanos < 0 && epoch == sentEpoch) || overdue(nowNanos)) {
       return null;
+    }
+    if (part.isInquiry()) {
+      return permit.state() != Permit.State.ENDED || othersWait() ? part.at(Stage.WITHDRAWN) : null;
     }
     return switch (permit.state()) {
       case HOLDS ->

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
@@ -14,10 +13,8 @@ import io.evenkeel.replication.Wanted;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
-import io.evenkeel.replication.client.WriteSender.Settled;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
-import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
@@ -31,12 +28,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link DocumentClient} that talks to the servers. A node has at most one. */
@@ -99,12 +93,12 @@ public final class RemoteDocuments implements DocumentClient {
       return completedFuture(Collections.nCopies(ops.size(), notLaidOut()));
     }
     var done = new CompletableFuture<List<WriteResult>>();
-    Map<Integer, List<Integer>> slots = Bulk.split(ops, map);
+    Map<Integer, List<Integer>> slots = Bulk.split(ops, map.ranges());
     loop.execute(
         () -> {
           int group = slots.keySet().iterator().next();
           if (ops.size() > 1 || !convoys.take(group, ops.getFirst(), permit, done)) {
-            Bulk.send(writes, turns, ops, slots, permit, done);
+            Bulk.send(writes, turns, ops, map.ranges(), slots, permit, done);
           }
         });
     return done;
@@ -121,63 +115,13 @@ public final class RemoteDocuments implements DocumentClient {
       Map<Integer, List<String>> idsByGroup,
       WriteOp.@Nullable Arrival arrival,
       Permit permit) {
-    return settleEach(indexId, idsByGroup, arrival, permit)
-        .thenApply(all -> parts(all, Settled::failure));
+    return new Settlement(loop, writes, turns, indexId, arrival, permit).of(idsByGroup);
   }
 
   @Override
   public CompletableFuture<Map<Integer, Stamps>> settleAll(
       long indexId, WriteOp.Arrival arrival, Permit permit) {
-    Map<Integer, List<String>> allIds =
-        maps.current().groups().stream().collect(Collectors.toMap(Group::id, _ -> List.of()));
-    return settleEach(indexId, allIds, arrival, permit)
-        .thenApply(
-            all -> {
-              Collection<WriteResult.Failed> failures = parts(all, Settled::failure).values();
-              if (!failures.isEmpty()) {
-                throw failures.iterator().next().toException();
-              }
-              return parts(all, Settled::start);
-            });
-  }
-
-  private static <T> Map<Integer, T> parts(
-      Map<Integer, Settled> byGroup, Function<Settled, @Nullable T> part) {
-    var found = new TreeMap<Integer, T>();
-    byGroup.forEach((group, settled) -> found.computeIfAbsent(group, _ -> part.apply(settled)));
-    return found;
-  }
-
-  private CompletableFuture<Map<Integer, Settled>> settleEach(
-      long indexId,
-      Map<Integer, List<String>> idsByGroup,
-      WriteOp.@Nullable Arrival arrival,
-      Permit permit) {
-    var byGroup = new TreeMap<Integer, Settled>();
-    return completedFuture(idsByGroup.entrySet())
-        .thenComposeAsync(
-            all ->
-                Futures.all(
-                    all.stream()
-                        .map(
-                            each ->
-                                settle(indexId, each.getKey(), each.getValue(), arrival, permit)
-                                    .thenAccept(settled -> byGroup.put(each.getKey(), settled)))
-                        .toList()),
-            loop)
-        .thenApply(_ -> byGroup);
-  }
-
-  private CompletableFuture<Settled> settle(
-      long indexId, int group, List<String> ids, WriteOp.@Nullable Arrival arrival, Permit permit) {
-    return turns
-        .afterUnwanted(group)
-        .thenCompose(
-            inTime ->
-                inTime
-                    ? writes.settle(group, indexId, ids, arrival, permit)
-                    : completedFuture(
-                        new Settled(WriteErrors.refused(group, Obstacle.OVERLOADED), null)));
+    return new Settlement(loop, writes, turns, indexId, arrival, permit).ofAll();
   }
 
   @Override
@@ -218,14 +162,24 @@ public final class RemoteDocuments implements DocumentClient {
     if (!map.laidOut()) {
       return CompletableFuture.failedFuture(notLaidOut().toException());
     }
-    int group = map.groupOf(fromHash).id();
+
     var page = new CompletableFuture<ScanPage>();
-    scan(new ScanGroup(group, indexId, fromHash, lastHash, limit), 0, page);
+    scan(indexId, fromHash, lastHash, limit, 0, page);
     return page;
   }
 
-  private void scan(ScanGroup request, int tries, CompletableFuture<ScanPage> page) {
+  private void scan(
+      long indexId,
+      long fromHash,
+      long lastHash,
+      int limit,
+      int tries,
+      CompletableFuture<ScanPage> page) {
     ClusterMap map = maps.current();
+    int group = map.ranges().groupOf(fromHash);
+    long groupsLast = map.ranges().lastHash(group);
+    boolean goesOn = Long.compareUnsigned(groupsLast, lastHash) < 0;
+    var request = new ScanGroup(group, indexId, fromHash, goesOn ? groupsLast : lastHash, limit);
     List<Integer> servers = map.group(request.group()).inSyncServers();
     Address address = map.server(servers.get(tries % servers.size())).address();
     calls
@@ -233,10 +187,14 @@ public final class RemoteDocuments implements DocumentClient {
         .whenCompleteAsync(
             (found, failure) -> {
               if (failure == null) {
-                page.complete(found);
+                page.complete(
+                    goesOn && found.next() == null
+                        ? new ScanPage(found.listings(), groupsLast + 1)
+                        : found);
               } else if (tries + 1 < SCAN_TRIES) {
                 loop.schedule(
-                    tries == 0 ? Duration.ZERO : RETRY, () -> scan(request, tries + 1, page));
+                    tries == 0 ? Duration.ZERO : RETRY,
+                    () -> scan(indexId, fromHash, lastHash, limit, tries + 1, page));
               } else {
                 page.completeExceptionally(WriteErrors.unreadable(request.group()));
               }

@@ -1,10 +1,12 @@
 package io.evenkeel.replication.client;
 
+import io.evenkeel.map.Ranges;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Permit;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -62,12 +64,12 @@ final class Turns {
   }
 
   /** Waits in the same way for the writes to a group that nobody may be waiting for any more. */
-  CompletableFuture<Boolean> afterUnwanted(int group) {
+  CompletableFuture<Boolean> afterUnwanted(int group, Ranges ranges) {
+    // A turn stays with the group that it was taken for, which may have split since.
+    var open = new ArrayList<Turn>();
+    ranges.lineOf(group).forEach(each -> open.addAll(openByGroup.getOrDefault(each, Set.of())));
     return inTime(
-        allOver(
-            openByGroup.getOrDefault(group, Set.of()).stream()
-                .filter(turn -> turn.permit.state() != Permit.State.HOLDS)
-                .toList()));
+        allOver(open.stream().filter(turn -> turn.permit.state() != Permit.State.HOLDS).toList()));
   }
 
   private static CompletableFuture<?> allOver(Collection<Turn> turns) {

@@ -1,10 +1,9 @@
 package io.evenkeel.replication.client;
 
-import static java.util.Objects.requireNonNull;
-
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
@@ -122,6 +121,10 @@ final class WriteSender {
     maps.subscribe(loop, _ -> review());
   }
 
+  Ranges ranges() {
+    return maps.current().ranges();
+  }
+
   long nowNanos() {
     return loop.nowNanos();
   }
@@ -133,25 +136,58 @@ final class WriteSender {
   }
 
   CompletableFuture<List<WriteResult>> send(
-      int group, long[] numbers, List<WriteOp> ops, boolean bulk, Permit permit, History history) {
+      int group,
+      int depth,
+      long[] numbers,
+      List<WriteOp> ops,
+      boolean bulk,
+      Permit permit,
+      History history) {
     var request = new RequestId(router, nextNumber++);
     long indexId = ops.getFirst().indexId();
-    var part = new Part(request, group, indexId, numbers, ops, List.of(), null, bulk, Stage.FRESH);
+    var part =
+        new Part(
+            request,
+            group,
+            depth,
+            indexId,
+            numbers,
+            ops,
+            List.of(),
+            null,
+            bulk,
+            Stage.FRESH,
+            request);
     return send(part, ops.stream().mapToLong(WriteOp::bytes).sum(), permit, history).results;
   }
 
   /** What became of a part with no writes. */
   record Settled(WriteResult.@Nullable Failed failure, @Nullable Stamps start) {}
 
-  /** Commits a part with no writes. */
+  /** Commits a part with no writes. It fails as deferred if the group has split. */
   CompletableFuture<Settled> settle(
-      int group, long indexId, List<String> ids, WriteOp.@Nullable Arrival arrival, Permit permit) {
+      int group,
+      int depth,
+      long indexId,
+      List<String> ids,
+      WriteOp.@Nullable Arrival arrival,
+      Permit permit) {
     var request = new RequestId(router, nextNumber++);
     long bytes = ids.stream().mapToLong(String::length).sum();
     PendingPart pending =
         send(
             new Part(
-                request, group, indexId, new long[0], List.of(), ids, arrival, false, Stage.FRESH),
+                request,
+                group,
+                depth,
+                indexId,
+                new long[0],
+                List.of(),
+                ids,
+                arrival,
+                false,
+                Stage.FRESH,
+                request),
             bytes,
             permit,
             new History(false, 0, loop.nowNanos()));
@@ -168,7 +204,7 @@ final class WriteSender {
 
   private PendingPart send(Part part, long bytes, Permit permit, History history) {
     var pending = new PendingPart(part, bytes, permit, history, loop.nowNanos());
-    Window window = windows.computeIfAbsent(new Lane(part.group(), part.bulk()), _ -> new Window());
+    Window window = windowOf(pending);
     boolean crowded =
         part.bulk()
             ? queuedBulkWrites >= MOST_QUEUED_BULK_WRITES
@@ -185,6 +221,15 @@ final class WriteSender {
       loop.schedule(Timing.TICK, this::sweep);
     }
     return pending;
+  }
+
+  private CompletableFuture<List<WriteResult>> inquire(PendingPart whole, int half, int depth) {
+    var request = new RequestId(router, nextNumber++);
+    PendingPart inquiry =
+        whole.continuedBy(whole.part.inquiry(request, half, depth), loop.nowNanos());
+    active.put(request, inquiry);
+    sendSoon(inquiry);
+    return inquiry.results;
   }
 
   private void countQueued(Part part, long step) {
@@ -337,7 +382,8 @@ final class WriteSender {
   }
 
   private Window windowOf(PendingPart pending) {
-    return requireNonNull(windows.get(new Lane(pending.part.group(), pending.part.bulk())));
+    return windows.computeIfAbsent(
+        new Lane(pending.part.group(), pending.part.bulk()), _ -> new Window());
   }
 
   private void crowdedOut(PendingPart pending) {
@@ -388,12 +434,18 @@ final class WriteSender {
   }
 
   private void review(PendingPart pending) {
-    if (pending.results.isDone()) {
+    if (!active.containsKey(pending.part.request())) {
       return;
     }
     long now = loop.nowNanos();
     ClusterMap map = maps.current();
     Group group = map.group(pending.part.group());
+    Ranges ranges = map.ranges();
+    if (ranges.depth(group.id()) != pending.part.depth()) {
+      finish(pending);
+      SplitParts.resolve(pending, ranges, half -> inquire(pending, half, ranges.depth(half)));
+      return;
+    }
     WriteResult.Failed failure = pending.failure(now);
     if (failure != null) {
       finish(pending);

@@ -73,6 +73,16 @@ public final class Fence {
     currentSet = next.inSync();
   }
 
+  /** Takes on what the group that this one was split from had promised. */
+  public void inherit(Fence whole) {
+    removed.addAll(whole.removed);
+    earlierSets.addAll(whole.earlierSets);
+    endedNanos.putAll(whole.endedNanos);
+    missedASet = whole.missedASet;
+    forgottenEndNanos = whole.forgottenEndNanos;
+    currentSet = whole.currentSet;
+  }
+
   /** Holds until every lease that was granted by that time is over, whoever granted it. */
   public void outwaitLeasesFrom(long nanos) {
     forgottenEndNanos = nanos + Timing.promise(Timing.LEASE + Timing.EXTENSION);

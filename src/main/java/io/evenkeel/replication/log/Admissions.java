@@ -100,7 +100,7 @@ public final class Admissions {
     var offers = new ArrayList<Offer>();
     var declined = new ArrayList<Verdict>();
     for (Part sent : attempt.parts()) {
-      Leader leader = leaders.apply(sent.group());
+      Leader leader = leaderFor(sent);
       Obstacle obstacle =
           leader == null
               ? Obstacle.NOT_LEADER
@@ -119,6 +119,12 @@ public final class Admissions {
     if (!offers.isEmpty()) {
       begin(offers);
     }
+  }
+
+  /** One half of a group cannot answer for a part of the whole, not even from its receipt. */
+  private @Nullable Leader leaderFor(Part part) {
+    Leader leader = leaders.apply(part.group());
+    return leader != null && leader.member.depth() == part.depth() ? leader : null;
   }
 
   private void queue(Address from, WriteAttempt attempt, Part part, Leader leader) {
@@ -194,7 +200,7 @@ public final class Admissions {
 
   private @Nullable Obstacle admit(Offer offer, Placer.Waiter waiter) {
     Part part = offer.part;
-    Leader leader = leaders.apply(part.group());
+    Leader leader = leaderFor(part);
     if (leader == null) {
       return Obstacle.NOT_LEADER;
     }
@@ -202,7 +208,7 @@ public final class Admissions {
       return Obstacle.EXPIRED;
     }
 
-    Receipt receipt = leader.member.log().receipt(part.request());
+    Receipt receipt = leader.member.log().receipt(part.original());
     if (receipt == null && part.stage() != Stage.WITHDRAWN) {
       // A change of leader can have dropped the receipt for which it was taken without its writes.
       return part.ops().size() < part.numbers().length
@@ -213,10 +219,10 @@ public final class Admissions {
       return Obstacle.TOO_FEW_REPLICAS;
     }
     if (receipt == null) {
-      receipt = new Receipt(part.request(), List.of(Receipt.Item.DEFERRED));
+      receipt = new Receipt(part.original(), List.of(Receipt.Item.DEFERRED));
       leader.append(leader.marks(), List.of(), receipt);
     }
-    leader.acknowledgeLater(receipt, offer::tell);
+    leader.acknowledgeLater(new Receipt(part.request(), receipt.items()), offer::tell);
     return null;
   }
 

@@ -147,7 +147,7 @@ public final class Clearance {
     return promised;
   }
 
-  private void promise(long position) {
+  void promise(long position) {
     promised = Math.max(promised, position);
     member.releases().owe(position);
   }
@@ -254,7 +254,7 @@ public final class Clearance {
   }
 
   private CompletableFuture<Owing> call(Replica peer, long wanted, long atLeast, Duration timeout) {
-    var request = new Owe(member.id, peer.bootId(), wanted, atLeast);
+    var request = new Owe(member.id, member.depth(), peer.bootId(), wanted, atLeast);
     return host.parts.calls().call(host.map.server(peer.server()).address(), request, timeout);
   }
 }

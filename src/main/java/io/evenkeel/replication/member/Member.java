@@ -1,6 +1,7 @@
 package io.evenkeel.replication.member;
 
 import io.evenkeel.map.Group;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Pledge;
@@ -48,10 +49,37 @@ public final class Member implements GroupLog.Observer {
   /** The epoch in which it has offered its place to another. */
   private long resignedEpoch;
 
+  /** Whether it is in sync, and lacks a standing only because it was made by a split. */
+  private boolean justSplit;
+
   private volatile @Nullable Standing standing;
 
-  @SuppressWarnings("NullAway.Init") // The log and what goes with it are set by use().
   public Member(Host host, Group group, boolean stored, Runnable onAdvance) {
+    this(host, group, onAdvance);
+    use(stored);
+  }
+
+  /**
+   * One of the groups that a member's copy has just been split into. It has all that member's
+   * knowledge and promises, and has yet to adopt the epoch that the split began.
+   */
+  public Member(Member whole, int id, Runnable onAdvance) {
+    this(whole.host, whole.group.withId(id), onAdvance);
+    use(whole.log.half(id, this));
+    bind(whole.pledge);
+    fence.inherit(whole.fence);
+    settling.inherit(whole.settling);
+    witnesses.inherit(whole.witnesses);
+    clearance.promise(whole.clearance.promised());
+    releases.owe(whole.releases.debt().due());
+    unsound = whole.unsound;
+    writableEpoch = whole.writableEpoch;
+    resignedEpoch = whole.resignedEpoch;
+    justSplit = whole.inSync();
+  }
+
+  @SuppressWarnings("NullAway.Init") // The log and what goes with it are set by use().
+  private Member(Host host, Group group, Runnable onAdvance) {
     this.host = host;
     this.onAdvance = onAdvance;
     this.group = group;
@@ -60,15 +88,19 @@ public final class Member implements GroupLog.Observer {
     settling = new Settling(host);
     proposer = new Proposer(host);
     bind(null);
-    use(stored);
   }
 
   /** Opens what the store holds of the group, or empties it. */
   public void use(boolean stored) {
-    log =
+    int depth = host.map.ranges().depth(id);
+    use(
         stored
-            ? GroupLog.open(host.store, id, host.loop, this)
-            : GroupLog.empty(host.store, id, host.loop, this);
+            ? GroupLog.open(host.store, id, depth, host.loop, this)
+            : GroupLog.empty(host.store, id, depth, host.loop, this));
+  }
+
+  private void use(GroupLog opened) {
+    log = opened;
     releases = new Releases(host, id, log.applied());
     witnesses = new Witnesses(this, log);
     clearance = new Clearance(this, log);
@@ -77,6 +109,16 @@ public final class Member implements GroupLog.Observer {
 
   public Group group() {
     return group;
+  }
+
+  /** That of the range which its copy has. A damaged copy may have lost the note of it. */
+  public int depth() {
+    return Math.max(log.state().depth(), host.map.ranges().firstDepth(id));
+  }
+
+  /** Ranges in which its group has the hashes that its copy has. */
+  public Ranges ranges() {
+    return host.map.ranges().atDepth(depth());
   }
 
   public GroupLog log() {
@@ -235,12 +277,13 @@ public final class Member implements GroupLog.Observer {
       // A refresh may have passed this member over while it was only pledged.
       releases.owe(releases.released());
     }
-    if (standing == null && shouldLead()) {
+    if (standing == null && shouldLead() && !justSplit) {
       // This log has won a recovery, and entries that it has yet to apply may have been
       // acknowledged.
       releases.owe(log.lastEdited());
       clearance.clear(log.applied());
     }
+    justSplit = false;
     return newEpoch;
   }
 
@@ -264,9 +307,14 @@ public final class Member implements GroupLog.Observer {
         && message.epoch() >= log.last().epoch();
   }
 
+  /** Until it next publishes. */
+  public void stopAnswering() {
+    standing = null;
+  }
+
   /** Stops using the log, whose data is about to be replaced. */
   public void suspend() {
-    standing = null;
+    stopAnswering();
     bind(null);
     log.close();
   }

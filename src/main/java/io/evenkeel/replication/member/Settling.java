@@ -24,6 +24,13 @@ public final class Settling {
     this.host = host;
   }
 
+  void inherit(Settling whole) {
+    owners.putAll(whole.owners);
+    generations.addAll(whole.generations);
+    settled = whole.settled;
+    first = whole.first;
+  }
+
   void observe(Group group) {
     long version = host.map.version();
     // The owners in a run's first map count as settled, or a new cluster could place nothing.

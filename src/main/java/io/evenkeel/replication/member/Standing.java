@@ -21,6 +21,14 @@ public record Standing(
     long leaseEndsNanos,
     long reign,
     long doubtful) {
+  public int group() {
+    return log.group();
+  }
+
+  public int depth() {
+    return log.state().depth();
+  }
+
   public boolean leased(long nowNanos) {
     return leaseEndsNanos - nowNanos > 0;
   }

@@ -73,6 +73,12 @@ public final class Witnesses {
     log.commit(position);
   }
 
+  void inherit(Witnesses whole) {
+    earlier.addAll(whole.earlier);
+    traced = whole.traced;
+    share(whole.shared);
+  }
+
   void moved(Group previous, Group next) {
     earlier.addAll(previous.inSync());
     traced &= next.epoch() == previous.epoch() + 1;
@@ -131,7 +137,7 @@ public final class Witnesses {
 
     void ask(Replica other) {
       open++;
-      var request = new AskCommit(member.id, other.bootId());
+      var request = new AskCommit(member.id, member.depth(), other.bootId());
       var _ =
           host.parts
               .calls()

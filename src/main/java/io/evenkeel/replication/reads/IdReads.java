@@ -107,7 +107,7 @@ final class IdReads {
     int group = host.map.groupOf(hash).id();
     Standing before = reads.standing(group);
     CompletableFuture<Boolean> poll = polls.get(group);
-    if (before == null || (poll != null && !poll.join())) {
+    if (before == null || !reads.has(before, hash) || (poll != null && !poll.join())) {
       return ReadResult.UNCONFIRMED;
     }
     Listing version =

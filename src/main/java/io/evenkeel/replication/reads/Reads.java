@@ -23,9 +23,11 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers reads by id, scans and the share guard from any thread, under this server's leases. */
@@ -48,32 +50,55 @@ public final class Reads implements ShareGuard {
   @Override
   public boolean canAnswer(int group, long indexId, long mapVersion) {
     Standing standing = standing(group);
-    if (standing == null) {
-      return false;
+    return standing != null && canAnswer(standing, indexId, mapVersion);
+  }
+
+  @Override
+  public boolean canAnswer(int group, long indexId, ClusterMap asOf) {
+    List<Standing> copies = copiesOf(group, asOf);
+    for (Standing standing : copies) {
+      if (!canAnswer(standing, indexId, asOf.version())) {
+        return false;
+      }
     }
+    return !copies.isEmpty();
+  }
+
+  private List<Standing> copiesOf(int group, ClusterMap asOf) {
+    return asOf.ranges().cover(group, this::standing, Standing::depth);
+  }
+
+  private boolean canAnswer(Standing standing, long indexId, long mapVersion) {
     long now = host.now();
     return standing.leased(now)
         && standing
             .releases()
             .debt()
-            .isMet(host.index.searchablePosition(group, indexId, mapVersion), now)
+            .isMet(host.index.searchablePosition(standing.group(), indexId, mapVersion), now)
         && mapVersion >= standing.log().state().marks().oldestMapVersion();
   }
 
   @Override
   public CompletableFuture<Boolean> confirm(int group, int owner, long indexId, ClusterMap asOf) {
-    Standing standing = standing(group);
-    return standing == null || !standing.leased(host.now())
-        ? NO
-        : standing.trailing().confirm(standing, SearchedShare.of(group, owner, indexId, asOf));
+    var share = SearchedShare.of(group, owner, indexId, asOf);
+    return all(
+        copiesOf(group, asOf),
+        each -> each.leased(host.now()) ? each.trailing().confirm(each, share) : NO);
   }
 
   @Override
   public CompletableFuture<Boolean> clear(int group, int owner, long indexId, ClusterMap asOf) {
-    Standing standing = standing(group);
-    return standing == null
-        ? NO
-        : standing.clearance().await(SearchedShare.of(group, owner, indexId, asOf));
+    var share = SearchedShare.of(group, owner, indexId, asOf);
+    return all(copiesOf(group, asOf), each -> each.clearance().await(share));
+  }
+
+  private static CompletableFuture<Boolean> all(
+      List<Standing> copies, Function<Standing, CompletableFuture<Boolean>> test) {
+    CompletableFuture<Boolean> passed = copies.isEmpty() ? NO : test.apply(copies.getFirst());
+    for (int i = 1; i < copies.size(); i++) {
+      passed = passed.thenCombine(test.apply(copies.get(i)), Boolean::logicalAnd);
+    }
+    return passed;
   }
 
   public void receive(Address from, ReadIds request) {
@@ -109,19 +134,32 @@ public final class Reads implements ShareGuard {
   /** Answers another member's poll. Call it on the loop. */
   public CompletableFuture<KnownCommit> testify(AskCommit ask) {
     Member member = ask.toBoot() == host.self.bootId() ? members.get(ask.group()) : null;
-    return completedFuture(member == null ? KnownCommit.UNKNOWN : member.witnesses().testify());
+    return completedFuture(
+        member == null || member.depth() != ask.depth()
+            ? KnownCommit.UNKNOWN
+            : member.witnesses().testify());
   }
 
   /** Answers a member that is about to show an edit. Call it on the loop. */
   public CompletableFuture<Owing> owe(Owe ask) {
-    Member member = ask.toBoot() == host.self.bootId() ? members.get(ask.group()) : null;
-    return completedFuture(member == null ? new Owing(ask.wanted()) : member.clearance().owe(ask));
+    if (ask.toBoot() != host.self.bootId()) {
+      return completedFuture(new Owing(ask.wanted()));
+    }
+    Member member = members.get(ask.group());
+    if (member == null || member.depth() != ask.depth()) {
+      throw WriteErrors.unreadable(ask.group()); // Around a split, another copy may have the id.
+    }
+    return completedFuture(member.clearance().owe(ask));
   }
 
   /** Gives a page that has every write shown before the call. Call it on the loop. */
   public CompletableFuture<ScanPage> scan(ScanGroup request) {
     Standing before = standing(request.group());
-    if (before == null || !before.leased(host.now()) || host.map.hasDeleted(request.indexId())) {
+    if (before == null
+        || !before.leased(host.now())
+        || host.map.hasDeleted(request.indexId())
+        || !has(before, request.fromHash())
+        || !has(before, request.lastHash())) {
       throw WriteErrors.unreadable(request.group());
     }
     GroupLog log = before.log();
@@ -200,6 +238,11 @@ public final class Reads implements ShareGuard {
       listings.add(listing);
     }
     return new ScanPage(listings, null);
+  }
+
+  /** Whether that copy has the hash, which a map that is older or newer cannot say. */
+  boolean has(Standing standing, long hash) {
+    return host.map.ranges().atDepth(standing.depth()).groupOf(hash) == standing.group();
   }
 
   /** Whether what was read under that standing can be shown, now that the read is over. */

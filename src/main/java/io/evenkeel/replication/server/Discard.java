@@ -84,7 +84,7 @@ final class Discard {
           .thenApply(reply -> reply.disk().isFull());
     }
     return calls
-        .call(server.address(), new AskCommit(member.id, server.bootId()), TIMEOUT)
+        .call(server.address(), new AskCommit(member.id, member.depth(), server.bootId()), TIMEOUT)
         .thenApply(KnownCommit::point)
         .thenApply(point -> point != null && point.compareTo(own) >= 0);
   }

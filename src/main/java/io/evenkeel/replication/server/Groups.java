@@ -3,6 +3,7 @@ package io.evenkeel.replication.server;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.AskReadyToSplit;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.LogReport;
 import io.evenkeel.replication.Timing;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +86,9 @@ final class Groups {
     Roles held = roles.get(message.group());
     if (held != null) {
       held.receive(message);
-    } else if (message instanceof LogReport report && host.map.laidOut()) {
+    } else if (message instanceof LogReport report
+        && report.group() < host.map.groups().size()
+        && !awaitsSplit(report.group())) {
       Recovery.reportNothing(host, unpooled, report);
     }
   }
@@ -107,13 +111,56 @@ final class Groups {
       leaders().values().forEach(Leader::definitionsChanged);
     }
     for (Group group : changed) {
-      boolean stored = unopened.remove(group.id());
-      if (!members.containsKey(group.id()) && (stored || group.involves(host.self.server()))) {
-        var opened = new Roles(host, copies, unpooled, group, stored);
-        roles.put(group.id(), opened);
-        members.put(group.id(), opened.member);
+      if (!members.containsKey(group.id())
+          && (unopened.contains(group.id()) || group.involves(host.self.server()))
+          && !awaitsSplit(group.id())) {
+        open(onAdvance -> new Member(host, group, unopened.contains(group.id()), onAdvance));
       }
     }
+    follow(map);
+  }
+
+  private void open(Function<Runnable, Member> opening) {
+    var opened = new Roles(host, copies, unpooled, opening, this::openHalves);
+    unopened.remove(opened.member.id);
+    roles.put(opened.member.id, opened);
+    members.put(opened.member.id, opened.member);
+  }
+
+  /** Whether a copy here has the group's listings, and has yet to split them off. */
+  private boolean awaitsSplit(int group) {
+    return members.values().stream().anyMatch(each -> each.ranges().ancestorOf(group) == each.id);
+  }
+
+  boolean isReadyToSplit(AskReadyToSplit ask) {
+    Roles held = ask.toBoot() == host.self.bootId() ? roles.get(ask.group()) : null;
+    return held != null && held.isReadyToSplit();
+  }
+
+  /**
+   * A copy that no commit or lease needs has promised nothing, so its halves open as at a start.
+   */
+  private void openHalves(Roles split) {
+    Member whole = split.member;
+    int child = whole.ranges().childOf(whole.id, whole.depth());
+    LOG.info("Group {} has given the upper half of its listings to group {}", whole.id, child);
+    boolean needed = whole.group().inSync().contains(host.self) || whole.pledge() != null;
+    if (needed) {
+      host.parts.listener().split(whole.id, whole.depth(), child);
+    }
+    for (int id : List.of(child, whole.id)) {
+      open(
+          onAdvance ->
+              needed
+                  ? new Member(whole, id, onAdvance)
+                  : new Member(host, host.map.group(id), true, onAdvance));
+    }
+    split.close();
+    mapChanged = true;
+    follow(host.map);
+  }
+
+  private void follow(ClusterMap map) {
     boolean removed = false;
     for (Roles each : roles.values()) {
       Member member = each.member;

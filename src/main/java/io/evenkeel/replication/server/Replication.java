@@ -15,6 +15,7 @@ import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Mover;
 import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.replication.PeerMessage.AskCommit;
+import io.evenkeel.replication.PeerMessage.AskReadyToSplit;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Heartbeat;
 import io.evenkeel.replication.PeerMessage.Owe;
@@ -94,6 +95,9 @@ public final class Replication implements ShareGuard, Mover {
     parts.calls().serve(ScanGroup.class, loop, reads::scan);
     parts.calls().serve(AskCommit.class, loop, reads::testify);
     parts.calls().serve(Owe.class, loop, reads::owe);
+    parts
+        .calls()
+        .serve(AskReadyToSplit.class, loop, ask -> completedFuture(groups.isReadyToSplit(ask)));
     parts.calls().serve(ReadPage.class, loop, ask -> Mending.read(members.get(ask.group()), ask));
     parts.calls().serve(AwaitSearchable.class, loop, ask -> refreshes.await(ask.indexes()));
     parts
@@ -184,6 +188,11 @@ public final class Replication implements ShareGuard, Mover {
   @Override
   public boolean canAnswer(int group, long indexId, long mapVersion) {
     return reads.canAnswer(group, indexId, mapVersion);
+  }
+
+  @Override
+  public boolean canAnswer(int group, long indexId, ClusterMap asOf) {
+    return reads.canAnswer(group, indexId, asOf);
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.catchup.CopyBudget;
 import io.evenkeel.replication.catchup.CopyReceiver;
 import io.evenkeel.replication.catchup.Recovery;
+import io.evenkeel.replication.catchup.Splitter;
 import io.evenkeel.replication.catchup.Unpooled;
 import io.evenkeel.replication.log.Follower;
 import io.evenkeel.replication.log.Leader;
@@ -25,6 +26,8 @@ import io.evenkeel.replication.member.StallWatch;
 import io.evenkeel.replication.moves.MoveMeter;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.store.GroupLog;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +39,9 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>the <em>leader</em>, when the map names this run as such;
  *   <li>a <em>follower</em>, in sync or joining, which takes the leader's entries;
- *   <li><em>receiving a copy</em>, during which its log stands still and it answers nothing.
+ *   <li><em>receiving a copy</em>, during which its log stands still and it answers nothing;
+ *   <li><em>splitting</em>, during which its log stands still too, and after which two others take
+ *       its place.
  * </ul>
  */
 final class Roles {
@@ -49,6 +54,7 @@ final class Roles {
   private final Recovery recovery;
   private final Resignation resignation;
   private final CopyReceiver copy;
+  private final Splitter splitter;
   private final Discard discard;
   private final MoveMeter moves;
   private final StallWatch syncs;
@@ -57,10 +63,16 @@ final class Roles {
   private Follower follower;
   private boolean closed;
 
-  Roles(Host host, CopyBudget copies, Unpooled unpooled, Group group, boolean stored) {
+  Roles(
+      Host host,
+      CopyBudget copies,
+      Unpooled unpooled,
+      Function<Runnable, Member> opening,
+      Consumer<Roles> whenSplit) {
     this.host = host;
     this.copies = copies;
-    member = new Member(host, group, stored, advance);
+    member = opening.apply(advance);
+    splitter = new Splitter(member, () -> whenSplit.accept(this));
     syncs = new StallWatch(host.loop, Timing.STALL);
     evictions = new Evictions(member, peer -> leader != null && leader.waitsFor(peer));
     recovery = new Recovery(member, unpooled);
@@ -73,7 +85,7 @@ final class Roles {
 
   private void copied() {
     follower = new Follower(member);
-    if (member.shouldLead()) {
+    if (member.shouldLead() || mustSplit()) {
       adopt(member.group());
     }
   }
@@ -83,11 +95,49 @@ final class Roles {
     return leader;
   }
 
+  /** Whether the map has split the group, and the copy here is still whole. */
+  boolean mustSplit() {
+    return member.depth() < host.map.ranges().depth(member.id);
+  }
+
+  boolean isReadyToSplit() {
+    return splitter.isReady();
+  }
+
+  /**
+   * The member goes on answering under the leases that it has, since neither half can commit
+   * without it. But its neighbours take it to know of any removal that the map shows.
+   */
+  private void split() {
+    resign();
+    copy.abandon();
+    if (!copy.active()) {
+      splitter.begin();
+    }
+    if (!host.map.ranges().heirsOf(member.id, member.depth()).stream()
+            .allMatch(id -> host.map.group(id).inSync().contains(host.self))
+        || host.ended(host.self)) {
+      member.stopAnswering();
+    }
+  }
+
+  /** Whether the member's log is to be left alone. */
+  private boolean standsStill() {
+    return copy.active() || splitter.active();
+  }
+
   void adopt(Group group) {
+    if (mustSplit()) {
+      split();
+      return;
+    }
     boolean newEpoch = member.adopt(group);
     if (newEpoch) {
       follower = new Follower(member);
       LOG.debug("Group {} is at epoch {} with {}", member.id, group.epoch(), group.inSyncServers());
+    }
+    if (!member.inSync()) {
+      splitter.abandon();
     }
     if (!member.shouldLead()) {
       resign();
@@ -117,6 +167,9 @@ final class Roles {
   }
 
   void receive(GroupMessage message) {
+    if (mustSplit()) {
+      return;
+    }
     switch (message) {
       case Append append -> {
         if (member.obeys(append, append.toBoot()) && !copy.active()) {
@@ -152,7 +205,7 @@ final class Roles {
 
   /** Commits, applies, releases and reports whatever now can be. */
   void advance() {
-    if (copy.active() || closed) {
+    if (standsStill() || closed) {
       return;
     }
     if (member.hasAppliedThisEpoch()) {
@@ -182,7 +235,8 @@ final class Roles {
   void tick() {
     copy.tick();
     moves.tick();
-    if (copy.active()) {
+    splitter.tick();
+    if (standsStill()) {
       return;
     }
     advance();
@@ -195,6 +249,10 @@ final class Roles {
       recovery.tick();
     } else if (!evictions.tick() && leader != null) {
       leader.tendSet();
+      // A split would make a joiner start again.
+      if (leader.established() && member.pledge() == null && !leader.needsOldEntries()) {
+        splitter.proposeIfReady();
+      }
     }
     if (leader != null) {
       leader.tick();
@@ -218,6 +276,8 @@ final class Roles {
   /** Whether something is under way that a tick could move on. */
   boolean busy() {
     return member.standing() == null
+        || splitter.active()
+        || splitter.isDue()
         || member.pledge() != null
         || member.group().inSync().size() < member.group().members().size()
         || !member.hasAppliedThisEpoch()
@@ -235,11 +295,14 @@ final class Roles {
 
   /** Whether the group's members have just confirmed that they do not need the copy here. */
   boolean mayDiscard() {
-    return discard.isDue() && !copy.active();
+    return !mustSplit() && discard.isDue() && !copy.active();
   }
 
   /** Whether this server's disk has held the group up for too long. */
   boolean diskStuck() {
+    if (splitter.active()) {
+      return splitter.diskStuck();
+    }
     GroupLog log = member.log();
     return !copy.active() && syncs.stalled(log.durable() < log.last().position(), log.durable());
   }

@@ -6,6 +6,7 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.RawJson;
@@ -30,6 +31,9 @@ public final class Export {
   private static final int MAX_SIZE = 10_000;
   private static final Pattern INDEX_OF_CURSOR = Pattern.compile("([0-9]{1,18})-");
 
+  private static final Pattern DEPTH_OF_CURSOR = Pattern.compile("[0-9]+-([0-9]{1,2})-");
+  private static final int MOST_ROUNDS_BEHIND = 4;
+
   private final Indexes indexes;
   private final DocumentClient documents;
   private final Coordination coordination;
@@ -51,18 +55,19 @@ public final class Export {
     Params params = request.params();
     OpenIndex index = indexOf(params);
     boolean deleted = params.choice("deleted", "false", "true").equals("true");
-    int groups = coordination.map().groups().size();
-    if (groups == 0) {
+    Ranges ranges = coordination.map().ranges();
+    if (ranges.count() == 0) {
       throw ApiException.blocked("the cluster's first servers have not all started yet");
     }
-    String prefix = index.id() + "-";
+    int depth = depthOf(params, ranges);
+    String prefix = index.id() + (depth == 0 ? "-" : "-" + depth + "-");
     ExportPager.Page page =
         ExportPager.page(
             (from, last, limit) ->
                 documents
                     .scan(index.id(), from, last, limit)
                     .thenApply(found -> deleted ? found : found.withoutTombstones()),
-            groups,
+            ranges.atDepth(depth).count(),
             params.has("cursor") ? parse(params.require("cursor"), prefix) : Cursor.START,
             Math.max(1, params.count("size", DEFAULT_SIZE, MAX_SIZE)));
     Cursor next = page.next();
@@ -76,6 +81,17 @@ public final class Export {
           json.writeEndArray();
           json.writeStringField("next", next == null ? null : prefix + format(next));
         });
+  }
+
+  /** An export keeps to the ranges that it began with, however the groups split meanwhile. */
+  private static int depthOf(Params params, Ranges ranges) {
+    int present = ranges.depth(ranges.nextToSplit());
+    Matcher cursor = DEPTH_OF_CURSOR.matcher(params.get("cursor", ""));
+    if (!cursor.lookingAt()) {
+      return params.has("cursor") ? 0 : present;
+    }
+    // Another router's map may be ahead. A deeper cursor is made up, and will not match its prefix.
+    return Math.min(Integer.parseInt(cursor.group(1)), present + MOST_ROUNDS_BEHIND);
   }
 
   /** A later page stays with the first one's index, wherever an alias has gone. */

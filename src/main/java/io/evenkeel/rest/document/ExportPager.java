@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The record store is in order of hash, and so of group. An export must not be: whoever edited
  * its first page would put a word on three servers, from which no move could take it. So an export
  * goes in <b>rounds</b>, each of which reads the same thin slice of every group's range of hashes.
- * A round's slice is as wide as it takes to find a run of listings in the first group.
+ * A round's slice is as wide as it takes to find a run of listings in the first group. The groups
+ * here are equal ranges in order of hash, whatever their ids, and one may have split since the
+ * export began.
  */
 final class ExportPager {
   /** Shorter runs would cost a call for every listing or two. */

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,12 @@ public record Rewrites(
           if (stored == null) {
             throw conflict(hit, Versions.DELETED);
           }
-          Stamps start = requireNonNull(starts.get(indexes.groupOf(hit.id())));
+          Stamps start =
+              indexes.groupsThatHeld(hit.id()).stream()
+                  .map(starts::get)
+                  .filter(Objects::nonNull)
+                  .findFirst()
+                  .orElseThrow();
           if (Versions.isAddedSince(start, stored)) {
             return null;
           }

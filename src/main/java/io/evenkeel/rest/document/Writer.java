@@ -317,7 +317,10 @@ final class Writer {
     if (failures.values().stream().anyMatch(failed -> showsChange(index, failed))) {
       return false;
     }
-    updates.forEach(job -> job.settled(failures.get(indexes.groupOf(job.action().id())), noops));
+    var failuresById = new HashMap<String, WriteResult.@Nullable Failed>();
+    idsByGroup.forEach(
+        (group, ids) -> ids.forEach(id -> failuresById.put(id, failures.get(group))));
+    updates.forEach(job -> job.settled(failuresById.get(job.action().id()), noops));
     return true;
   }
 

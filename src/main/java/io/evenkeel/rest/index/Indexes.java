@@ -144,6 +144,11 @@ public final class Indexes {
     return coordination.map().groupOf(Hashes.of(id)).id();
   }
 
+  /** That group, and then each that held the id before a split. */
+  public List<Integer> groupsThatHeld(String id) {
+    return coordination.map().ranges().lineOf(groupOf(id));
+  }
+
   /** Whether this router knows of no later mapping, and no deletion. */
   public boolean isCurrent(OpenIndex index) {
     return index.info().equals(coordination.map().index(index.id()));

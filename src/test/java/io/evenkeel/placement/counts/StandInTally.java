@@ -1,23 +1,22 @@
 package io.evenkeel.placement.counts;
 
+import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.LiveSegment;
-import io.evenkeel.index.segment.Role;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.scale.Steps;
 import io.evenkeel.sim.scale.TextPool;
 import io.evenkeel.store.PreloadedDisk;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Counts the common words of a simulated disk's listings, for an index that has no segments. */
 public record StandInTally(WordCounts counts, PreloadedDisk disk, TextPool texts)
     implements GroupTally {
   @Override
-  public int add(int group, List<LiveSegment> segments, Schema schema, Predicate<Role> served) {
+  public int add(int group, List<LiveSegment> segments, Schema schema, GroupFilter served) {
     return Steps.uncounted(
         () -> {
-          var found = disk.textsOf(group, owner -> served.test(new Role(group, owner)));
+          var found = disk.textsOf(group, served.owners());
           texts.countCommonWords(found, (word, listings) -> add(group, word, listings));
           add(group, SteeredWords.EVERY_LISTING, found.size());
           return found.size();

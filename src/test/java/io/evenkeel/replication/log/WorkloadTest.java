@@ -56,7 +56,8 @@ class WorkloadTest {
 
   private static Part deletes(int writes, boolean bulk) {
     var ops = Collections.nCopies(writes, WriteOp.delete(1, 1, "a", Condition.NONE));
+    var request = new RequestId(1, 1);
     return new Part(
-        new RequestId(1, 1), 0, 1, new long[writes], ops, List.of(), null, bulk, Stage.FRESH);
+        request, 0, 0, 1, new long[writes], ops, List.of(), null, bulk, Stage.FRESH, request);
   }
 }

@@ -1,13 +1,15 @@
 package io.evenkeel.sim.cluster;
 
-import io.evenkeel.map.Group;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -102,10 +104,18 @@ final class Clients {
   /** Whoever would answer for the id has what was just acknowledged, or a removed lease is live. */
   private void checkCopies(Ledger ledger, IdHistory id) {
     long hash = Hashes.of(id.id);
-    Group group = cluster.map().groupOf(hash);
     for (ServerProcess server : cluster.servers) {
-      if (server.answers(ledger, group.id(), server.maps.current().version())) {
-        id.stored(server.run().store().get(group.id(), ledger.indexId, hash, id.id), server);
+      ClusterMap map = server.maps.current();
+      int group = map.ranges().groupOf(hash);
+      if (server.answers(ledger, group, map)) {
+        // Its store may have yet to split the group off.
+        Listing stored =
+            map.ranges().lineOf(group).stream()
+                .map(each -> server.run().store().get(each, ledger.indexId, hash, id.id))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        id.stored(stored, server);
       }
     }
   }

@@ -8,8 +8,10 @@ import io.evenkeel.store.GroupImage;
 import io.evenkeel.store.Listing;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 
 /** What must hold once a cluster has recovered: every id reads and writes, and all copies agree. */
 final class FinalAudit {
@@ -88,6 +90,7 @@ final class FinalAudit {
 
   private List<String> contents(SimServer server, Group group) {
     var contents = new ArrayList<String>();
+    var shares = new HashMap<Integer, Long>();
     try (var scan = server.store().scan(group.id(), ledger.indexId)) {
       for (Listing listing = scan.next(); listing != null; listing = scan.next()) {
         Listing stored = listing;
@@ -96,10 +99,19 @@ final class FinalAudit {
                 || (stored.deleted() && !stored.isOwnedTombstone()),
             () ->
                 stored.id() + " is served by " + stored.owner() + ", which is no owner: " + group);
+        Violation.unless(
+            cluster.map().groupOf(stored.hash()).id() == group.id(),
+            () -> stored.id() + " does not belong in " + group);
+        shares.merge(stored.owner().server(), 1L, Long::sum);
         contents.add(
             "%s v%d #%d %s"
                 .formatted(stored.id(), stored.version(), stored.seqNo(), stored.owner()));
       }
+    }
+    try (var image = new GroupImage(server.store(), group.id())) {
+      Violation.unless(
+          shares.equals(image.state().shares().getOrDefault(ledger.indexId, Map.of())),
+          () -> "the listings of " + group + " are " + shares + ", not as in " + image.state());
     }
     return contents;
   }

@@ -1,11 +1,14 @@
 package io.evenkeel.sim.cluster;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
 
 /** The histories of the ids of one index. It is closed when the index is about to be deleted. */
 final class Ledger {
@@ -13,20 +16,22 @@ final class Ledger {
   final List<IdHistory> ids = new ArrayList<>();
   boolean closed;
 
-  private final List<List<IdHistory>> byGroup;
+  private final Map<Ranges, Map<Integer, List<IdHistory>>> byGroup = new HashMap<>();
 
-  Ledger(long indexId, int idCount, int groups) {
+  Ledger(long indexId, int idCount) {
     this.indexId = indexId;
-    byGroup = Stream.<List<IdHistory>>generate(ArrayList::new).limit(groups).toList();
+
     for (int i = 0; i < idCount; i++) {
-      var history = new IdHistory("id-" + i, i % 4 == 0);
-      ids.add(history);
-      byGroup.get(Ranges.equal(groups).groupOf(Hashes.of(history.id))).add(history);
+      ids.add(new IdHistory("id-" + i, i % 4 == 0));
     }
   }
 
-  List<IdHistory> inGroup(int group) {
-    return byGroup.get(group);
+  List<IdHistory> inGroup(int group, Ranges ranges) {
+    return byGroup
+        .computeIfAbsent(
+            ranges,
+            _ -> ids.stream().collect(groupingBy(each -> ranges.groupOf(Hashes.of(each.id)))))
+        .getOrDefault(group, List.of());
   }
 
   /** Whether a node with this map works on this index, and its answers count. */

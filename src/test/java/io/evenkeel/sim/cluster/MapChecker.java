@@ -54,7 +54,7 @@ final class MapChecker {
     for (Group group : after.groupsChangedSince(before)) {
       checkGroup(after, group);
       if (before.laidOut()) {
-        checkChange(before.group(group.id()), group);
+        checkChange(before.group(before.ranges().ancestorOf(group.id())), group);
       }
     }
   }

@@ -33,7 +33,7 @@ final class Outages {
   Outages settle() {
     var operator = new Operator(cluster);
     int groups = cluster.shape.groups();
-    operator.createIndex(id -> ledger = new Ledger(id, 5 * groups, groups));
+    operator.createIndex(id -> ledger = new Ledger(id, 5 * groups));
     cluster.await(() -> operator.idle() && cluster.unrest().isEmpty(), LIMIT, () -> "no start");
     return this;
   }
@@ -68,7 +68,7 @@ final class Outages {
   private boolean isAnswered(Group group) {
     return group.members().stream()
         .map(id -> cluster.at(cluster.map().server(id)))
-        .anyMatch(server -> server.answers(ledger, group.id(), server.maps.current().version()));
+        .anyMatch(server -> server.answers(ledger, group.id(), server.maps.current()));
   }
 
   /** Writes every id, and returns how long it took until all were acknowledged. */

@@ -119,7 +119,7 @@ class RollbackTest {
   /** The clients' checks would rightly object to them, so the test goes on in another index. */
   private void forgetTheLostWrites() {
     operator.createIndex(
-        "after-" + run.ledger.indexId, id -> run.ledger = new Ledger(id, 5 * GROUPS, GROUPS));
+        "after-" + run.ledger.indexId, id -> run.ledger = new Ledger(id, 5 * GROUPS));
     cluster.await(operator::idle, Duration.ofSeconds(30), () -> "no index");
   }
 

@@ -19,7 +19,7 @@ final class Run extends SeededRun {
   Run(long seed, Consumer<String> trace) {
     super(seed, trace, _ -> null);
     ledgers = new Ledger[1 + Math.floorMod(seed, 2)];
-    Arrays.setAll(ledgers, _ -> new Ledger(-1, 0, 0));
+    Arrays.setAll(ledgers, _ -> new Ledger(-1, 0));
     clients = new Clients(cluster, tally);
     searches = new Searches(cluster, tally);
   }
@@ -43,8 +43,7 @@ final class Run extends SeededRun {
 
   private void createIndex(int place) {
     operator.createIndex(
-        "jobs-" + place,
-        id -> ledgers[place] = new Ledger(id, random.nextInt(4, 40), cluster.shape.groups()));
+        "jobs-" + place, id -> ledgers[place] = new Ledger(id, random.nextInt(4, 40)));
   }
 
   private int anyPlace() {

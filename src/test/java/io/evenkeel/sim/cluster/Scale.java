@@ -101,7 +101,7 @@ public final class Scale {
 
   private void start() {
     int groups = cluster.shape.groups();
-    new Operator(cluster).createIndex(id -> ledger = new Ledger(id, 2 * groups, groups));
+    new Operator(cluster).createIndex(id -> ledger = new Ledger(id, 2 * groups));
     cluster.awaitRest(LIMIT);
   }
 

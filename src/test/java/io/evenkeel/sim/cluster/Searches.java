@@ -47,14 +47,15 @@ final class Searches {
   /** Checks one server's index of one group, taking each pair in turn. It runs after each event. */
   void checkNextIndex(Ledger... ledgers) {
     turn++;
-    Ledger ledger =
-        ledgers[turn / cluster.servers.size() / cluster.shape.groups() % ledgers.length];
     ServerProcess server = cluster.servers.get(turn % cluster.servers.size());
-    int group = turn / cluster.servers.size() % cluster.shape.groups();
-    List<Listing> listings = answer(server, ledger, group, server.maps.current().version());
+    ClusterMap map = server.maps.current();
+    int groups = Math.max(1, map.groups().size());
+    Ledger ledger = ledgers[turn / cluster.servers.size() / groups % ledgers.length];
+    int group = turn / cluster.servers.size() % groups;
+    List<Listing> listings = answer(server, ledger, group, map);
     if (listings != null) {
       long dueNanos = cluster.world.nowNanos() - VISIBILITY_NANOS;
-      for (IdHistory id : ledger.inGroup(group)) {
+      for (IdHistory id : ledger.inGroup(group, map.ranges())) {
         id.searched(find(listings, id.id), dueNanos, server);
       }
     }
@@ -70,9 +71,9 @@ final class Searches {
   }
 
   private static @Nullable List<Listing> answer(
-      ServerProcess server, Ledger ledger, int group, long mapVersion) {
-    return server.answers(ledger, group, mapVersion)
-        ? server.run().index().searchable(group, ledger.indexId)
+      ServerProcess server, Ledger ledger, int group, ClusterMap map) {
+    return server.answers(ledger, group, map)
+        ? server.run().index().searchable(group, ledger.indexId, map.ranges())
         : null;
   }
 
@@ -94,7 +95,7 @@ final class Searches {
       var candidates = new ArrayList<>(cluster.servers);
       Collections.shuffle(candidates, cluster.random());
       for (ServerProcess server : candidates) {
-        List<Listing> listings = answer(server, ledger, group.id(), map.version());
+        List<Listing> listings = answer(server, ledger, group.id(), map);
         if (listings != null) {
           answers.add("share " + owner + " from " + server);
           listings.stream()
@@ -118,7 +119,9 @@ final class Searches {
 
     private void finishIfComplete() {
       if (answers.size() == group.owners().size()) {
-        ledger.inGroup(group.id()).forEach(id -> id.searched(hits.get(id.id), dueNanos, this));
+        ledger
+            .inGroup(group.id(), map.ranges())
+            .forEach(id -> id.searched(hits.get(id.id), dueNanos, this));
         tally.count(Tally.SEARCHED);
       }
     }

@@ -52,6 +52,7 @@ abstract class SeededRun {
       play();
     }
     tally.add("simulated seconds", world.nowNanos() / 1_000_000_000);
+    tally.add(Splits.SPLIT, cluster.map().groups().size() - cluster.shape.groups());
     tally.add("events", world.events());
   }
 
@@ -125,6 +126,17 @@ abstract class SeededRun {
             faults.inject(kind);
           }
         });
+    // In the other seeds, groups split only if enough servers are added.
+    if (world.seed() % 5 < 2) {
+      var splits = new Splits(cluster, operator, trace);
+      cluster.repeat(
+          pick(300, 1_500, 4_000),
+          () -> {
+            if (faulting) {
+              splits.splitOne();
+            }
+          });
+    }
     return faults;
   }
 }

@@ -118,11 +118,11 @@ final class ServerProcess {
   }
 
   /** Whether its guard would let it answer a search of the group as of that map version. */
-  boolean answers(Ledger ledger, int group, long mapVersion) {
+  boolean answers(Ledger ledger, int group, ClusterMap asOf) {
     return run() != null
         && ledger.isCurrentIn(maps.current())
-        && run().replication().canAnswer(group, ledger.indexId, mapVersion)
-        && maps.current().version() >= mapVersion;
+        && run().replication().canAnswer(group, ledger.indexId, asOf)
+        && maps.current().version() >= asOf.version();
   }
 
   boolean ready() {
