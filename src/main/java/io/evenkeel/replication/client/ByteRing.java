@@ -1,14 +1,19 @@
 package io.evenkeel.replication.client;
 
 import io.evenkeel.wire.ByteReader;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * A cache of byte strings by 64-bit hash, in which the newest overwrite the oldest. It holds no
  * object for an entry, so the collector has nothing to copy or mark however fast entries change.
  * Memory is taken as it fills. Confined to one thread.
  *
- * <p>An entry's <em>address</em> is the number of bytes that were put or skipped before it.
+ * <p>An entry's <em>address</em> is the number of bytes that were put or skipped before it. An
+ * entry starts with its hash. A <em>place</em> in the table holds the low bits of an address, under
+ * the high bits of that hash. A hash has a place in one set, or none.
  */
 final class ByteRing {
   static final long NOWHERE = -1;
@@ -17,22 +22,29 @@ final class ByteRing {
   /** No entry spans two. */
   private static final int CHUNK_BYTES = 4 * LARGEST_ENTRY;
 
-  /** The table's longs for one set of four places, which is a cache line. */
-  private static final int SET_LONGS = 8;
+  /** A cache line. With the table under half full, hardly any set overflows. */
+  private static final int SET_PLACES = 8;
+
+  private static final long ADDRESS_MASK = (1L << 44) - 1;
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private static final int LINE_BYTES = 64;
 
   /** That of a hit with a few short fields. */
   private static final int USUAL_ENTRY_BYTES = 200;
 
-  /** The table has a place for this many bytes of entries. */
-  private static final int BYTES_PER_PLACE = USUAL_ENTRY_BYTES / 2;
+  /** The table has a place for about this many bytes of entries. */
+  private static final int BYTES_PER_PLACE = 64;
+
+  /** The table takes its full size past this, while moving its entries is still quick. */
+  private static final long SMALL_TABLE_BYTES = 4 << 20;
 
   private final byte[][] chunks;
   private final long capacity;
 
-  /** Pairs of a hash and an address. A hash has a place in one set, or none. */
-  private long[] table = new long[SET_LONGS];
+  private long[] table = new long[SET_PLACES];
 
   /** Starts a lap on, so that the address 0 of an empty place is long overwritten. */
   private long end;
@@ -49,9 +61,8 @@ final class ByteRing {
 
   /** The address of the entry that was last put with that hash, or {@link #NOWHERE}. */
   long find(long hash) {
-    int place = placeFor(hash);
-    long address = table[place + 1];
-    return table[place] == hash && end - address < capacity ? address : NOWHERE;
+    int place = placeOf(hash);
+    return place < 0 ? NOWHERE : addressAt(table[place]);
   }
 
   /**
@@ -61,24 +72,31 @@ final class ByteRing {
   void prefetch(long[] hashes) {
     long sum = 0;
     for (long hash : hashes) {
-      sum += table[setOf(hash)] + table[setOf(hash) + SET_LONGS - 1];
+      sum += table[setOf(hash)] + table[setOf(hash) + SET_PLACES - 1];
     }
     for (long hash : hashes) {
-      long address = find(hash);
-      if (address != NOWHERE) {
-        byte[] chunk = chunks[chunkOf(address)];
-        for (int line = 0; line <= USUAL_ENTRY_BYTES; line += LINE_BYTES) {
-          sum += chunk[offsetOf(address + line)];
+      for (int place = setOf(hash), last = place + SET_PLACES; place < last; place++) {
+        if (mayBeFor(hash, table[place])) {
+          sum += load(addressAt(table[place]));
         }
       }
     }
     loaded += sum;
   }
 
+  private long load(long address) {
+    byte[] chunk = chunks[chunkOf(address)];
+    long sum = 0;
+    for (int line = 0; line <= USUAL_ENTRY_BYTES; line += LINE_BYTES) {
+      sum += chunk[offsetOf(address + line)];
+    }
+    return sum;
+  }
+
   /** The reader is good until the next {@link #put}, and does not know where the entry ends. */
   ByteReader read(long address) {
     var in = new ByteReader(chunks[chunkOf(address)]);
-    in.seek(offsetOf(address));
+    in.seek(offsetOf(address) + Long.BYTES);
     return in;
   }
 
@@ -89,7 +107,7 @@ final class ByteRing {
 
   /** An entry that is too large is left out, and any earlier one with its hash stays. */
   void put(long hash, ByteBuffer entry) {
-    int length = entry.remaining();
+    int length = Long.BYTES + entry.remaining();
     if (length > LARGEST_ENTRY || capacity == 0) {
       return;
     }
@@ -100,42 +118,69 @@ final class ByteRing {
       chunks[chunkOf(end)] = new byte[CHUNK_BYTES];
       growTableFor((chunkOf(end) + 1L) * CHUNK_BYTES);
     }
-    entry.get(chunks[chunkOf(end)], offsetOf(end), length);
     enter(hash, end);
+    LONGS.set(chunks[chunkOf(end)], offsetOf(end), hash);
+    entry.get(chunks[chunkOf(end)], offsetOf(end) + Long.BYTES, entry.remaining());
     end += length;
   }
 
   private void enter(long hash, long address) {
-    int place = placeFor(hash);
-    table[place] = hash;
-    table[place + 1] = address;
+    int own = placeOf(hash);
+    table[own < 0 ? oldestIn(setOf(hash)) : own] =
+        (hash & ~ADDRESS_MASK) | (address & ADDRESS_MASK);
   }
 
-  /** The place that has the hash, or else the one in its set with the oldest entry. */
-  private int placeFor(long hash) {
-    int set = setOf(hash);
-    int oldest = set;
-    for (int place = set; place < set + SET_LONGS; place += 2) {
-      if (table[place] == hash) {
+  /** The place of the hash's entry, or -1. */
+  private int placeOf(long hash) {
+    for (int place = setOf(hash), last = place + SET_PLACES; place < last; place++) {
+      if (mayBeFor(hash, table[place]) && hashAt(addressAt(table[place])) == hash) {
         return place;
       }
-      oldest = table[place + 1] < table[oldest + 1] ? place : oldest;
+    }
+    return -1;
+  }
+
+  private int oldestIn(int set) {
+    int oldest = set;
+    for (int place = set + 1; place < set + SET_PLACES; place++) {
+      oldest = ageOf(table[place]) > ageOf(table[oldest]) ? place : oldest;
     }
     return oldest;
   }
 
-  private int setOf(long hash) {
-    return (int) hash * SET_LONGS & (table.length - 1);
+  private boolean mayBeFor(long hash, long held) {
+    return ((hash ^ held) & ~ADDRESS_MASK) == 0 && isLive(held);
   }
 
-  private void growTableFor(long bytes) {
+  private boolean isLive(long held) {
+    return held != 0 && ageOf(held) < capacity;
+  }
+
+  private long ageOf(long held) {
+    return (end - held) & ADDRESS_MASK;
+  }
+
+  private long addressAt(long held) {
+    return end - ageOf(held);
+  }
+
+  private long hashAt(long address) {
+    return (long) LONGS.get(chunks[chunkOf(address)], offsetOf(address));
+  }
+
+  private int setOf(long hash) {
+    return (int) hash * SET_PLACES & (table.length - 1);
+  }
+
+  private void growTableFor(long usedBytes) {
     long[] old = table;
-    int longs = 2 * Integer.highestOneBit((int) (bytes / BYTES_PER_PLACE));
-    if (longs > old.length) {
-      table = new long[longs];
-      for (int place = 0; place < old.length; place += 2) {
-        if (old[place + 1] != 0) {
-          enter(old[place], old[place + 1]);
+    long bytes = usedBytes > SMALL_TABLE_BYTES ? capacity : Math.min(capacity, SMALL_TABLE_BYTES);
+    int places = Integer.highestOneBit((int) (bytes * 3 / 2 / BYTES_PER_PLACE));
+    if (places > old.length) {
+      table = new long[places];
+      for (long held : old) {
+        if (isLive(held)) {
+          enter(hashAt(addressAt(held)), addressAt(held));
         }
       }
     }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Hashes;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ByteRingTest {
@@ -32,6 +34,21 @@ class ByteRingTest {
     }
 
     assertThat(found).as("the last 2,090 puts name 41% of the ids").isBetween(37_000, 41_000);
+  }
+
+  @Test
+  void losesHardlyAnyEntryThatItHasRoomFor() {
+    var ring = new ByteRing(16 << 20);
+    int entries = 75_000;
+    for (int i = 0; i < entries; i++) {
+      ring.put(Hashes.of("id-" + i), ByteBuffer.allocate(200));
+    }
+
+    long lost =
+        IntStream.range(0, entries)
+            .filter(i -> ring.find(Hashes.of("id-" + i)) == ByteRing.NOWHERE)
+            .count();
+    assertThat(lost).isLessThan(entries / 1000);
   }
 
   @Test
