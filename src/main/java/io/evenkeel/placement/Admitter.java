@@ -101,7 +101,7 @@ final class Admitter implements Placer {
       }
       if (plan == null) {
         if (!placing.hasTurn(unplaced, waiter)) {
-          return NO_ROOM;
+          return NO_TURN;
         }
         plan = planFrom(unplaced, write, known);
         plans.put(waiter.part(), plan);

@@ -174,6 +174,12 @@ public sealed interface ClientMessage extends Message {
     UNEVEN,
     /** The same for a bulk, while other writes that waited at its leader have been getting room. */
     QUEUED,
+
+    /**
+     * Many parts wait for balance before it. The leader keeps its place, repeats this while the
+     * line moves, and declines the attempt once more when it is to be sent again.
+     */
+    WAITLISTED,
     /** It leaves out a write that the leader has not kept. */
     INCOMPLETE,
     NO_INDEX,

@@ -26,8 +26,11 @@ public interface Placer {
   /** The same, but the request's later writes to other ids may be logged before it. */
   int PASS_OVER = -2;
 
-  /** As {@link #WAIT}, for a wait that may be long and so must hold up no other request. */
-  int NO_ROOM = -3;
+  /**
+   * As {@link #WAIT}, for a new listing that waits behind others of its index. That may take long,
+   * so it holds up no other request.
+   */
+  int NO_TURN = -3;
 
   /**
    * A write that adds, changes or deletes a listing.
@@ -99,7 +102,7 @@ public interface Placer {
     CompletableFuture<Void> wake();
   }
 
-  /** Returns the write's server, {@link #WAIT}, {@link #PASS_OVER} or {@link #NO_ROOM}. */
+  /** Returns the write's server, {@link #WAIT}, {@link #PASS_OVER} or {@link #NO_TURN}. */
   int admit(Write write);
 
   /** Hears that a try has offered its last write. */

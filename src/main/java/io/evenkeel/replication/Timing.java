@@ -95,6 +95,9 @@ public final class Timing {
    */
   public static final long LONGEST_PARKING = 800 * MILLI;
 
+  /** How often a leader tells a router of a part that it has waitlisted. */
+  public static final long WAITLIST_NEWS = 5 * SECOND;
+
   /** How long a request's writes to one group may wait for room while none of them gets any. */
   public static final long BALANCE_WAIT = 10 * SECOND;
 

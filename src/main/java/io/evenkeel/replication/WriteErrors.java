@@ -54,7 +54,7 @@ public final class WriteErrors {
       case OVERLOADED, BUSY, IN_LINE, INCOMPLETE, EXPIRED, OVERTAKEN, VAGUE ->
           new WriteResult.Failed(
               429, "rejected_execution_exception", "too many writes are waiting" + suffix);
-      case UNEVEN, QUEUED ->
+      case UNEVEN, QUEUED, WAITLISTED ->
           new WriteResult.Failed(
               429,
               "rejected_execution_exception",

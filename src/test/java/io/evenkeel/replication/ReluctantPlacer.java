@@ -1,17 +1,35 @@
 package io.evenkeel.replication;
 
 import io.evenkeel.store.Listing;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
  * Places by hash. An id that starts with "reluctant" waits at every third attempt or is passed
  * over, and one that starts with "held" at all. One that starts with "fickle" takes another server
  * whenever it may. Of those that start with "rationed", every second try at a part admits one.
+ * Those that start with "queued" wait for turns, which a test gives, and "roomless" ones are always
+ * passed over.
  */
 final class ReluctantPlacer implements Placer {
+  /** How often a part has been found to lack its turn. */
+  int turnsLacked;
+
+  private final Queue<Waiter> queue = new PriorityQueue<>(Comparator.comparing(Waiter::rank));
+  private int turns;
   private int attempts;
   private int rationedTries;
   private Waiter lastTry;
   private boolean metFickle;
+
+  void giveTurn() {
+    queue.removeIf(Waiter::isOver);
+    turns = 1;
+    if (!queue.isEmpty()) {
+      var _ = queue.remove().wake();
+    }
+  }
 
   @Override
   public boolean choosesAnew() {
@@ -25,6 +43,14 @@ final class ReluctantPlacer implements Placer {
     metFickle |= id.startsWith("fickle");
     if (id.startsWith("fickle") && before != null && write.step().kept() == null) {
       return Math.floorMod(before.owner().server() + 1L, write.candidates().length);
+    }
+    if (id.startsWith("queued") && turns-- <= 0) {
+      turnsLacked++;
+      queue.add(write.waiter());
+      return NO_TURN;
+    }
+    if (id.startsWith("roomless")) {
+      return PASS_OVER;
     }
     if (id.startsWith("rationed")) {
       boolean admitted = !write.waiter().equals(lastTry) && rationedTries++ % 2 == 1;

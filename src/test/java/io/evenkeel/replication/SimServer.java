@@ -12,7 +12,12 @@ import io.evenkeel.store.RecordStore;
 
 /** One run of a simulated server: the real replication and record store, on a simulated disk. */
 public record SimServer(
-    SimNode node, Replica self, RecordStore store, SimIndex index, Replication replication) {
+    SimNode node,
+    Replica self,
+    RecordStore store,
+    SimIndex index,
+    Replication replication,
+    ReluctantPlacer placer) {
 
   /** Small, so that a few writes are enough to need a copy of several pieces. */
   public static final ReplicationParts.Limits LIMITS =
@@ -28,6 +33,7 @@ public record SimServer(
       Bypass bypass) {
     var store = new RecordStore(disk.mount(node), "simulated");
     var index = new SimIndex(node, store, maps);
+    var placer = new ReluctantPlacer();
     var replication =
         new Replication(
             self,
@@ -41,11 +47,11 @@ public record SimServer(
                 store,
                 index,
                 index,
-                new ReluctantPlacer(),
+                placer,
                 node,
                 new Headroom(),
                 LIMITS));
     replication.start();
-    return new SimServer(node, self, store, index, replication);
+    return new SimServer(node, self, store, index, replication, placer);
   }
 }

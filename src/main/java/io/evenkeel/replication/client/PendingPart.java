@@ -152,19 +152,23 @@ final class PendingPart {
 
   /** The same, but for the time spent waiting for a busy leader, which is no part of a failover. */
   long leaderlessFor(long nowNanos) {
-    return Math.min(unheardFor(nowNanos), nowNanos - busyNanos);
+    boolean awaitsCall =
+        obstacle == Obstacle.WAITLISTED && open.isEmpty() && nowNanos - dueNanos < 0;
+    return awaitsCall ? 0 : Math.min(unheardFor(nowNanos), nowNanos - busyNanos);
   }
 
   /** Returns the pause before the next attempt. */
   long declined(long attempt, Obstacle why, long nowNanos) {
-    if (why == Obstacle.QUEUED) {
+    boolean repeated = !open.remove(attempt);
+    if (why == Obstacle.QUEUED || (why == Obstacle.WAITLISTED && repeated)) {
       progressed(nowNanos);
       heardNanos = nowNanos;
-      return declined(attempt, Obstacle.UNEVEN, nowNanos);
     }
-    open.remove(attempt);
+    if (why == Obstacle.WAITLISTED && open.isEmpty()) {
+      startedNanos = nowNanos; // No receipt exists that a later attempt could outlive.
+    }
     if (attempt == lastAttempt) {
-      obstacle = why;
+      obstacle = why == Obstacle.QUEUED ? Obstacle.UNEVEN : why;
       kept = why == Obstacle.INCOMPLETE ? 0 : kept;
       if (why != Obstacle.BUSY && why != Obstacle.INCOMPLETE) {
         shedAtNanos = OptionalLong.empty();
@@ -173,7 +177,8 @@ final class PendingPart {
       busyNanos = isBusy() ? nowNanos : busyNanos;
       pauseNanos =
           switch (why) {
-            case UNEVEN, IN_LINE -> Timing.MILLI; // It has had its pause at the leader.
+            case UNEVEN, QUEUED, IN_LINE -> Timing.MILLI; // It has had its pause at the leader.
+            case WAITLISTED -> Timing.WAITLIST_NEWS + Timing.RESEND;
             // Others may wait behind it, so the pause only keeps a large part from flooding.
             case OVERTAKEN, VAGUE -> Timing.MILLI * (1 + Math.min(bytes >> 14, 50));
             default -> Math.min(2 * pauseNanos, 250 * Timing.MILLI);
@@ -203,11 +208,15 @@ final class PendingPart {
         && busyNanos - shedAtNanos.getAsLong() >= 0;
   }
 
+  private boolean waitsForBalance() {
+    return obstacle == Obstacle.UNEVEN || obstacle == Obstacle.WAITLISTED;
+  }
+
   private boolean isBusy() {
     return obstacle == Obstacle.BUSY
         || obstacle == Obstacle.OVERLOADED
         || obstacle == Obstacle.IN_LINE
-        || obstacle == Obstacle.UNEVEN
+        || waitsForBalance()
         || obstacle == Obstacle.INCOMPLETE
         || obstacle == Obstacle.OVERTAKEN
         || obstacle == Obstacle.VAGUE
@@ -221,7 +230,7 @@ final class PendingPart {
     return obstacle.isIndexChange()
         || isShed()
         || obstacle == Obstacle.DISK_FULL
-        || (obstacle == Obstacle.UNEVEN && declinedLast && nowNanos - roomByNanos > 0)
+        || (waitsForBalance() && declinedLast && nowNanos - roomByNanos > 0)
         || (hopeless && !isBusy() && leaderlessFor(nowNanos) > Timing.REFUSAL)
         || unheardFor(nowNanos) > Timing.WRITE_DEADLINE
         || nowNanos - startedNanos > Timing.LONGEST_WRITE;

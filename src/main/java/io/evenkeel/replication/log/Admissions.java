@@ -44,11 +44,20 @@ public final class Admissions {
 
   private record Asker(Address router, RequestId attempt) {}
 
+  /** Small requests have a waitlist of their own, so that no bulk holds them up. */
+  private record Lane(long indexId, boolean bulk) {
+    Lane(Part part) {
+      this(part.indexId(), part.bulk());
+    }
+  }
+
   private final Host host;
   private final Map<Asker, List<Verdict>> untold = new LinkedHashMap<>();
   private final IntFunction<@Nullable Leader> leaders;
   private final Parked parked;
   private final WaitingParts waiting;
+
+  private final Map<Lane, Waitlist> waitlists = new LinkedHashMap<>();
 
   /** How many parts have had writes logged although room was short for them. */
   private long squeezedIn;
@@ -256,12 +265,19 @@ public final class Admissions {
 
   private @Nullable Obstacle log(Leader leader, Offer offer, Sequencer sequencer) {
     Receipt receipt = sequencer.log();
+
     if (receipt == null) {
       if (sequencer.lacksRoom()) {
         offer.lackedRoom = true;
         offer.endJob(); // It waits at no cost, and must hold up no other.
       }
-      return sequencer.obstacle();
+      return sequencer.lacksRoom() && offer.waitlist(!sequencer.lacksTurn())
+          ? Obstacle.WAITLISTED
+          : sequencer.obstacle();
+    }
+    Waitlist waitlist = waitlists.isEmpty() ? null : waitlists.get(new Lane(offer.part));
+    if (waitlist != null) {
+      waitlist.logged(offer.part);
     }
     squeezedIn += offer.lackedRoom || sequencer.lacksRoom() ? 1 : 0;
     kept.keepUndecided(offer.part, receipt.items(), host.now());
@@ -376,8 +392,7 @@ public final class Admissions {
     public void decline(Obstacle obstacle) {
       endJob();
       boolean queued = obstacle == Obstacle.UNEVEN && part.bulk() && squeezedIn > squeezedInBefore;
-      var verdict = new Verdict.Declined(part.request(), queued ? Obstacle.QUEUED : obstacle);
-      Runnable tell = () -> declineSoon(new Asker(from, attempt.attempt()), verdict);
+      Runnable tell = () -> tellDeclined(queued ? Obstacle.QUEUED : obstacle);
       if (placesAhead > 1) {
         // Its router tries again at once, so it hears only when its turn at the id is nearer.
         host.loop.schedule(
@@ -386,6 +401,20 @@ public final class Admissions {
       } else {
         tell.run();
       }
+    }
+
+    /** Puts the part on its index's waitlist, unless it may be parked. */
+    boolean waitlist(boolean lacksRoom) {
+      return waitlists
+          .computeIfAbsent(new Lane(part), _ -> new Waitlist(host.loop))
+          .takes(part, kept.cameNanos(part, host.now()), lacksRoom, this::tellDeclined);
+    }
+
+    private void tellDeclined(Obstacle why) {
+      if (why == Obstacle.WAITLISTED) {
+        kept.keepLonger(part, host.now());
+      }
+      declineSoon(new Asker(from, attempt.attempt()), new Verdict.Declined(part.request(), why));
     }
 
     void endJob() {
@@ -405,6 +434,8 @@ public final class Admissions {
   public void tick() {
     parked.expire();
     waiting.expire();
+    waitlists.values().forEach(Waitlist::tick);
+    waitlists.values().removeIf(Waitlist::isEmpty);
     kept.forgetOld(host.now());
     while (!expiries.isEmpty()
         && host.now() - expiries.firstEntry().getValue() > Timing.ATTEMPT_MEMORY) {

@@ -1,5 +1,6 @@
 package io.evenkeel.replication.log;
 
+import java.util.SequencedMap;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
@@ -17,10 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class KeptWrites {
   private record Key(long router, long number) {}
 
-  private record Kept(WriteOp op, long sinceNanos, long progressNanos) {}
+  private record Kept(WriteOp op, long sinceNanos, long cameNanos, long progressNanos) {}
 
   /** Oldest first. */
   private final LinkedHashMap<Key, Kept> writes = new LinkedHashMap<>();
+
+  /** The same for waitlisted parts, whose routers stay silent for longer. */
+  private final LinkedHashMap<Key, Kept> waitlisted = new LinkedHashMap<>();
 
   private long bytes;
 
@@ -46,7 +50,7 @@ final class KeptWrites {
     }
     var ops = new ArrayList<WriteOp>(part.numbers().length);
     for (int i = 0; i < omitted; i++) {
-      Kept kept = writes.get(keyOf(part, i));
+      Kept kept = find(keyOf(part, i));
       if (kept == null) {
         return null;
       }
@@ -61,9 +65,10 @@ final class KeptWrites {
     for (int i = 0; i < part.ops().size(); i++) {
       Key key = keyOf(part, i);
       long progress = results.isEmpty() ? progressNanos(key, nowNanos) : nowNanos;
+      long came = cameNanos(key, nowNanos);
       drop(key);
       if (i >= results.size() || results.get(i).equals(Receipt.Item.DEFERRED)) {
-        writes.put(key, new Kept(part.ops().get(i), nowNanos, progress));
+        writes.put(key, new Kept(part.ops().get(i), nowNanos, came, progress));
         bytes += part.ops().get(i).bytes();
       }
     }
@@ -74,20 +79,55 @@ final class KeptWrites {
     return part.numbers().length == 0 ? nowNanos : progressNanos(keyOf(part, 0), nowNanos);
   }
 
+  /** When the part's first write came, in this part or an earlier one. */
+  long cameNanos(Part part, long nowNanos) {
+    return cameNanos(keyOf(part, 0), nowNanos);
+  }
+
+  private long cameNanos(Key key, long nowNanos) {
+    Kept kept = find(key);
+    return kept == null ? nowNanos : kept.cameNanos;
+  }
+
   private long progressNanos(Key key, long nowNanos) {
-    Kept kept = writes.get(key);
+    Kept kept = find(key);
     return kept == null ? nowNanos : kept.progressNanos;
   }
 
-  void forgetOld(long nowNanos) {
-    while (!writes.isEmpty()
-        && nowNanos - writes.firstEntry().getValue().sinceNanos > Timing.ADMISSION) {
-      drop(writes.firstEntry().getKey());
+  /** Keeps a waitlisted part's writes until well after its router has next heard of it. */
+  void keepLonger(Part part, long nowNanos) {
+    for (int i = 0; i < part.numbers().length; i++) {
+      Key key = keyOf(part, i);
+      Kept kept = remove(key);
+      if (kept != null) {
+        waitlisted.put(key, new Kept(kept.op, nowNanos, kept.cameNanos, kept.progressNanos));
+      }
     }
   }
 
+  void forgetOld(long nowNanos) {
+    forgetBefore(writes, nowNanos - Timing.ADMISSION);
+    forgetBefore(waitlisted, nowNanos - Timing.WAITLIST_NEWS - Timing.ADMISSION);
+  }
+
+  private void forgetBefore(SequencedMap<Key, Kept> some, long nanos) {
+    while (!some.isEmpty() && nanos - some.firstEntry().getValue().sinceNanos > 0) {
+      drop(some.firstEntry().getKey());
+    }
+  }
+
+  private @Nullable Kept find(Key key) {
+    Kept kept = writes.get(key);
+    return kept != null ? kept : waitlisted.get(key);
+  }
+
+  private @Nullable Kept remove(Key key) {
+    Kept kept = writes.remove(key);
+    return kept != null ? kept : waitlisted.remove(key);
+  }
+
   private void drop(Key key) {
-    Kept dropped = writes.remove(key);
+    Kept dropped = remove(key);
     bytes -= dropped == null ? 0 : dropped.op.bytes();
   }
 

@@ -51,7 +51,7 @@ final class Sequencer {
 
   private final DiskSpace.Level space;
   private Obstacle obstacle = Obstacle.UNEVEN;
-  private boolean noRoom;
+  private boolean noTurn;
   private long replacedBytes;
   private Marks marks;
 
@@ -112,9 +112,14 @@ final class Sequencer {
     return obstacle;
   }
 
+  /** Whether it stopped at a write that must wait for its turn. */
+  boolean lacksTurn() {
+    return noTurn;
+  }
+
   /** Whether the placer found no room for some write. */
   boolean lacksRoom() {
-    return noRoom || !passedOver.isEmpty();
+    return noTurn || !passedOver.isEmpty();
   }
 
   private boolean lacksRoom(WriteOp op) {
@@ -261,7 +266,7 @@ final class Sequencer {
     if (server == Placer.PASS_OVER) {
       passedOver.add(op.id());
     }
-    noRoom = server == Placer.NO_ROOM;
+    noTurn = server == Placer.NO_TURN;
     if (server < 0) {
       return null;
     }

@@ -87,7 +87,7 @@ final class WholeNodes implements AutoCloseable {
                   node, IndexedServer.of(config, self, host, List::of, new Storage(null), time));
               runs.get(node).wiring().start();
             });
-    return new SimServer(node, self, store, null, runs.get(node).wiring().replication());
+    return new SimServer(node, self, store, null, runs.get(node).wiring().replication(), null);
   }
 
   SimHttp startRouter(ClusterConfig config, RouterProcess process) {

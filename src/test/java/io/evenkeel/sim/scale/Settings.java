@@ -49,8 +49,11 @@ final class Settings {
       names = "--loaders",
       split = ",",
       paramLabel = "LIST",
-      description = "Clients that each keep a bulk of 1,000 new listings in flight.")
+      description = "Clients that each keep a bulk of new listings in flight.")
   List<Integer> loaders = List.of(0);
+
+  @Option(names = "--bulk", description = "The listings in such a bulk.")
+  int bulk = 1_000;
 
   @Option(
       names = "--lost",

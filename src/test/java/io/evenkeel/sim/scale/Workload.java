@@ -34,8 +34,6 @@ final class Workload {
   /** How often each router is sent the writes that have come due. */
   private static final int BULKS_PER_SECOND = 10;
 
-  private static final int LOADED_AT_ONCE = 1_000;
-
   final Outcomes searched = new Outcomes();
   final Outcomes written = new Outcomes();
 
@@ -46,6 +44,7 @@ final class Workload {
   private final Schema schema;
   private final Searches searches;
   private final Writes writes;
+  private final int loadedAtOnce;
   private long nextSearch;
   private long nextRevision = 1;
 
@@ -64,6 +63,7 @@ final class Workload {
     var corpus = new Corpus(settings.seed, Math.max(1, settings.servers * settings.listings));
     searches = new Searches(corpus, Searches.Mix.FULL, settings.seed);
     writes = new Writes(corpus);
+    loadedAtOnce = settings.bulk;
   }
 
   /** Sends so many searches and writes a second from now on, at random moments. */
@@ -167,7 +167,7 @@ final class Workload {
       loaders--;
     } else {
       var fresh = Stream.generate(() -> new Write(Write.Kind.ADD, nextLoaded--, 0));
-      new Bulk(router, fresh.limit(LOADED_AT_ONCE).toList(), () -> loadThrough(router)).send();
+      new Bulk(router, fresh.limit(loadedAtOnce).toList(), () -> loadThrough(router)).send();
     }
   }
 
