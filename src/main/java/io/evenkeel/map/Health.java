@@ -120,6 +120,22 @@ public record Health(
         : this;
   }
 
+  /** This health, but no better than yellow while listings are in no server's word counts. */
+  public Health withLostShares(ClusterMap map) {
+    List<Integer> lost =
+        map.groups().stream()
+            .flatMap(group -> group.leavingOwners().stream().filter(id -> !map.serves(id, group)))
+            .distinct()
+            .sorted()
+            .toList();
+    return lost.isEmpty()
+        ? this
+        : with(
+            Status.YELLOW,
+            "Neighbours answer for listings of %s, which are in no count of words until they have moved."
+                .formatted(names(map, lost)));
+  }
+
   /** This health as a router finds it, which these servers did not answer. */
   public Health withSilent(ClusterMap map, List<ServerInfo> silent) {
     if (silent.isEmpty()) {

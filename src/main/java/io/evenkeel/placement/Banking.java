@@ -3,12 +3,14 @@ package io.evenkeel.placement;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.bank.BankMessage;
+import io.evenkeel.placement.bank.Lapse;
 import io.evenkeel.placement.bank.Office;
 import io.evenkeel.placement.bank.Post;
 import io.evenkeel.placement.steward.Steward;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -37,6 +39,10 @@ final class Banking {
     post = new Courier(host.server(), host.network(), host.maps(), loop);
     office = new Office(host.server(), loop, post);
     steward = new Steward(loop, host.tree(), host.maps(), host.coordinators(), office, steers);
+  }
+
+  Optional<Lapse> lapse() {
+    return office.lapse();
   }
 
   Post post() {

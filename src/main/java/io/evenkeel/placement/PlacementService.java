@@ -10,6 +10,7 @@ import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.bank.BankMessage;
 import io.evenkeel.placement.bank.Beat;
+import io.evenkeel.placement.bank.Lapse;
 import io.evenkeel.placement.bank.Orders;
 import io.evenkeel.placement.bank.Teller;
 import io.evenkeel.placement.counts.Inflow;
@@ -48,6 +49,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
@@ -209,6 +211,11 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       counting.every(WAITS_LOGGED_EVERY, () -> waits.log(counter.counts()::nameOrHash));
     }
     host.maps().subscribe(counting, this::mapChanged);
+  }
+
+  /** Why the root cannot vouch for the promise just now, if this server is that. */
+  public Optional<Lapse> lapse() {
+    return steers ? banking.lapse() : Optional.empty();
   }
 
   /** Starts to plan moves for the groups that this server leads. */

@@ -72,6 +72,7 @@ final class Placing {
 
   /** Undoes {@link #place} for writes that will not be logged so. */
   void withdraw(List<Intent> intents) {
+    waits.withdrawn(intents.size());
     loads.cancel(intents.stream().map(Intent::charge).toList());
     intents.forEach(intent -> windowOf(intent.write()).giveBack(intent.weight()));
   }

@@ -10,12 +10,14 @@ import io.evenkeel.placement.report.Questions.Counted;
 import io.evenkeel.placement.report.Questions.CountsBy;
 import io.evenkeel.placement.report.Questions.Describe;
 import io.evenkeel.placement.report.Questions.Description;
+import io.evenkeel.placement.report.Questions.LevelWithout;
 import io.evenkeel.placement.report.Questions.Name;
 import io.evenkeel.placement.report.Questions.NameUnlevelable;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.placement.steward.Steward;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.WordKeys;
 import io.evenkeel.tree.Gathered;
@@ -36,6 +38,10 @@ import java.util.stream.Stream;
 public final class TreeBalanceClient implements BalanceClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_HEAT_WORDS = 100;
+  private static final Duration ASKED_AGAIN = Duration.ofMillis(200);
+
+  /** A word that cannot be levelled is named well within this time. */
+  private static final Duration LONGEST_LEVELLING = Duration.ofSeconds(20);
 
   /**
    * Words as counted just now, and which of them are tracked, worst first.
@@ -133,6 +139,20 @@ public final class TreeBalanceClient implements BalanceClient {
         .thenApply(each -> each.answer() == null ? Map.of() : byName(answerOf(each)));
   }
 
+  /** Completes once the server's drain would put no word above its limit unnamed, or after 20 s. */
+  public CompletableFuture<Void> levelWithout(int server) {
+    return levelWithout(server, Platform.nanoTime() + LONGEST_LEVELLING.toNanos());
+  }
+
+  private CompletableFuture<Void> levelWithout(int server, long untilNanos) {
+    return tree.askRoot(new LevelWithout(server), TIMEOUT)
+        .thenCompose(
+            root ->
+                Boolean.FALSE.equals(root.answer()) && Platform.nanoTime() - untilNanos < 0
+                    ? Platform.after(ASKED_AGAIN).thenCompose(_ -> levelWithout(server, untilNanos))
+                    : CompletableFuture.completedFuture(null));
+  }
+
   private Map<String, Integer> byName(CountsBy ofOneWord) {
     var counts = new LinkedHashMap<String, Integer>();
     new TreeMap<>(ofOneWord.byId()).forEach((id, count) -> counts.put(nameOf(id), count[0]));
@@ -180,7 +200,7 @@ public final class TreeBalanceClient implements BalanceClient {
   /** Counts these words. {@code unheard} are the servers that had no say in which they are. */
   private CompletableFuture<Survey> survey(
       Description about, SteeredWords words, List<Integer> unheard) {
-    var count = new Count(words.hashes(), maps.current().version());
+    var count = new Count(words.hashes(), maps.current().version(), List.of());
     return tree.gather(count, TIMEOUT)
         .thenApply(
             gathered -> {

@@ -22,7 +22,8 @@ final class Waits {
   /** A waiting write is tried again well within this time, unless its router has given up. */
   private static final long ABANDONED_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private record Wait(long firstNanos, long lastNanos, long reportedNanos) {}
+  /** While it has only waited for its turn, nothing is in its way. */
+  private record Wait(long firstNanos, long lastNanos, long reportedNanos, boolean forRoom) {}
 
   private final Clock clock;
   private final Runnable hurry;
@@ -33,7 +34,12 @@ final class Waits {
 
   private long count;
   private long countLogged;
+
+  // Since the last line in the log.
   private long longestNanos;
+  private long forRoom;
+  private long admitted;
+  private long withdrawn;
 
   private Set<Long> lastObstacles = Set.of();
 
@@ -46,7 +52,7 @@ final class Waits {
   /** Whether the write has waited so long that what holds it next counts as stuck. */
   synchronized boolean isToBeReported(long idHash) {
     Wait wait = waiting.get(idHash);
-    return wait != null && clock.nowNanos() - wait.reportedNanos >= STUCK_NANOS;
+    return wait != null && wait.forRoom && clock.nowNanos() - wait.reportedNanos >= STUCK_NANOS;
   }
 
   /** Notes that a write was held back, again or for the first time. */
@@ -56,11 +62,14 @@ final class Waits {
     boolean stuck = isToBeReported(idHash);
     Wait earlier = waiting.remove(idHash);
     long first = earlier == null ? now : earlier.firstNanos;
-    waiting.put(
-        idHash, new Wait(first, now, earlier == null || stuck ? now : earlier.reportedNanos));
+    boolean lackedRoom = earlier != null && earlier.forRoom;
+    long reported =
+        earlier == null || !lackedRoom || (stuck && !needs.isEmpty()) ? now : earlier.reportedNanos;
+    waiting.put(idHash, new Wait(first, now, reported, lackedRoom || !needs.isEmpty()));
+    forRoom += !lackedRoom && !needs.isEmpty() ? 1 : 0;
 
     longestNanos = Math.max(longestNanos, now - first);
-    lastObstacles = needs;
+    lastObstacles = needs.isEmpty() ? lastObstacles : needs;
     if (stuck && !needs.isEmpty()) {
       stuck(needs);
     }
@@ -86,7 +95,15 @@ final class Waits {
     hurry.run();
   }
 
+  /**
+   * Notes that so many writes were refused by the servers chosen for them, or gave their room back.
+   */
+  synchronized void withdrawn(int writes) {
+    withdrawn += writes;
+  }
+
   synchronized void admitted(long idHash) {
+    admitted++;
     if (!waiting.isEmpty()) {
       waiting.remove(idHash);
     }
@@ -108,13 +125,19 @@ final class Waits {
   synchronized void log(LongFunction<String> nameOf) {
     if (count > countLogged || longestNanos > 0) {
       LOG.info(
-          "{} writes waited for balance. The longest wait was {} ms, and the words in the way included {}",
+          "{} writes waited for balance, {} of them for room and the rest for a turn. {} were logged, and {} choices of a server failed. The longest wait was {} ms, and the words in the way included {}",
           count - countLogged,
+          forRoom,
+          admitted,
+          withdrawn,
           Duration.ofNanos(longestNanos).toMillis(),
           wordsOf(lastObstacles).limit(5).map(nameOf::apply).toList());
       countLogged = count;
       longestNanos = 0;
       lastObstacles = Set.of();
     }
+    forRoom = 0;
+    admitted = 0;
+    withdrawn = 0;
   }
 }

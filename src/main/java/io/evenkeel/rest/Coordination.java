@@ -13,6 +13,7 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ShapeCache;
 import io.evenkeel.placement.TreeBalanceClient;
 import io.evenkeel.placement.UncheckedWords;
+import io.evenkeel.placement.bank.Lapse;
 import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
@@ -26,6 +27,7 @@ import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.vitals.DiskReport;
 import io.evenkeel.vitals.Troubles;
+import io.evenkeel.wire.Codec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +113,7 @@ public final class Coordination {
     this.coordinators = coordinators;
     this.standings = standings;
     Troubles.expect();
+    Codec.accept(Lapse.class);
     rollCalls = new RollCalls(tree, shared, maps);
     unchecked = UncheckedWords.askingTheRoot(shared, maps);
     catchUp = new CatchUp(maps, coordinators, this::isCoordinated, rollCalls::take);
@@ -142,6 +145,9 @@ public final class Coordination {
         new DiskProblems(
             Stream.concat(waiting.join().stream(), troubles.disks().stream()).toList());
     Health health = health(map, silent, mayBeRunning(waiting.join())).withPartialIndexes(partial);
+    for (Lapse lapse : roll.troubles(Lapse.class)) {
+      health = health.with(Health.Status.YELLOW, lapse.problem(map));
+    }
     return new Checkup(map, withUnlevelWords(health, map), disks);
   }
 
@@ -224,6 +230,7 @@ public final class Coordination {
   private Health healthOfServers(ClusterMap map, List<ServerInfo> silent, Set<String> running) {
     return Health.of(map, cluster.initialServers(), running)
         .withFilling(map)
+        .withLostShares(map)
         .withSplits(map)
         .withZones(map)
         .withSilent(map, silent)
@@ -235,6 +242,11 @@ public final class Coordination {
     return shared.spaced(
         List.of("unlevelable", patience),
         () -> new TreeBalanceClient(tree, maps).unlevelable(patience));
+  }
+
+  /** Blocks until the words would be level without that server, or are named, but not for long. */
+  public void levelWithout(int server) {
+    new TreeBalanceClient(tree, maps).levelWithout(server).join();
   }
 
   /** Says whether this router is still getting ready for a full load, and so is not green. */

@@ -13,6 +13,7 @@ import io.evenkeel.map.ShapeCache;
 import io.evenkeel.placement.PlacementService;
 import io.evenkeel.placement.TreeBalanceClient;
 import io.evenkeel.placement.UncheckedWords;
+import io.evenkeel.placement.bank.Lapse;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.ReplicationParts;
@@ -43,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Stream;
 
 /**
  * Joins up the parts of a registered server. Its threads, network, disk and search index are handed
@@ -103,7 +105,6 @@ public final class ServerWiring implements AutoCloseable {
     tree = new Tree(host.network.self(), host.maps, host.calls);
     vitals = host.threads.loop("vitals");
     shared = new SharedWork(tree, vitals, host.calls, host.maps);
-    serveHealth();
     placement =
         PlacementService.start(
             cluster,
@@ -118,6 +119,7 @@ public final class ServerWiring implements AutoCloseable {
                 host.store,
                 index.held,
                 host.folder));
+    serveHealth();
     replication =
         new Replication(
             run,
@@ -144,11 +146,16 @@ public final class ServerWiring implements AutoCloseable {
   private void serveHealth() {
     Executor looking = host.threads.pool("roll-call", 1);
     Troubles.expect();
+    Codec.accept(Lapse.class);
     new RollCalls(tree, shared, host.maps)
         .serve(
             host.maps.current().server(self),
-            () -> CompletableFuture.supplyAsync(() -> troubles.get().told(), looking));
+            () -> CompletableFuture.supplyAsync(this::tellTroubles, looking));
     UncheckedWords.serve(shared, new TreeBalanceClient(tree, host.maps));
+  }
+
+  private List<Object> tellTroubles() {
+    return Stream.concat(troubles.get().told().stream(), placement.lapse().stream()).toList();
   }
 
   /** Says where roll calls learn what is wrong here. To be called before {@link #start}. */

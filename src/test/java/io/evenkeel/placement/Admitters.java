@@ -9,6 +9,7 @@ import io.evenkeel.placement.moves.MoveDriver;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.runtime.Network;
+import java.util.HashMap;
 
 /** Gives the tests of other packages the placer that a leader has. */
 public final class Admitters {
@@ -17,13 +18,14 @@ public final class Admitters {
   public static Placer beside(
       MoveDriver moves, MoveDriver.Tools tools, MapSource maps, Ledger ledger, Network network) {
     var waits = new Waits(tools.loop(), () -> {});
+    var windows = new HashMap<Long, Window>();
     var placing =
         new Placing(
             tools.loads(),
             ledger,
             new Shortages(tools.loop()),
             waits,
-            _ -> new Window(tools.loop()));
+            index -> windows.computeIfAbsent(index, _ -> new Window(tools.loop())));
     return new Admitter(
         tools.loop(),
         maps,

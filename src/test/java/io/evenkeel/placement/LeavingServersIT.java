@@ -7,7 +7,6 @@ import io.evenkeel.client.Request;
 import io.evenkeel.config.ClusterConfig.Placement;
 import io.evenkeel.local.Wait;
 import io.evenkeel.map.Ranges;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
@@ -127,10 +126,12 @@ class LeavingServersIT {
     }
   }
 
-  /** The word is in one server's groups, which a fifth shares none of. So it starts near 1.25x. */
+  /**
+   * The word is in one server's groups, which a fifth shares none of. So it starts near 1.25x, and
+   * no spread over three of four servers is under 1.33x.
+   */
   @Test
-  @KnownBug(value = "green-above-limit-at-a-drain", sometimes = true)
-  void theStartOfADrainPutsNoWordAboveTheLimit() {
+  void aWordThatADrainMustPutAboveTheLimitIsNamedBeforeItStarts() {
     try (TestCluster cluster = TestCluster.start(5, 1)) {
       cluster.send("PUT", "/jobs", MAPPING).orThrow();
       int groups = status(cluster).at("/groups/total").asInt();
@@ -154,13 +155,16 @@ class LeavingServersIT {
       String drained =
           Collections.max(others, Comparator.comparingInt(each -> count(cluster, each, LATE)));
 
+      assertThat(unlevelable(cluster)).doesNotContain("tag=late");
+
       cluster.send("POST", "/_evenkeel/drain/" + drained, "").orThrow();
 
-      JsonNode worst = cluster.send("GET", "/_evenkeel/balance?size=1", "").json().at("/words/0");
-      assertThat(worst.path("max").asDouble())
-          .as("%s", worst)
-          .isLessThanOrEqualTo(1.3 * worst.path("mean").asDouble());
+      assertThat(unlevelable(cluster)).contains("tag=late");
     }
+  }
+
+  private static String unlevelable(TestCluster cluster) {
+    return cluster.send("GET", "/_cluster/health", "").json().path("unlevelable_words").toString();
   }
 
   private static JsonNode status(TestCluster cluster) {

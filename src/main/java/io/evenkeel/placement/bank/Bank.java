@@ -24,6 +24,9 @@ public final class Bank {
   /** A server that is late is left out of the means once writes have waited this long. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** The old figures of fewer late servers than one in this many hardly keep a cap from rising. */
+  private static final int NOTICED_ONE_IN = 16;
+
   /** Every server indexes a new list, and its reports go by it. */
   private static final long LISTED_EVERY_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -47,7 +50,8 @@ public final class Bank {
   private final Beat rounds;
   private final Policy[] policies = new Policy[WordKeys.SPACES];
   private final int totalRow;
-  private Summary summary = Summary.absent(1, 0, List.of());
+  private final Pressure pressure;
+  private Summary summary = Summary.absent(1);
   private Runnable onStuck = () -> {};
 
   /** The rows before this one are listed. */
@@ -65,12 +69,14 @@ public final class Bank {
   private boolean ordersAreNew = true;
   private boolean listWanted;
   private long roundEdition;
+  private volatile @Nullable Lapse lapse;
 
   Bank(Open open, Children children, Loop loop, @Nullable Bank last) {
     this.open = open;
     this.children = children;
     this.loop = loop;
     book = children.book;
+    pressure = new Pressure(children, loop.nowNanos());
     totalRow = book.rowOf(SteeredWords.EVERY_LISTING);
     listed = totalRow + 1;
     var oldCaps = book.new Sheet(Policy.OLD_CAP_WIDTH);
@@ -78,6 +84,7 @@ public final class Bank {
         policies,
         space -> new Policy(space, children, oldCaps, last == null ? null : last.policies[space]));
     children.order(last == null ? Orders.NONE : last.children.orders());
+    lapse = last == null ? null : last.lapse;
     listedAtNanos = loop.nowNanos() - LISTED_EVERY_NANOS;
     calmAtNanos = loop.nowNanos();
     rounds = new Beat(loop, Beat.SLOW, this::round);
@@ -108,7 +115,17 @@ public final class Bank {
     Summary earlier = summary;
     summary = children.total();
     Outlook before = children.outlook;
-    boolean pressed = before.version() == 0 || any(Policy::isPressed);
+    boolean pressed =
+        before.version() == 0
+            || any(
+                NOTICED_ONE_IN * summary.late() < open.servers().length
+                    ? Policy::isStarved
+                    : Policy::isPressed);
+    if (summary.late() > 0) {
+      lapse = new Lapse(summary.laggards());
+    } else if (earlier.late() > 0) {
+      doubt();
+    }
     calmAtNanos = pressed ? calmAtNanos : now;
     boolean leavesOut =
         summary.late() > 0 && (before.leavesOut() || now - calmAtNanos >= PATIENCE_NANOS);
@@ -140,6 +157,10 @@ public final class Bank {
             || any(policy -> policy.isPressed() || policy.isShrinking());
     children.outlook =
         new Outlook(version, settledBy, hurried, leavesOut, listsAll, unlistedCaps());
+    if (lapse != null && summary.late() == 0 && isSound()) {
+      lapse = null;
+    }
+    pressure.see(summary, any(Policy::isPressed), children.totals.get(totalRow, Figures.SUM), now);
     if (granted
         || version != before.version()
         || hurried != before.hurried()
@@ -274,6 +295,11 @@ public final class Bank {
         && summary.acknowledged() >= doubtedUntil
         && children.outlook.listsAll()
         && !any(Policy::isInDoubt);
+  }
+
+  /** Any thread may ask. */
+  @Nullable Lapse lapse() {
+    return lapse;
   }
 
   void close() {

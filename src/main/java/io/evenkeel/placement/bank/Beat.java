@@ -12,6 +12,8 @@ public final class Beat {
   /** The gap while nothing is short. Those messages also show that the link works. */
   static final long SLOW = Duration.ofSeconds(1).toNanos();
 
+  private static final int REST_PER_RUN = 20;
+
   private final Loop loop;
   private final long periodNanos;
   private final Runnable task;
@@ -19,6 +21,10 @@ public final class Beat {
   private long ranAtNanos;
   private long dueNanos;
   private boolean stopped;
+
+  // How long the last two runs took.
+  private long tookNanos;
+  private long tookBeforeNanos;
 
   /** It begins with the first call of {@link #after}. */
   public Beat(Loop loop, long periodNanos, Runnable task) {
@@ -40,6 +46,15 @@ public final class Beat {
     }
   }
 
+  /**
+   * The same, but the gap is longer if the task would otherwise take much of the time. On a cold or
+   * starved machine, prompt reports would leave none for the writes that they are about.
+   */
+  public void sparinglyAfter(long gapNanos) {
+    long rest = REST_PER_RUN * Math.min(tookNanos, tookBeforeNanos);
+    after(Math.max(gapNanos, Math.min(rest, SLOW / 2)));
+  }
+
   void stop() {
     stopped = true;
   }
@@ -50,6 +65,8 @@ public final class Beat {
       ranAtNanos = loop.nowNanos();
       after(periodNanos);
       task.run();
+      tookBeforeNanos = tookNanos;
+      tookNanos = loop.nowNanos() - ranAtNanos;
     }
   }
 

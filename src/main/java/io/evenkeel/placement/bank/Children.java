@@ -140,7 +140,7 @@ final class Children {
 
   /** Brings the totals up to date, and returns the summary that goes with them. */
   Summary total() {
-    Summary summary = Summary.absent(0, 0, List.of());
+    Summary summary = Summary.absent(0);
     var included = new ArrayList<Child>();
     for (Child child : all) {
       child.late = child.link.isLate();
@@ -150,11 +150,13 @@ final class Children {
         included.add(child);
         summary = summary.merge(own);
       }
-      if (own == null || child.late) {
-        List<Integer> hosts =
-            child.late && child.open.level() > 0 ? List.of(child.link.peer) : List.of();
+      if (child.late) {
         summary =
-            summary.merge(Summary.absent(own == null ? size : 0, child.late ? size : 0, hosts));
+            summary.merge(
+                Summary.lateBehind(
+                    child.link.peer, child.open.level() > 0, size, own == null ? size : 0));
+      } else if (own == null) {
+        summary = summary.merge(Summary.absent(size));
       }
     }
     if (!included.equals(Arrays.asList(counted))) {

@@ -7,6 +7,7 @@ import io.evenkeel.placement.bank.BankMessage.Term;
 import io.evenkeel.runtime.Loop;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ public final class Office {
   private final Map<Integer, Branch> byLevel = new TreeMap<>();
   private Term newest = new Term(Long.MIN_VALUE, 0);
   private long opened;
-  private @Nullable Bank bank;
+  private volatile @Nullable Bank bank;
 
   public Office(int self, Loop loop, Post post) {
     this.self = self;
@@ -37,8 +38,11 @@ public final class Office {
     var open =
         new Open(term, Children.levelsFor(servers.length), self, 0, servers, shunned, dropped);
     var next = new Bank(open, new Children(open, self, loop, post), loop, bank);
-    resign();
+    Bank last = bank;
     bank = next;
+    if (last != null) {
+      last.close();
+    }
     return next;
   }
 
@@ -48,6 +52,11 @@ public final class Office {
       bank.close();
       bank = null;
     }
+  }
+
+  /** The bank's, if this server is the root. Any thread may ask. */
+  public Optional<Lapse> lapse() {
+    return Optional.ofNullable(bank).map(Bank::lapse);
   }
 
   /** Takes a message for any level. Those for the teller only end earlier terms' branches. */

@@ -74,7 +74,8 @@ final class Policy {
   /** The highest count or cap that rests on the floor. Old caps can keep it above the new one. */
   private int relied;
 
-  private boolean pressed;
+  /** What any word is short of, as in {@link Figures#SHORT}. */
+  private int lacks;
 
   // Of the last round. Means are kept as sums, which are exact.
   private int servers = 1;
@@ -149,11 +150,11 @@ final class Policy {
     long[] sums = new long[rows.size()];
     long[] banks = new long[rows.size()];
     long all = 0;
-    pressed = false;
+    lacks = 0;
     for (int i = 0; i < sums.length; i++) {
       int row = rows.get(i);
       all += totals.get(row, Figures.SUM);
-      pressed |= totals.get(row, Figures.SHORT) != 0;
+      lacks |= totals.get(row, Figures.SHORT);
       if (oldCaps.get(row, LOWERED_IN) <= round.summary.acknowledged()) {
         oldCaps.set(row, OLD_CAP, 0);
       }
@@ -329,7 +330,12 @@ final class Policy {
 
   /** Whether some server has had to refuse a claim. */
   boolean isPressed() {
-    return pressed;
+    return lacks != 0;
+  }
+
+  /** Whether that was for lack of credit. */
+  boolean isStarved() {
+    return (lacks & Figures.STARVED) != 0;
   }
 
   /** Whether a word that is not listed will soon reach its cap. */

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param moved the listings that their groups have moved
  * @param mostUnlisted by word space, the most that any has of a word that is not listed
  * @param lateHosts those of the late ones that hold up a branch
+ * @param laggards a few of the servers that have themselves failed to answer
  */
 public record Summary(
     int servers,
@@ -25,9 +26,17 @@ public record Summary(
     long departedBy,
     long moved,
     int[] mostUnlisted,
-    List<Integer> lateHosts) {
+    List<Integer> lateHosts,
+    List<Integer> laggards) {
+  private static final int MOST_LAGGARDS = 10;
+
   /** Of servers that add nothing to the figures. */
-  static Summary absent(int leftOut, int late, List<Integer> lateHosts) {
+  static Summary absent(int leftOut) {
+    return absent(leftOut, 0, List.of(), List.of());
+  }
+
+  private static Summary absent(
+      int leftOut, int late, List<Integer> lateHosts, List<Integer> laggards) {
     return new Summary(
         0,
         leftOut,
@@ -36,7 +45,13 @@ public record Summary(
         Long.MAX_VALUE,
         0,
         new int[WordKeys.SPACES],
-        lateHosts);
+        lateHosts,
+        laggards);
+  }
+
+  /** Of so many servers that are late because that one is. */
+  static Summary lateBehind(int server, boolean hostsBranch, int late, int leftOut) {
+    return absent(leftOut, late, hostsBranch ? List.of(server) : List.of(), List.of(server));
   }
 
   Summary merge(Summary other) {
@@ -50,6 +65,7 @@ public record Summary(
         Math.min(departedBy, other.departedBy),
         moved + other.moved,
         most,
-        Stream.concat(lateHosts.stream(), other.lateHosts.stream()).toList());
+        Stream.concat(lateHosts.stream(), other.lateHosts.stream()).toList(),
+        Stream.concat(laggards.stream(), other.laggards.stream()).limit(MOST_LAGGARDS).toList());
   }
 }

@@ -148,7 +148,7 @@ public final class Teller {
   }
 
   private void reportSoon() {
-    statements.after(Beat.quickFor(ledger.list.size(), reported));
+    statements.sparinglyAfter(Beat.quickFor(ledger.list.size(), reported));
   }
 
   private void refused(long need) {
@@ -223,12 +223,20 @@ public final class Teller {
     boolean urgent =
         outlook.hurried() || hurried || host.changes() - hostChanges > listings / CHANGED_ONE_IN;
     hurried = false;
-    Summary summary = Summary.absent(0, 0, List.of());
+    Summary summary = Summary.absent(0);
     if (place.inMeans) {
       balance();
       summary =
           new Summary(
-              1, 0, 0, outlook.version(), host.departedBy(), host.moved(), mostUnlisted, List.of());
+              1,
+              0,
+              0,
+              outlook.version(),
+              host.departedBy(),
+              host.moved(),
+              mostUnlisted,
+              List.of(),
+              List.of());
     }
     boolean withSketch = loop.nowNanos() - sketchedAtNanos >= Beat.SLOW;
     sketchedAtNanos = withSketch ? loop.nowNanos() : sketchedAtNanos;

@@ -179,7 +179,10 @@ public final class Answers {
     ClusterMap asOf = maps.at(count.mapVersion());
     counter.mapChanged(map);
     var _ = exactCounts();
-    boolean up = self < map.servers().size() && map.server(self).state() == ServerInfo.State.UP;
+    boolean up =
+        self < map.servers().size()
+            && map.server(self).state() == ServerInfo.State.UP
+            && !count.without().contains(self);
     int[] counts =
         counter.ledger().countsAsOf(words, ShareCounter.generationsIn(asOf == null ? map : asOf));
     Floors floors = loads.means().floors();

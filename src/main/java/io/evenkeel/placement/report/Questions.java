@@ -16,8 +16,13 @@ import java.util.stream.Stream;
 public final class Questions {
   private Questions() {}
 
-  /** Counts a list of words, as a search that names that map version finds them. */
-  public record Count(long[] words, long mapVersion) implements Question<Counted> {
+  /**
+   * Counts a list of words, as a search that names that map version finds them.
+   *
+   * @param without servers that are left out, as if they were draining
+   */
+  public record Count(long[] words, long mapVersion, List<Integer> without)
+      implements Question<Counted> {
     @Override
     public boolean bulky() {
       return true;
@@ -101,6 +106,12 @@ public final class Questions {
       return history.size() >= other.history.size() ? this : other;
     }
   }
+
+  /**
+   * Asks the root whether the words would be level without a server that is to be drained. If not,
+   * they are levelled or named, for as long as the question is repeated.
+   */
+  public record LevelWithout(int server) implements Question<Boolean> {}
 
   /** Asks for the text of tracked words. */
   public record Name(long[] words) implements Question<Names> {}

@@ -46,22 +46,20 @@ final class Levels {
   /** One over the mean number of listings. */
   float perListing;
 
-  /** The highest count on a watched server. */
-  private final int[] most;
+  /** The slots of the words that have an aim, ascending. */
+  int[] aimed = {};
 
-  /**
-   * The slots of the few words that have an aim, or are well over their means on some watched
-   * server.
-   */
-  final IntArrayList warm = new IntArrayList();
+  /** Null until it is asked for, after any change. */
+  private int @Nullable [] warm;
+
+  /** What the levels were last made from, unless that was the reports. */
+  private @Nullable Means madeFrom;
 
   /** The floor of the largest index's words that are not pinned. */
   float usualFloor;
 
   /** The same for each index, by word space. */
   private final float[] spaceFloors = new float[WordKeys.SPACES];
-
-  private final int[] sums;
 
   Levels(int size) {
     mean = new float[size];
@@ -70,8 +68,6 @@ final class Levels {
     level = new float[size];
     step = new float[size];
     aims = new Aim[size];
-    most = new int[size];
-    sums = new int[size];
   }
 
   /** The mean that the word's cap is taken from. */
@@ -85,13 +81,17 @@ final class Levels {
     return aim != null ? aim.cap() : Caps.at(Math.max(scale(slot), Means.FLOOR));
   }
 
+  @SuppressWarnings("ReferenceEquality") // The bank's means come as a new object each time.
   void update(Means told, List<View> views, boolean watchesAll) {
-    sum(views);
-    float[] counted = told.bySlot();
-    float each = 1f / Math.max(1, views.size());
-    for (int slot = 0; slot < mean.length; slot++) {
-      mean[slot] = watchesAll ? sums[slot] * each : counted[slot];
+    warm = null;
+    if (watchesAll) {
+      average(views);
+    } else if (told == madeFrom) {
+      return;
+    } else {
+      System.arraycopy(told.bySlot(), 0, mean, 0, mean.length);
     }
+    madeFrom = watchesAll ? null : told;
     perListing = 1 / Math.max(1, mean[TOTAL]);
     setUsualFloors(told);
     setFloor(told, told.pinned(), LEAST_FLOOR);
@@ -110,13 +110,36 @@ final class Levels {
                 aims[slot] = aim;
               }
             });
-    warm.clear();
-    for (int slot = 1; slot < mean.length; slot++) {
+    aimed =
+        told.aims().keySet().stream()
+            .mapToInt(told.words()::slotOf)
+            .filter(slot -> slot > TOTAL)
+            .sorted()
+            .toArray();
+  }
 
-      if (aims[slot] != null || most[slot] > WARM * scale(slot)) {
-        warm.add(slot);
+  /**
+   * The slots of the few words that have an aim, or are well over their means on one of these
+   * servers.
+   */
+  int[] warm(List<View> views) {
+    if (warm == null) {
+      int[] most = new int[mean.length];
+      for (View view : views) {
+        int[] counts = view.counts;
+        for (int slot = 0; slot < counts.length; slot++) {
+          most[slot] = Math.max(most[slot], counts[slot]);
+        }
       }
+      var slots = new IntArrayList();
+      for (int slot = 1; slot < mean.length; slot++) {
+        if (aims[slot] != null || most[slot] > WARM * scale(slot)) {
+          slots.add(slot);
+        }
+      }
+      warm = slots.toArray();
     }
+    return warm;
   }
 
   /** The floor of a word that is not steered. */
@@ -155,15 +178,17 @@ final class Levels {
     }
   }
 
-  private void sum(List<View> views) {
-    Arrays.fill(sums, 0);
-    Arrays.fill(most, 0);
+  private void average(List<View> views) {
+    int[] sums = new int[mean.length];
     for (View view : views) {
       int[] counts = view.counts;
       for (int slot = 0; slot < counts.length; slot++) {
         sums[slot] += counts[slot];
-        most[slot] = Math.max(most[slot], counts[slot]);
       }
+    }
+    float each = 1f / Math.max(1, views.size());
+    for (int slot = 0; slot < mean.length; slot++) {
+      mean[slot] = sums[slot] * each;
     }
   }
 }

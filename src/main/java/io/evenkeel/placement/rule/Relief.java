@@ -111,11 +111,12 @@ public final class Relief {
         }
       }
       boolean loading = loads.isLoading(nowNanos) || batch.rebuilding();
+      allLevel = !loading;
       targets.forEach(view -> survey(view, loading));
     }
   }
 
-  /** False if anything needs relief, even if it is not this leader's turn to give it. */
+  /** False if anything may need relief, even if it is not this leader's turn to give it. */
   public boolean isAllLevel() {
     return allLevel;
   }
@@ -192,8 +193,7 @@ public final class Relief {
     float fullness = (view.counts[TOTAL] + 1) / (levels.mean[TOTAL] + 1);
     float crowding = loads.isPromised() ? 1 : Math.max(1, fullness - UNEVEN);
     float mostHot = Math.clamp(RAREST_EXCESS / levels.usualFloor, LEAST_HOT, MOST_HOT);
-    for (int i = 0; i < levels.warm.size(); i++) {
-      int slot = levels.warm.get(i);
+    for (int slot : loading ? levels.aimed : levels.warm(loads.watched())) {
       float scale = levels.scale(slot);
       if (levels.aims[slot] == null
           && view.counts[slot] + view.gains[slot] <= crowding * scale * (1 + LEAST_HOT)) {
@@ -204,9 +204,7 @@ public final class Relief {
       // The moves for a burst are decided with its writes, before any report shows them.
       boolean bursting = loads.isBursting(slot);
       float over = view.counts[slot] + (bursting ? view.gains[slot] : 0) - hot;
-      if (loading && !isFull(view, slot)) {
-        allLevel &= over <= 0;
-      } else if ((over > 0 || isFull(view, slot))
+      if (((over > 0 && !loading) || isFull(view, slot))
           && want(
               source,
               slot,

@@ -1,5 +1,7 @@
 package io.evenkeel.placement.steward;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls.Standing;
@@ -13,6 +15,7 @@ import io.evenkeel.placement.bank.Office;
 import io.evenkeel.placement.bank.Orders;
 import io.evenkeel.placement.report.Questions.CountEach;
 import io.evenkeel.placement.report.Questions.CountsBy;
+import io.evenkeel.placement.report.Questions.LevelWithout;
 import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
@@ -64,6 +67,7 @@ public final class Steward {
   private final Fills fills = new Fills();
   private final WordList list = new WordList();
   private final StuckWords stuck;
+  private final Drains drains;
   private final Beat terms;
   private final Beat reviews;
 
@@ -72,6 +76,10 @@ public final class Steward {
 
   private @Nullable Bank bank;
   private long openedAtNanos;
+
+  /** When all servers were last in time, or the term was opened. */
+  private long wholeAtNanos;
+
   private List<Integer> shunned = List.of();
   private boolean openedForLateness;
   private boolean reviewing;
@@ -95,6 +103,12 @@ public final class Steward {
     this.office = office;
     this.steers = steers;
     stuck = new StuckWords(tree, loop, TIMEOUT, this::isCoordinated);
+    drains = new Drains(tree, loop, TIMEOUT, stuck);
+    tree.register(
+        LevelWithout.class,
+        loop,
+        asked -> completedFuture(mayDrain(asked.server())),
+        Boolean::logicalAnd);
     terms = new Beat(loop, LONGEST_TERM_NANOS, () -> open(new long[0]));
     reviews = new Beat(loop, PERIOD_NANOS, this::review);
     inquiredAtNanos = loop.nowNanos() - PERIOD_NANOS;
@@ -124,6 +138,7 @@ public final class Steward {
   private void open(long[] dropped) {
     if (servers.length > 0) {
       openedAtNanos = loop.nowNanos();
+      wholeAtNanos = openedAtNanos;
       bank = office.open(maps.current().version(), servers, shunned, dropped);
       bank.onStuck(() -> reviews.after(QUICK_NANOS));
     }
@@ -136,26 +151,40 @@ public final class Steward {
     }
   }
 
+  private boolean mayDrain(int server) {
+    Survey survey = bank == null ? null : bank.survey();
+    boolean may =
+        !steers || (survey != null && drains.mayStart(server, stateOf(survey, maps.current())));
+    if (!may) {
+      reviews.after(5 * QUICK_NANOS);
+    }
+    return may;
+  }
+
+  private static StuckWords.State stateOf(Survey survey, ClusterMap map) {
+    Means means = Means.of(survey.words(), survey.tally().means(), pinnedIn(map));
+    return new StuckWords.State(survey.tally(), means, survey.whole(), map);
+  }
+
   private void review() {
     Bank current = bank;
     if (current == null || reviewing) {
       return;
     }
     ClusterMap map = maps.current();
-    Set<Long> pinned = pinnedIn(map);
+
     News news = current.takeNews();
-    list.wanted(news, pinned, loop.nowNanos()).forEach(current::list);
+    list.wanted(news, pinnedIn(map), loop.nowNanos()).forEach(current::list);
     Survey survey = current.survey();
     if (survey == null) {
       getRoundLateServers(current);
       return;
     }
-    Means means = Means.of(survey.words(), survey.tally().means(), pinned);
-    var state = new StuckWords.State(survey.tally(), means, survey.whole(), map);
+    StuckWords.State state = stateOf(survey, map);
     stuck.holdUnlessRising(news.stuck(), state);
     reviewing = true;
     var _ =
-        (steers ? stuck.review(state) : CompletableFuture.<Void>completedFuture(null))
+        (steers ? drains.review(state) : CompletableFuture.<Void>completedFuture(null))
             .thenRun(() -> conclude(current, state, survey.moved()))
             .whenComplete(
                 (_, failure) -> {
@@ -181,6 +210,7 @@ public final class Steward {
     endFillings(current, state, worst);
     if (state.whole()) {
       openedForLateness = false;
+      wholeAtNanos = loop.nowNanos();
       dropWords(current, state);
     } else {
       getRoundLateServers(current);
@@ -203,7 +233,7 @@ public final class Steward {
   private void getRoundLateServers(Bank current) {
     boolean otherHosts = !shunned.containsAll(current.lateHosts());
     long least = openedForLateness && !otherHosts ? USUAL_TERM_NANOS : LEAST_TERM_NANOS;
-    if (loop.nowNanos() - openedAtNanos >= least) {
+    if (loop.nowNanos() - (otherHosts ? openedAtNanos : wholeAtNanos) >= least) {
       shunned =
           Stream.concat(current.lateHosts().stream(), shunned.stream())
               .distinct()

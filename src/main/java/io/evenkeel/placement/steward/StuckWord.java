@@ -119,6 +119,10 @@ final class StuckWord {
     return named && held;
   }
 
+  boolean isWithinItsCap() {
+    return most <= cap();
+  }
+
   boolean isNamed() {
     return named;
   }

@@ -20,7 +20,6 @@ import io.evenkeel.schema.WordKeys;
 import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -75,6 +74,17 @@ final class StuckWords {
       long word = counted().hashes()[slot];
       float floor = means.pinned().contains(word) ? 0 : means.floors().trackedFrom(word);
       return Caps.at(Math.max(tally.mean(slot), Math.max(Means.FLOOR, Caps.FLOOR_PART * floor)));
+    }
+
+    State with(Tally other) {
+      return new State(other, Means.of(counted(), other.means(), means.pinned()), whole, map);
+    }
+
+    List<Long> overTheirLimits() {
+      return IntStream.range(1, counted().size())
+          .filter(slot -> tally.max()[slot] > limit(slot))
+          .mapToObj(slot -> counted().hashes()[slot])
+          .toList();
     }
 
     long sum(long word) {
@@ -172,7 +182,7 @@ final class StuckWords {
       // An untracked word that is over its limit keeps the floor up, and so holds the others'
       // credit.
       hold(
-          overTheirLimits(state).stream()
+          state.overTheirLimits().stream()
               .filter(
                   word ->
                       state.sum(word)
@@ -199,7 +209,7 @@ final class StuckWords {
 
   /** Brings the list up to date. It never fails. */
   CompletableFuture<Void> review(State state) {
-    List<Long> over = overTheirLimits(state);
+    List<Long> over = state.overTheirLimits();
     boolean settled = !(over.isEmpty() && words.isEmpty()) && state.isSettled();
     if (settled) {
       over.forEach(this::listed);
@@ -228,14 +238,12 @@ final class StuckWords {
             loop);
   }
 
-  private static List<Long> overTheirLimits(State state) {
-    var over = new ArrayList<Long>();
-    for (int slot = 1; slot < state.counted().size(); slot++) {
-      if (state.tally().max()[slot] > state.limit(slot)) {
-        over.add(state.counted().hashes()[slot]);
-      }
-    }
-    return over;
+  /**
+   * Whether every word that is over its limit is named, and as near to that as moves can take it.
+   */
+  boolean areLevelOrNamed(State state) {
+    return state.overTheirLimits().stream()
+        .allMatch(word -> names.containsKey(word) && listed(word).isWithinItsCap());
   }
 
   /** A word that holds no write has time while servers fill, since that goes at a measured pace. */

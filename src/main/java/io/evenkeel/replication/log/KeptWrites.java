@@ -1,6 +1,5 @@
 package io.evenkeel.replication.log;
 
-import java.util.SequencedMap;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
@@ -9,6 +8,7 @@ import io.evenkeel.store.Receipt;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,7 @@
 package io.evenkeel.replication.log;
 
 import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Timing;
@@ -108,7 +109,7 @@ final class Waitlist {
       asideWeight += seat.weight;
     } else {
       seats.remove(part.request());
- vacate(seat);
+      vacate(seat);
       joinLine(part, now, tell);
     }
     return !seat.aside;

@@ -55,8 +55,9 @@ public final class Operations {
   }
 
   private RestResponse drain(RestRequest request) {
-    coordination.apply(
-        new Command.Drain(serverId(request.params().require("server"))), request.permit());
+    int server = serverId(request.params().require("server"));
+    coordination.levelWithout(server);
+    coordination.apply(new Command.Drain(server), request.permit());
     return RestResponse.ok(
         Json.object().put("acknowledged", true).put("map_version", coordination.map().version()));
   }

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerTest {
   private static final Claim GAIN = Claim.gaining(new long[] {1});
@@ -43,6 +45,56 @@ class LedgerTest {
     servers.world.heal();
     servers.settle();
     assertThat(100 + servers.claimAll(2, GAIN)).isLessThanOrEqualTo(Caps.at(90));
+  }
+
+  @Test
+  void aLapseLastsFromWhenAServerIsLateUntilTheWordsAreLevelWithIt() {
+    Servers servers = withCounts(100, 100, 100, 100);
+    assertThat(servers.bank.lapse()).isNull();
+    servers.world.isolate(Servers.address(3));
+    servers.settle();
+    assertThat(servers.bank.lapse()).isEqualTo(new Lapse(List.of(3)));
+
+    IntStream.range(0, 150).forEach(write -> servers.count(write % 3, LOSS));
+    servers.world.heal();
+    servers.open(0);
+    servers.settle();
+    assertThat(servers.bank.lapse()).isNotNull();
+
+    IntStream.range(0, 50).forEach(_ -> servers.count(3, LOSS));
+    servers.settle();
+    assertThat(servers.bank.lapse()).isNull();
+  }
+
+  @Test
+  void oneLateServerAmongManyStaysInTheMeansWhileOnlyCapsAreShort() {
+    Servers servers = withCounts(IntStream.range(0, 20).map(_ -> 100).toArray());
+    servers.world.isolate(Servers.address(19));
+    servers.settle();
+    claimedInTenRounds(servers, 1, GAIN);
+
+    assertThat(servers.bank.survey().tally().servers()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 20, 100})
+  void aLateServerHoldsUpTheOthersMassDeleteForOnlySomeSeconds(int size) {
+    Servers servers = withCounts(IntStream.range(0, size).map(_ -> 1_000).toArray());
+    servers.world.isolate(Servers.address(size - 1));
+    for (int tenth = 0; tenth < 80; tenth++) {
+      for (int id = 0; id < size - 1; id++) {
+        Ledger ledger = servers.ledgers.get(id);
+        for (int left = 20;
+            left > 0 && servers.counts[id][1] > 400 && ledger.claim(LOSS).isEmpty();
+            left--) {
+          servers.count(id, LOSS);
+          ledger.landed(LOSS, 0, 0);
+        }
+      }
+      servers.world.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(IntStream.range(0, size - 1).map(id -> servers.counts[id][1])).containsOnly(400);
   }
 
   @Test

@@ -44,7 +44,7 @@ public final class Servers {
     ledgers.add(all.getLast().ledger);
   }
 
-  void restart(int server) {
+  public void restart(int server) {
     node(server).crash(/* silently= */ false);
     all.set(server, new Server(server));
     ledgers.set(server, all.get(server).ledger);
@@ -55,7 +55,7 @@ public final class Servers {
   }
 
   /** Any earlier root on another server goes on. */
-  void open(int root, long... dropped) {
+  public void open(int root, long... dropped) {
     open(root, List.of(), dropped);
   }
 

@@ -335,7 +335,8 @@ class ShareCounterTest {
   }
 
   private Gathered<Questions.Counted> report(Tree tree) {
-    var count = new Questions.Count(SteeredWords.NONE.hashes(), maps.current().version());
+    var count =
+        new Questions.Count(SteeredWords.NONE.hashes(), maps.current().version(), List.of());
     var gathered = tree.gather(count, Duration.ofSeconds(3));
     assertThat(world.runUntil(gathered::isDone, Duration.ofSeconds(30))).isTrue();
     return gathered.join();
