@@ -229,6 +229,22 @@ class MovesTest {
   }
 
   @Test
+  void aFewDeletesChangeTheMapSeldomUnlessAnIdComesBack() {
+    rig.load("id", 1280);
+    rig.put("fickle", "one");
+    rig.delete("id0", Condition.NONE);
+    rig.run(10);
+    assertThat(rig.group().generation()).isZero();
+    rig.run(12);
+    assertThat(rig.group().generation()).isEqualTo(1);
+
+    rig.delete("fickle", Condition.NONE);
+    rig.put("fickle", "back");
+    rig.run(2);
+    assertThat(rig.group().generation()).isEqualTo(2);
+  }
+
+  @Test
   void oldTombstonesLoseTheirOwnersAndKeepTheirVersions() {
     List<String> ids = rig.load("id", 600);
     rig.await(

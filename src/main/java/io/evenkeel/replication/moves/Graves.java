@@ -24,24 +24,45 @@ final class Graves {
   /** Every node handles every publication, so all groups together make few empty ones. */
   private static final long WAIT_PER_GROUP = 10 * Timing.MILLI;
 
+  /**
+   * Few ids come back, so until one of a group's listings in this many is deleted, the wait is
+   * longer in proportion.
+   */
+  private static final int MANY_ONE_IN = 64;
+
+  private static final int MOST_TIMES_LONGER = 20;
+
   private final ArrayDeque<Marks> unsettled = new ArrayDeque<>();
   private @Nullable Marks settled;
-  private boolean fresh;
+  private long fresh;
+  private boolean awaited;
   private long freshSinceNanos;
 
   /** Notes a tombstone that no batch of this leader's follows yet. */
   void dug(long nowNanos) {
-    freshSinceNanos = fresh ? freshSinceNanos : nowNanos;
-    fresh = true;
+    freshSinceNanos = fresh > 0 ? freshSinceNanos : nowNanos;
+    fresh++;
   }
 
-  boolean needBatch(int groups, long nowNanos) {
-    return fresh && nowNanos - freshSinceNanos >= LEAST_WAIT + groups * WAIT_PER_GROUP;
+  /** Notes that such a tombstone's id is coming back, and may find no room on its old server. */
+  void awaited(long nowNanos) {
+    dug(nowNanos);
+    awaited = true;
+  }
+
+  /** For a group with so many {@code listings}, in a cluster with so many {@code groups}. */
+  boolean needBatch(long listings, int groups, long nowNanos) {
+    if (fresh == 0) {
+      return false;
+    }
+    long times = awaited ? 1 : Math.clamp(listings / MANY_ONE_IN / fresh, 1, MOST_TIMES_LONGER);
+    return nowNanos - freshSinceNanos >= times * (LEAST_WAIT + groups * WAIT_PER_GROUP);
   }
 
   void batchLogged(Marks marks) {
     unsettled.add(marks);
-    fresh = false;
+    fresh = 0;
+    awaited = false;
   }
 
   void settle(long generation) {

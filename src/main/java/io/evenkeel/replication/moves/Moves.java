@@ -14,6 +14,7 @@ import io.evenkeel.replication.member.Proposer;
 import io.evenkeel.replication.member.Settling;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.store.Edit;
+import io.evenkeel.store.GroupState;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Marks;
@@ -95,7 +96,7 @@ public final class Moves {
     }
     OptionalLong next = graves.generationAfter(before);
     if (next.isEmpty()) {
-      graves.dug(host.now());
+      graves.awaited(host.now());
       return staying;
     }
     // An owner remembers one move, so the tombstone's own must have settled.
@@ -175,7 +176,9 @@ public final class Moves {
     offer = new Offer(candidates(), member.settling.generation().value(), headroom);
     advance();
     graves.settle(offer.settledGeneration());
-    if (graves.needBatch(host.map.groups().size(), host.now()) && mayLogBatch()) {
+    GroupState state = member.log().state();
+    if (graves.needBatch(state.size() - state.ownerless(), host.map.groups().size(), host.now())
+        && mayLogBatch()) {
       var _ = log(leader.marks().withGeneration(member.group().generation() + 1), List.of());
     }
   }
