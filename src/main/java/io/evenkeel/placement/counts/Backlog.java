@@ -100,7 +100,7 @@ final class Backlog {
           for (Part part : taken) {
             part.words().takeWhile(_ -> !part.dropped).forEach(Words::keys);
           }
-          loop.execute(() -> analysed(indexId, queue, taken));
+          loop.executeHere(() -> analysed(indexId, queue, taken));
         });
   }
 

@@ -20,17 +20,12 @@ import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
-import io.evenkeel.store.StoreException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -40,21 +35,12 @@ import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a server's counts equal to the listings that searches find on it, by applying the log. So a
  * move counts from when the map publishes it, and not from its commit.
  */
 public final class ShareCounter implements Ledger.Counts {
-  private static final Logger LOG = LoggerFactory.getLogger(ShareCounter.class);
-
-  /** How often a recount looks whether the search index has caught up. */
-  private static final Duration RETRY = Duration.ofMillis(50);
-
-  private static final long MOST_WAITING_BYTES = Inflow.MOST_BYTES / 2;
-
   /** Lends out the search indexes, by id. */
   public interface Holdings {
     void read(Consumer<Map<Long, HeldListings>> reading);
@@ -68,22 +54,17 @@ public final class ShareCounter implements Ledger.Counts {
   private final int self;
   private final Loop loop;
   private final MapSource maps;
-  private final RecordReader records;
-  private final Holdings holdings;
   private final Newcomers newcomers;
   private final Backlog backlog;
   private final Map<Integer, Share> shares = new HashMap<>();
-  private final SequencedSet<Integer> toRecount = new LinkedHashSet<>();
-  private final Scratch scratch;
+  private final Recounts recounts;
   private final WordCounts counts;
   private final Ledger ledger = new Ledger(this);
 
   /** The map whose indexes are counted. */
   private ClusterMap counted = ClusterMap.EMPTY;
 
-  private CompletableFuture<Void> exact = CompletableFuture.completedFuture(null);
   private Runnable listener = () -> {};
-  private long recountingSinceNanos;
   private long changes;
   private IntConsumer onSpaceCleared = _ -> {};
 
@@ -103,13 +84,15 @@ public final class ShareCounter implements Ledger.Counts {
       Holdings holdings,
       Scratch scratch,
       Supplier<SteeredWords> steered) {
-    this.holdings = holdings;
-    this.scratch = scratch;
     counts = new WordCounts(scratch);
     this.self = self;
     this.loop = loop;
     this.maps = maps;
-    this.records = records;
+    recounts =
+        new Recounts(
+            loop,
+            new Recounts.Parts(self, records, holdings, counts, scratch),
+            new AfterRecounts());
     newcomers = new Newcomers(steered);
     backlog = new Backlog(loop, analysts, this::count);
   }
@@ -145,7 +128,7 @@ public final class ShareCounter implements Ledger.Counts {
 
   /** Completes, on the loop, when no group is waiting to be recounted. */
   public CompletableFuture<Void> exact() {
-    return exact;
+    return recounts.ended();
   }
 
   /** Completes, on the loop, when the changes that have come so far are in the counts. */
@@ -176,7 +159,7 @@ public final class ShareCounter implements Ledger.Counts {
 
   /** How long ago the last recount began. */
   long recountingForNanos() {
-    return loop.nowNanos() - recountingSinceNanos;
+    return recounts.ageNanos();
   }
 
   public void onChange(Runnable task) {
@@ -236,12 +219,9 @@ public final class ShareCounter implements Ledger.Counts {
     followIndexes();
     Share share = shareOf(group);
     share.position = position;
-    if (toRecount.contains(group)) {
+    if (recounts.include(group)) {
       var done = new CompletableFuture<Void>();
-      share.keep(new Share.Entry(position, committed, done));
-      if (shares.values().stream().mapToLong(Share::waitingBytes).sum() > MOST_WAITING_BYTES) {
-        share.dropWaiting();
-      }
+      recounts.keep(share, new Share.Entry(position, committed, done));
       return done;
     }
     publish(group, share, maps.current());
@@ -354,17 +334,15 @@ public final class ShareCounter implements Ledger.Counts {
     share.servesNone = servesNone(maps.current(), group);
     shares.put(group, share);
     if (share.servesNone) {
-      toRecount.remove(group);
-    } else if (toRecount.add(group) && exact.isDone()) {
-      exact = new CompletableFuture<>();
-      recountingSinceNanos = loop.nowNanos();
-      loop.execute(this::continueRecount);
+      recounts.remove(group);
+    } else {
+      recounts.add(group, share);
     }
   }
 
   /** Stops recounting. */
   public void close() {
-    toRecount.clear();
+    recounts.clear();
     backlog.drop(_ -> true);
   }
 
@@ -375,7 +353,7 @@ public final class ShareCounter implements Ledger.Counts {
   /** Counts the moves that the map has published. */
   private void publish(int group, Share share, ClusterMap map) {
     long newest = generationIn(map, group);
-    if (newest > share.generation && !toRecount.contains(group)) {
+    if (newest > share.generation && !recounts.include(group)) {
       for (Share.Version each : share.moving.values()) {
         Listing listing = each.listing();
         Claim difference =
@@ -478,40 +456,27 @@ public final class ShareCounter implements Ledger.Counts {
     listener.run();
   }
 
-  private void continueRecount() {
-    followIndexes();
-    var waiting = new LinkedHashMap<Integer, Share>();
-    toRecount.forEach(group -> waiting.put(group, shareOf(group)));
-    var done = new ArrayList<Integer>();
-    try (var tally = holdings.tally(counts, scratch)) {
-      var recount = new Recount(self, counted, records, tally);
-      holdings.read(lent -> done.addAll(recount.count(waiting, lent)));
-    } catch (StoreException | InternalError failure) {
-      LOG.warn("Could not count the words of some groups; trying again", failure);
-      done.clear();
-      waiting.forEach(
-          (group, share) -> {
-            counts.clear(group);
-            share.listings.clear();
-          });
+  private final class AfterRecounts implements Recounts.Counter {
+    @Override
+    public ClusterMap followedMap() {
+      followIndexes();
+      return counted;
     }
-    done.forEach(this::catchUp);
-    if (toRecount.isEmpty()) {
-      exact.complete(null);
+
+    @Override
+    public void allRecounted() {
       mapChanged(maps.current());
       listener.run();
-    } else {
-      loop.schedule(RETRY, this::continueRecount);
     }
-  }
 
-  /** Goes on from a recount, with the changes that came meanwhile. */
-  private void catchUp(int group) {
-    Share share = shareOf(group);
-    toRecount.remove(group);
-    changes += Arrays.stream(share.listings.values().toArray()).sum();
-    for (Share.Entry entry : share.takeWaiting()) {
-      Futures.relay(submit(group, entry.position(), entry.changes()), entry.done());
+    /** Goes on with the changes that came meanwhile. */
+    @Override
+    public void recounted(int group) {
+      Share share = shareOf(group);
+      changes += Arrays.stream(share.listings.values().toArray()).sum();
+      for (Share.Entry entry : share.takeWaiting()) {
+        Futures.relay(submit(group, entry.position(), entry.changes()), entry.done());
+      }
     }
   }
 }
