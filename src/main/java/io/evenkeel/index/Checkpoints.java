@@ -11,7 +11,7 @@ final class Checkpoints {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
 
   /** Half of the least that a group's log keeps, so that it reaches back to the last checkpoint. */
-  private static final long MOST_UNSAVED_BYTES = 32 << 10;
+  private static final long MOST_UNSAVED_BYTES = 128 << 10;
 
   /** While writes pour in, checkpoints take about one part in this many of the time. */
   private static final int REST_FACTOR = 200;

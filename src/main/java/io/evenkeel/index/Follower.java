@@ -42,7 +42,7 @@ final class Follower implements AutoCloseable {
 
   private @Nullable Reconciliation reconciling;
 
-  /** How much of each group has been indexed since the last checkpoint. */
+  /** How much of each group's log has been indexed since the last checkpoint. */
   private final IntLongHashMap unsavedBytes = new IntLongHashMap();
 
   /** What the scan stands at, until the listing changes or the edition is no longer being built. */
@@ -116,7 +116,10 @@ final class Follower implements AutoCloseable {
       return;
     }
     marksChanged = true;
-    mostUnsavedBytes = Math.max(mostUnsavedBytes, unsavedBytes.addTo(entry.group(), entry.bytes()));
+    mostUnsavedBytes =
+        Math.max(
+            mostUnsavedBytes,
+            unsavedBytes.addTo(entry.group(), Change.loggedBytes(entry.changes())));
     mark = mark.withGeneration(entry.heard().generation());
     if (entry.point().position() <= mark.position()) {
       marks.put(entry.group(), mark);

@@ -25,6 +25,9 @@ public final class Headroom {
    */
   private static final long LATE_NANOS = Duration.ofMillis(2).toNanos();
 
+  // The part's change in each step. One timer counts for the steps since the last, up to a few.
+  private static final long STEP_NANOS = Duration.ofMillis(50).toNanos();
+  private static final double MOST_STEPS = 2.5;
   private static final float FALL = 0.9f;
   private static final float RISE = 1.02f;
 
@@ -87,6 +90,7 @@ public final class Headroom {
   private final Map<Job, Asked> jobs = new HashMap<>();
   private volatile float part = 1;
   private double idle = Double.NaN;
+  private long timerRanNanos;
   private long idleReadNanos;
   private boolean repairing;
   private long repairBeganNanos;
@@ -104,13 +108,15 @@ public final class Headroom {
     this.idlePart = idlePart;
   }
 
-  /** Notes how long after its time a timer ran. The steps suit about twenty calls a second. */
+  /** Notes how long after its time a timer ran. */
   public synchronized void timerRan(long lateNanos, long nowNanos) {
     jobs.values().removeIf(asked -> nowNanos - asked.atNanos >= JOB_NANOS);
     readIdle(nowNanos);
     boolean amplyIdle = idle >= AMPLY_IDLE;
     boolean crowded = idle < BARELY_IDLE || (lateNanos > LATE_NANOS && !amplyIdle);
-    part = Math.clamp(part * (crowded ? FALL : RISE), LEAST, 1);
+    double steps = Math.clamp((double) (nowNanos - timerRanNanos) / STEP_NANOS, 1, MOST_STEPS);
+    timerRanNanos = nowNanos;
+    part = Math.clamp(part * (float) Math.pow(crowded ? FALL : RISE, steps), LEAST, 1);
   }
 
   private void readIdle(long nowNanos) {

@@ -34,6 +34,16 @@ public record Change(@Nullable Listing before, @Nullable Listing after, byte[] a
     return bytes;
   }
 
+  /** About the {@linkplain Entry#bytes size of the entry} that made them. */
+  public static long loggedBytes(List<Change> changes) {
+    long bytes = Entry.BYTES_BESIDES_EDITS;
+    for (Change change : changes) {
+      Listing latest = change.latest();
+      bytes += change.isMove() ? Entry.bytesWithoutSource(latest.id()) : latest.bytes();
+    }
+    return bytes;
+  }
+
   /** Whichever side exists, the later if both do: the place to read the id and its hash from. */
   public Listing latest() {
     return after != null ? after : Objects.requireNonNull(before);

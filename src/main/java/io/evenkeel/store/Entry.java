@@ -5,16 +5,24 @@ import org.jspecify.annotations.Nullable;
 
 /** One step of a group's log, applied whole or not at all. */
 public record Entry(LogPoint point, Marks marks, List<Edit> edits, @Nullable Receipt receipt) {
+  static final long BYTES_BESIDES_EDITS = 128;
+
+  static long bytesWithoutSource(String id) {
+    return 72L + id.length();
+  }
+
   public long position() {
     return point.position();
   }
 
   /** Roughly its encoded size. */
   public long bytes() {
-    long bytes = 128;
+    long bytes = BYTES_BESIDES_EDITS;
     for (Edit edit : edits) {
       bytes +=
-          edit instanceof Edit.Write write ? write.listing().bytes() : 72L + edit.id().length();
+          edit instanceof Edit.Write write
+              ? write.listing().bytes()
+              : bytesWithoutSource(edit.id());
     }
     return bytes;
   }

@@ -292,7 +292,7 @@ public final class Replication implements ShareGuard, Mover {
   }
 
   private void tick() {
-    boolean quiet = groups.tick() && parts.headroom().part() == 1;
+    boolean quiet = groups.tick();
     admissions.tick();
     host.store.replaced.tick(host.now(), Timing.REPLACED_LIFE);
     refreshes.check();
