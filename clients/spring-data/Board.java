@@ -106,8 +106,7 @@ public class Board {
     }
     show("countByCity", jobs.countByCity("York"));
     show("highlight", jobs.matching("chef").getFirst().getHighlightField("title"));
-    // MLT show("similar", jobs.searchSimilar(Job.of(1), new String[] {"title"},
-    // page).getContent());
+    show("similar", jobs.searchSimilar(Job.of(1), new String[] {"title"}, page).getTotalElements());
   }
 
   private static void near(ElasticsearchOperations operations) {

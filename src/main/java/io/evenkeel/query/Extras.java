@@ -1,6 +1,8 @@
 package io.evenkeel.query;
 
+import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.suggest.Suggestions;
 import io.evenkeel.schema.Schema;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     their hits or to count their buckets
  * @param bestScore the number of the hidden aggregation that finds the best score of all matches,
  *     if the page may not have it
+ * @param preliminary the search to run before this one is parsed again, if there is one
  */
 public record Extras(
     Schema schema,
@@ -24,4 +27,6 @@ public record Extras(
     Map<String, Node> named,
     List<NestedHits> nestedHits,
     boolean needsPreview,
-    @Nullable Integer bestScore) {}
+    @Nullable Integer bestScore,
+    @Nullable Suggestions suggestions,
+    Preliminaries.@Nullable Wanted preliminary) {}

@@ -1,13 +1,12 @@
 package io.evenkeel.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.aggs.AggregationParser;
 import io.evenkeel.query.aggs.Aggregations;
+import io.evenkeel.query.parse.Circumstances;
 import io.evenkeel.query.parse.Nesting;
 import io.evenkeel.query.parse.ParseContext;
-import io.evenkeel.query.parse.QueryParser;
 import io.evenkeel.query.parse.SortField;
 import io.evenkeel.query.parse.SortParser;
 import io.evenkeel.query.plan.AggPlan;
@@ -19,12 +18,12 @@ import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.query.render.Highlighter;
 import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.query.suggest.Suggestions;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.json.Options;
-import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.value.Units;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -58,7 +57,8 @@ public record SearchParser(
     long nowMillis,
     Runnable beforeAutomaton,
     List<Schema> beside,
-    Iterable<String> aliases) {
+    Iterable<String> aliases,
+    Circumstances circumstances) {
   /** The most hits in a page of a write by query, or in all of a search's inner lists. */
   public static final int MAX_WINDOW = 10_000;
 
@@ -75,21 +75,6 @@ public record SearchParser(
 
   private static final Pattern COUNT = Pattern.compile("\\d+");
 
-  /** URL parameters that stand for the body's field of the same name. */
-  private static final Set<String> PLAIN_PARAMETERS =
-      Set.of(
-          "from",
-          "size",
-          "timeout",
-          "track_total_hits",
-          "track_scores",
-          "version",
-          "seq_no_primary_term",
-          "explain");
-
-  /** The same for lists, whose entries have commas between them. */
-  private static final Set<String> LIST_PARAMETERS = Set.of("stored_fields", "docvalue_fields");
-
   /** The URL parameters that {@link #count} reads: a {@code query_string} and its options. */
   public static final Set<String> QUERY_PARAMETERS =
       Set.of("q", "df", "default_operator", "lenient");
@@ -97,8 +82,8 @@ public record SearchParser(
   /** The URL parameters that {@link #search} reads. It leaves others to its caller. */
   public static final Set<String> PARAMETERS =
       Stream.of(
-              PLAIN_PARAMETERS,
-              LIST_PARAMETERS,
+              SearchBody.PLAIN_PARAMETERS,
+              SearchBody.LIST_PARAMETERS,
               SourceFilter.PARAMETERS,
               QUERY_PARAMETERS,
               Set.of("sort"))
@@ -107,20 +92,36 @@ public record SearchParser(
 
   /** A parser that builds automata without a pause. */
   public SearchParser(String index, Schema schema, TermStatistics statistics, long nowMillis) {
-    this(index, schema, statistics, nowMillis, () -> {}, List.of(), schema.aliasNames());
+    this(
+        index,
+        schema,
+        statistics,
+        nowMillis,
+        () -> {},
+        List.of(),
+        schema.aliasNames(),
+        Circumstances.NONE);
   }
 
   /** This parser, for a search of several indexes. */
   public SearchParser among(List<Schema> all) {
-    return new SearchParser(index, schema, statistics, nowMillis, beforeAutomaton, all, aliases);
+    return new SearchParser(
+        index, schema, statistics, nowMillis, beforeAutomaton, all, aliases, circumstances);
   }
 
   public SearchParser beforeEachAutomaton(Runnable action) {
-    return new SearchParser(index, schema, statistics, nowMillis, action, beside, aliases);
+    return new SearchParser(
+        index, schema, statistics, nowMillis, action, beside, aliases, circumstances);
   }
 
   public SearchParser withAliases(Iterable<String> names) {
-    return new SearchParser(index, schema, statistics, nowMillis, beforeAutomaton, beside, names);
+    return new SearchParser(
+        index, schema, statistics, nowMillis, beforeAutomaton, beside, names, circumstances);
+  }
+
+  public SearchParser under(Circumstances given) {
+    return new SearchParser(
+        index, schema, statistics, nowMillis, beforeAutomaton, beside, aliases, given);
   }
 
   /** Reads the body of {@code _search}, which may be empty. URL parameters override it. */
@@ -129,17 +130,7 @@ public record SearchParser(
   }
 
   private SearchRequest readSearch(byte[] body, Map<String, String> parameters) {
-    ObjectNode json = read(body, parameters);
-    parameters.forEach(
-        (name, value) -> {
-          if (PLAIN_PARAMETERS.contains(name)) {
-            json.put(name, value);
-          } else if (LIST_PARAMETERS.contains(name)) {
-            Stream.of(value.split(",", -1)).forEach(json.putArray(name)::add);
-          } else if (name.equals("sort")) {
-            json.set(name, sortParameter(value));
-          }
-        });
+    ObjectNode json = SearchBody.ofSearch(body, parameters);
     boolean sourceInUrl = !Collections.disjoint(SourceFilter.PARAMETERS, parameters.keySet());
     return search(
         newContext(),
@@ -153,7 +144,7 @@ public record SearchParser(
   }
 
   private SearchRequest readQuery(byte[] body, Map<String, String> parameters, int size) {
-    ObjectNode json = read(body, parameters);
+    ObjectNode json = SearchBody.ofQuery(body, parameters);
     Options options = ParseContext.options(json, "count");
     options.get("query");
     options.finish();
@@ -168,7 +159,15 @@ public record SearchParser(
   }
 
   private ParseContext newContext() {
-    return new ParseContext(index, schema, statistics, nowMillis, beforeAutomaton, beside, aliases);
+    return new ParseContext(
+        index,
+        schema,
+        statistics,
+        nowMillis,
+        beforeAutomaton,
+        beside,
+        aliases,
+        circumstances.findings());
   }
 
   private SearchRequest search(
@@ -184,17 +183,9 @@ public record SearchParser(
 
   private SearchRequest request(
       ParseContext context, Options options, @Nullable SourceFilter sourceInUrl) {
-    JsonNode queryJson = options.get("query");
-    Node query =
-        context.withMinScore(
-            queryJson == null
-                ? Nodes.constant(Node.ALL, 1)
-                : new QueryParser(context).parse(queryJson, 1),
-            options);
-    int newestField = context.newestField();
-    JsonNode postFilterJson = options.get("post_filter");
-    Node postFilter =
-        postFilterJson == null ? null : new QueryParser(context).filter(postFilterJson);
+    var asked = SearchQuery.parse(context, options, circumstances);
+    Node query = asked.query();
+    Node postFilter = asked.postFilter();
     Map<String, Node> named = context.named().isEmpty() ? Map.of() : new HashMap<>(context.named());
     List<NestedHits> nestedHits = nestedHits(context, context.nesting().takeInnerHits());
     SearchRequest page = hits(context, options, query, Hits.PAGE);
@@ -222,18 +213,23 @@ public record SearchParser(
           Stream.concat(
                   collapse.innerHits().keySet().stream(), nestedHits.stream().map(NestedHits::name))
               .toList());
-      plan = Plan.of(Nodes.unscored(query), 0);
+      plan = Plan.of(Nodes.unscored(plan.query()), 0);
       after = List.of();
     } else if (whole.mayHideBestScore() && options.flag("track_scores", false)) {
       best = parser.hide(new AggPlan.TopHits(whole.forBestScore(), false));
     }
     List<AggPlan> aggs = parser.plans(aggregations);
     boolean preview = AggregationParser.mostBuckets(aggs) > AggPlan.MAX_BUCKETS;
+    SourceFilter source = sourceInUrl == null ? page.source() : sourceInUrl;
+    Suggestions suggestions =
+        options.get("suggest") == null
+            ? null
+            : Suggestions.parse(context, options.object("suggest"), source);
     return new SearchRequest(
         new Plan(plan.query(), postFilter, plan.sort(), after, plan.topN(), plan.scored(), aggs),
         page.from(),
         page.size(),
-        sourceInUrl == null ? page.source() : sourceInUrl,
+        source,
         page.shown(),
         page.sortFields(),
         page.highlighter(),
@@ -246,9 +242,20 @@ public record SearchParser(
                 || context.filtersByStatistics()
                 || page.shown().details() != null
                 || !nestedHits.isEmpty()
-            ? new Extras(schema, topHits, collapse, named, nestedHits, preview, best)
+                || suggestions != null
+                || context.preliminaries().next() != null
+            ? new Extras(
+                schema,
+                topHits,
+                collapse,
+                named,
+                nestedHits,
+                preview,
+                best,
+                suggestions,
+                context.preliminaries().next())
             : null,
-        newestField);
+        asked.newestField());
   }
 
   /** The kinds of lists of hits: a search's own, {@code inner_hits} and {@code top_hits}. */
@@ -275,10 +282,13 @@ public record SearchParser(
     boolean showsBest = bestFirst ? showsScores : tracked;
     boolean scored = wantsScores && size > 0;
     JsonNode highlight = options.get("highlight");
-    HitDetails details = HitDetails.parse(context, options, query);
+    // Other lists are of the page's matches, and so already within the alias's filter.
+    Node matching =
+        kind == Hits.PAGE ? Nodes.filtered(query, context.preliminaries().scope()) : query;
+    HitDetails details = HitDetails.parse(context, options, matching);
     return new SearchRequest(
         new Plan(
-            scored ? query : Nodes.unscored(query),
+            scored ? matching : Nodes.unscored(matching),
             null,
             keys,
             List.of(),
@@ -413,37 +423,5 @@ public record SearchParser(
           "Result window is too large, from + size must be less than or equal to: [%d] but was [%d]. Use [search_after] to page deeper."
               .formatted(most, window));
     }
-  }
-
-  private static JsonNode sortParameter(String text) {
-    ArrayNode sort = StrictJson.MAPPER.createArrayNode();
-    for (String entry : text.split(",", -1)) {
-      int colon = entry.lastIndexOf(':');
-      if (colon < 0) {
-        sort.add(entry);
-      } else {
-        sort.addObject().put(entry.substring(0, colon), entry.substring(colon + 1));
-      }
-    }
-    return sort;
-  }
-
-  private static ObjectNode read(byte[] body, Map<String, String> parameters) {
-    if (body.length > MAX_BODY_BYTES) {
-      throw ApiException.badRequest("a search body is limited to " + MAX_BODY_BYTES + " bytes");
-    }
-    ObjectNode json = StrictJson.body(body, "parsing_exception");
-    if (json.path("query").isNull()) {
-      throw new ApiException(400, "parsing_exception", "[query] is null");
-    }
-    if (!Collections.disjoint(QUERY_PARAMETERS, parameters.keySet())) {
-      json.putObject("query")
-          .putObject("query_string")
-          .put("query", parameters.get("q"))
-          .put("default_field", parameters.get("df"))
-          .put("default_operator", parameters.get("default_operator"))
-          .put("lenient", parameters.get("lenient"));
-    }
-    return json;
   }
 }

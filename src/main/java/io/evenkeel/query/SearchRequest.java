@@ -4,7 +4,9 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.aggs.Aggregations;
 import io.evenkeel.query.aggs.Rendering;
+import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.parse.SortField;
+import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.render.Highlighter;
 import io.evenkeel.query.render.SourceFilter;
@@ -78,6 +80,52 @@ public record SearchRequest(
   /** Whether the weights of its terms can change the answer. */
   public boolean needsStatistics() {
     return plan.scored() || extras != null;
+  }
+
+  /** Whether another search must run before this one can be planned. */
+  public boolean awaitsPreliminary() {
+    return extras != null && extras.preliminary() != null;
+  }
+
+  /**
+   * What to run now: this search, or else its preliminary, which still {@link #awaitsPreliminary}.
+   */
+  public SearchRequest nextToRun() {
+    if (extras == null || extras.preliminary() == null) {
+      return this;
+    }
+    Preliminaries.Wanted wanted = extras.preliminary();
+    int hits = wanted.plan().topN();
+    // A page that starts after the last hit has no listing to fetch.
+    return new SearchRequest(
+        wanted.plan(),
+        wanted.fetches() ? 0 : hits,
+        hits,
+        SourceFilter.ALL,
+        shown,
+        List.of(),
+        null,
+        Aggregations.NONE,
+        timeout,
+        new Extras(
+            extras.schema(), List.of(), null, Map.of(), List.of(), false, null, null, wanted),
+        newestField);
+  }
+
+  /** The same search, but for one listing, whether or not that matches. */
+  public SearchRequest finding(String id) {
+    return new SearchRequest(
+        Plan.of(Nodes.ids(List.of(id)), 1),
+        0,
+        1,
+        source,
+        shown,
+        List.of(),
+        null,
+        Aggregations.NONE,
+        timeout,
+        extras,
+        newestField);
   }
 
   /** The same search, showing the hits before its page too. */

@@ -14,7 +14,10 @@ import java.util.stream.Stream;
  * @param children by path, its nested objects in order. Those within them are their own children
  */
 public record AnalysedListing(
-    List<FieldTokens> tokens, List<Numbers> numbers, Map<String, List<AnalysedListing>> children) {
+    List<FieldTokens> tokens,
+    List<Numbers> numbers,
+    Map<String, float[]> vectors,
+    Map<String, List<AnalysedListing>> children) {
   private static final Codec<AnalysedListing> CODEC = Codec.of(AnalysedListing.class);
 
   /** One field's stored numbers or encoded points, in the order given. */

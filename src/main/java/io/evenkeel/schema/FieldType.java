@@ -5,15 +5,26 @@ import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.NumberKind;
 import io.evenkeel.schema.value.Precision;
+import io.evenkeel.schema.value.VectorSpace;
 import java.math.BigDecimal;
 import java.util.Locale;
+import java.util.Map;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /** What a field holds, with the options that decide how its values are read. */
 public sealed interface FieldType {
   /** The type's name in a mapping. */
   String name();
+
+  /** Whether only a query of its own searches it, and none for a value or a text. */
+  default boolean needsItsOwnQuery() {
+    return this instanceof Geo
+        || this instanceof Feature
+        || this instanceof Vector
+        || this instanceof Completion;
+  }
 
   /** Words, found by analysis. {@code gap} positions are left empty between two values. */
   record Text(Analyzer analyzer, Analyzer searchAnalyzer, int gap) implements FieldType {
@@ -108,6 +119,83 @@ public sealed interface FieldType {
     @Override
     public String name() {
       return "geo_point";
+    }
+  }
+
+  /** A positive number that only the {@code rank_feature} query reads. */
+  record Feature(boolean higherIsBetter) implements FieldType {
+    /** As in Lucene's {@code FeatureField}, a value keeps nine binary digits. */
+    private static final int KEPT_BITS = -1 << 15;
+
+    @Override
+    public String name() {
+      return "rank_feature";
+    }
+
+    long stored(JsonNode value) {
+      float given = NumberKind.decimal(value).floatValue();
+      float feature = higherIsBetter ? given : 1 / given;
+      if (!(feature >= Float.MIN_NORMAL && Float.isFinite(feature))) {
+        throw new IllegalArgumentException("[" + given + "] is not a positive float");
+      }
+      return NumericUtils.doubleToSortableLong(
+          Float.intBitsToFloat(Float.floatToIntBits(feature) & KEPT_BITS));
+    }
+  }
+
+  /** One vector of floats, which the client has made. */
+  record Vector(int dimension, VectorSpace space) implements FieldType {
+    /** Sums of squares of such numbers still fit in a float. */
+    private static final float LARGEST = 1e15f;
+
+    @Override
+    public String name() {
+      return "knn_vector";
+    }
+
+    /** Reads one from a listing or a query, or throws {@link IllegalArgumentException}. */
+    public float[] read(JsonNode value) {
+      if (!value.isArray() || value.size() != dimension) {
+        throw new IllegalArgumentException(
+            "expected an array of "
+                + dimension
+                + " numbers, but found "
+                + (value.isArray() ? value.size() : "no array"));
+      }
+      float[] vector = new float[dimension];
+      boolean zero = true;
+      for (int i = 0; i < dimension; i++) {
+        JsonNode number = value.get(i);
+        vector[i] =
+            number.isNumber() ? number.floatValue() : NumberKind.decimal(number).floatValue();
+        zero &= vector[i] == 0;
+        if (!(Math.abs(vector[i]) <= LARGEST)) {
+          throw new IllegalArgumentException("a vector's numbers are limited to " + LARGEST);
+        }
+      }
+      if (zero && space == VectorSpace.COSINESIMIL) {
+        throw new IllegalArgumentException("a vector of zeros has no cosine");
+      }
+      return vector;
+    }
+  }
+
+  /**
+   * Texts that the completion suggester offers. See {@link Suggestion}.
+   *
+   * @param contexts by name, the keyword field that also gives each its values, or an empty string
+   */
+  record Completion(
+      Analyzer analyzer,
+      Analyzer searchAnalyzer,
+      boolean keepsSeparators,
+      boolean keepsGaps,
+      int longestInput,
+      Map<String, String> contexts)
+      implements FieldType {
+    @Override
+    public String name() {
+      return "completion";
     }
   }
 }

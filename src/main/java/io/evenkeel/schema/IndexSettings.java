@@ -15,6 +15,7 @@ final class IndexSettings {
   private static final Pattern INERT =
       Pattern.compile(
           "number_of_(shards|replicas|routing_shards)|auto_expand_replicas|refresh_interval"
+              + "|knn|knn\\.(algo_param|advanced|derived_source)\\.[^.]+"
               + "|max_ngram_diff|max_shingle_diff|codec|priority|replication\\.type"
               + "|(translog|merge|merge_on_flush|store|soft_deletes|unassigned|routing\\.allocation"
               + "|(search|indexing)\\.slowlog|search\\.idle|(requests|queries)\\.cache)\\..+");
@@ -32,6 +33,7 @@ final class IndexSettings {
 
   private static final String NESTED_LIMIT = "mapping.nested_objects.limit";
   private static final String WINDOW = "max_result_window";
+  private static final String PIPELINE = "search.default_pipeline";
 
   private IndexSettings() {}
 
@@ -90,11 +92,13 @@ final class IndexSettings {
       return;
     }
     String name = key.startsWith("index.") ? key.substring("index.".length()) : key;
-    String[] steps = name.split("\\.", 5);
+    // "knn" has a value of its own, so the settings that start with it cannot lie inside it.
+    String[] steps = name.split("\\.", name.startsWith("knn.") ? 1 : 5);
     if (steps.length == 5
         || !(name.startsWith("analysis.")
             || name.equals(NESTED_LIMIT)
             || name.equals(WINDOW)
+            || name.equals(PIPELINE)
             || (value.isNull() ? FIXED.containsKey(name) : value.asText().equals(FIXED.get(name)))
             || INERT.matcher(name).matches())) {
       throw ApiException.badRequest("unsupported setting [index." + name + "]");

@@ -122,7 +122,9 @@ final class ListingReader {
   }
 
   private void readValues(Mapped.Leaf field, JsonNode value) {
-    if (value.isArray() && !(field.type() instanceof FieldType.Geo && GeoPoint.isPair(value))) {
+    if (value.isArray()
+        && !(field.type() instanceof FieldType.Geo && GeoPoint.isPair(value))
+        && !(field.type() instanceof FieldType.Vector)) {
       value.forEach(element -> readValues(field, element));
       return;
     }

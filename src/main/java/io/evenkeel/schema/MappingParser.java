@@ -7,6 +7,7 @@ import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.NumberKind;
 import io.evenkeel.schema.value.Precision;
+import io.evenkeel.schema.value.VectorSpace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,8 @@ final class MappingParser {
 
   private static final int MAX_NESTED_FIELDS = 50;
   private static final int WIDEST_GAP = 100_000;
+  private static final int MOST_DIMENSIONS = 16_000;
+  private static final int LONGEST_SUGGESTION = 1000;
 
   private final Analyzers analyzers;
   private final JsonNode added;
@@ -89,13 +92,15 @@ final class MappingParser {
 
   private Mapped.Leaf leaf(String path, String typeName, Options options) {
     FieldType type = type(typeName, options);
-    boolean text = type instanceof FieldType.Text;
-    // Without an index, OpenSearch searches doc values, which every type but text has.
-    boolean sortable = !text && options.flag("doc_values", true);
+    boolean hasDocValues =
+        type instanceof FieldType.Geo
+            || !(type instanceof FieldType.Text || type.needsItsOwnQuery());
+    // Without an index, OpenSearch searches doc values.
+    boolean sortable = hasDocValues && options.flag("doc_values", true);
     boolean searchable = options.flag("index", true) || sortable;
-    boolean canBeMalformed = !text && !(type instanceof FieldType.Exact);
+    boolean canBeMalformed = hasDocValues && !(type instanceof FieldType.Exact);
     boolean ignoreMalformed = canBeMalformed && options.flag("ignore_malformed", false);
-    JsonNode nullValue = text ? null : options.get("null_value");
+    JsonNode nullValue = hasDocValues ? options.get("null_value") : null;
 
     var leaf =
         new Mapped.Leaf(
@@ -161,8 +166,45 @@ final class MappingParser {
             printing == null ? reading : reading.printingAs(DateFormat.of(printing)));
       }
       case "geo_point" -> new FieldType.Geo();
+      case "rank_feature" -> new FieldType.Feature(options.flag("positive_score_impact", true));
+      case "knn_vector" -> vector(options);
+      case "completion" -> completion(options);
       default -> throw options.unsupported("type", name);
     };
+  }
+
+  /** Searches are exact, so the options that tune OpenSearch's approximations change nothing. */
+  private static FieldType vector(Options options) {
+    options.require("dimension");
+    options.allowOnly("data_type", "float");
+    options.flag("doc_values", true);
+    List.of("mode", "compression_level", "engine").forEach(options::optionalText);
+    Options method = options.object("method");
+    List.of("name", "engine", "parameters").forEach(method::get);
+    VectorSpace space = options.choice("space_type", method.choice("space_type", VectorSpace.L2));
+    if (method.choice("space_type", space) != space) {
+      throw options.error("has two different values for [space_type]");
+    }
+    method.finish();
+    return new FieldType.Vector(options.integer("dimension", 0, 1, MOST_DIMENSIONS), space);
+  }
+
+  private FieldType completion(Options options) {
+    Map<String, String> contexts = new TreeMap<>();
+    for (JsonNode json : options.list("contexts")) {
+      var context = new Options(json, "contexts", ERROR);
+      context.allowOnly("type", "category");
+      contexts.put(context.text("name"), context.text("path", ""));
+      context.finish();
+    }
+    String analyzer = options.text("analyzer", "simple");
+    return new FieldType.Completion(
+        analyzers.searchAnalyzer(analyzer),
+        analyzers.searchAnalyzer(options.text("search_analyzer", analyzer)),
+        options.flag("preserve_separators", true),
+        options.flag("preserve_position_increments", true),
+        options.integer("max_input_length", 50, 1, LONGEST_SUGGESTION),
+        contexts);
   }
 
   private FieldType text(Options options) {

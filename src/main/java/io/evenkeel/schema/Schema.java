@@ -290,6 +290,11 @@ public final class Schema {
     return resultWindow;
   }
 
+  /** The setting {@code search.default_pipeline}. */
+  public String defaultPipeline() {
+    return definition.at("/settings/search/default_pipeline").asText("_none");
+  }
+
   public Analyzers analyzers() {
     return analyzers;
   }

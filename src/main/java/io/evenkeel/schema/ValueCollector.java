@@ -24,6 +24,7 @@ final class ValueCollector implements ValueSink {
   private final Budget budget = Budget.current();
   private final Map<String, TokenCollector> tokens = new LinkedHashMap<>();
   private final Map<String, Numbers> numbers = new LinkedHashMap<>();
+  private final Map<String, float[]> vectors = new LinkedHashMap<>();
   private final Map<String, List<ValueCollector>> children = new LinkedHashMap<>();
   private JsonNode source = NullNode.getInstance();
 
@@ -47,7 +48,7 @@ final class ValueCollector implements ValueSink {
             numberFields.add(
                 new AnalysedListing.Numbers(name, field.points, field.values.toArray())));
     return new NestedObject(
-        source, new AnalysedListing(termFields, numberFields, theirValues), objects);
+        source, new AnalysedListing(termFields, numberFields, vectors, theirValues), objects);
   }
 
   @Override
@@ -73,6 +74,21 @@ final class ValueCollector implements ValueSink {
     var kind =
         type instanceof FieldType.Keyword ? FieldTokens.Kind.KEYWORD : FieldTokens.Kind.OTHER_EXACT;
     add(collector(field, kind, term), new BytesRef(term), 1);
+  }
+
+  @Override
+  public void hiddenTerm(String field, String term) {
+    var bytes = new BytesRef(term);
+    Tokens.checkLength(bytes.length);
+    add(collector(field, FieldTokens.Kind.OTHER_EXACT, term), bytes, 1);
+  }
+
+  @Override
+  public void vector(String field, float[] values) {
+    budget.make(FIELD_BYTES + (long) Float.BYTES * values.length);
+    if (vectors.putIfAbsent(field, values) != null) {
+      throw new IllegalArgumentException("it takes only one vector");
+    }
   }
 
   private void add(TokenCollector into, BytesRef term, int increment) {

@@ -20,6 +20,11 @@ interface ValueSink {
 
   default void point(String field, GeoPoint point) {}
 
+  default void vector(String field, float[] values) {}
+
+  /** A keyword of the index's own making, which is no placement word. */
+  default void hiddenTerm(String field, String term) {}
+
   /** What takes the values of one more nested object. Unless overridden, they count as its own. */
   default ValueSink child(String path, JsonNode source) {
     return this;
@@ -32,7 +37,7 @@ interface ValueSink {
 
   /** Reads one value of a field, or throws {@link IllegalArgumentException}. */
   default void read(Mapped.Leaf field, JsonNode value) {
-    if (value.isContainerNode() && !(field.type() instanceof FieldType.Geo)) {
+    if (value.isContainerNode() && !field.type().needsItsOwnQuery()) {
       throw new IllegalArgumentException("expected a single value, but found an object");
     }
     String path = field.path();
@@ -53,6 +58,9 @@ interface ValueSink {
       case FieldType.Numeric type -> readNumber(field, type, value);
       case FieldType.Date type -> number(path, type.format().parse(value.asText()));
       case FieldType.Geo _ -> point(path, GeoPoint.parse(value, field.ignoreMalformed()));
+      case FieldType.Feature type -> number(path, type.stored(value));
+      case FieldType.Vector type -> vector(path, type.read(value));
+      case FieldType.Completion type -> Suggestion.read(path, type, value, this);
     }
   }
 

@@ -2,13 +2,17 @@ package io.evenkeel.search;
 
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.store.Listing;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
 
 /**
  * The answer to a search.
@@ -36,8 +40,37 @@ public record SearchResult(
     return slowest < 0 && !missing.isEmpty() && !timedOut;
   }
 
+  /** What it has found, if it is of a preliminary search. */
+  public Preliminaries.Finding finding() {
+    return new Preliminaries.Finding(
+        merged,
+        page.stream()
+            .map(
+                shown ->
+                    new Preliminaries.Source(
+                        shown.hit.id(), Objects.requireNonNull(shown.listing.source())))
+            .toList());
+  }
+
+  /** The same, also naming the servers that were missing from a search that it was planned by. */
+  public SearchResult after(SearchResult preliminary) {
+    var all = new TreeSet<>(Comparator.comparingInt(ServerInfo::id));
+    all.addAll(missing);
+    all.addAll(preliminary.missing);
+    return new SearchResult(
+        request,
+        merged,
+        page,
+        maxScore,
+        Math.max(servers, all.size()),
+        List.copyOf(all),
+        timedOut || preliminary.timedOut,
+        slowest,
+        inner);
+  }
+
   /**
-   * What it takes to show the hits that lie within aggregations and collapsed hits.
+   * * What it takes to show the hits that lie within aggregations and collapsed hits.
    *
    * @param listings theirs, whole and by id
    * @param ofGroups by the id of a collapsed hit, a result for each of its lists of inner hits

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.evenkeel.query.Extras;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.KeySource;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
@@ -31,9 +32,12 @@ final class Shapes {
   /** Throws a 400 unless the results of these searches can be merged. */
   static void check(List<SearchRequest> requests, List<Schema> schemas) {
     Extras extras = requests.getFirst().extras();
-    if (extras != null && (extras.collapse() != null || !extras.topHits().isEmpty())) {
+    if (extras != null
+        && (extras.collapse() != null
+            || !extras.topHits().isEmpty()
+            || extras.suggestions() != null)) {
       throw ApiException.badRequest(
-          "[collapse] and [top_hits] are not supported in a search of several indexes");
+          "[collapse], [top_hits] and [suggest] are not supported in a search of several indexes");
     }
     // A field has another name where it is unmapped.
     long shapes = requests.stream().map(each -> shape(each.plan(), _ -> "")).distinct().count();
@@ -88,6 +92,22 @@ final class Shapes {
       case AggPlan.Histogram a ->
           new AggPlan.Histogram(field.apply(a.field()), a.rounding(), a.keys(), a.missing(), subs);
       case AggPlan.Ranges a -> new AggPlan.Ranges(field.apply(a.field()), a.ranges(), subs);
+      case AggPlan.Spread a -> new AggPlan.Spread(field.apply(a.field()), a.floating());
+      case AggPlan.Composite a ->
+          new AggPlan.Composite(
+              a.sources().stream()
+                  .map(
+                      s ->
+                          new KeySource(
+                              field.apply(s.field()),
+                              s.rounding(),
+                              s.zoom(),
+                              s.descending(),
+                              s.missing()))
+                  .toList(),
+              null,
+              a.limit(),
+              subs);
       case AggPlan.Global _ -> new AggPlan.Global(subs);
       // Each gives one bucket, and both lead to no object where a path is unmapped.
       case AggPlan.Nested _, AggPlan.Holders _ -> new AggPlan.Nested(List.of(), subs);

@@ -205,7 +205,12 @@ final class PlainScan {
               .flatMap(s -> keys(p.field(), p.missing(), s).stream())
               .distinct()
               .count();
-      case AggPlan.Global _, AggPlan.TopHits _, AggPlan.Nested _, AggPlan.Holders _ ->
+      case AggPlan.Global _,
+          AggPlan.TopHits _,
+          AggPlan.Nested _,
+          AggPlan.Holders _,
+          AggPlan.Composite _,
+          AggPlan.Spread _ ->
           throw new IllegalArgumentException("not a function of a bucket's values");
     };
   }
@@ -254,6 +259,7 @@ final class PlainScan {
 
   private static Object comparable(AggPartial result) {
     return switch (result) {
+      case AggPartial.Spread _ -> throw new IllegalArgumentException("no scan gives one");
       case AggPartial.Stats _, AggPartial.TopHits _ -> result;
       case AggPartial.Distinct distinct -> distinct.count();
       case AggPartial.Buckets b ->

@@ -20,7 +20,8 @@ class JobBoardsIT {
   }
 
   static Stream<Arguments> lines() {
-    return Stream.of("options", "analysis", "explain")
+    return Stream.of(
+            "options", "analysis", "explain", "vectors", "ranking", "suggest", "facets", "aliases")
         .flatMap(
             name -> Fixture.withAnswers("boards/" + name + ".txt", "boards/" + name + ".jsonl"));
   }

@@ -54,7 +54,7 @@ class SearchParserTest {
         Arguments.of(patterns(1, "wildcard", "*a" + "?".repeat(30)), "8 MiB of automata"),
         Arguments.of(patterns(1000, "prefix", "abcdefghij".repeat(49)), "8 MiB of automata"),
         Arguments.of(patterns(100, "fuzzy", "abcdefghij".repeat(9)), "8 MiB of automata"),
-        Arguments.of("{'rescore':{}}", "[rescore]"),
+        Arguments.of("{'script_fields':{}}", "[script_fields]"),
         Arguments.of(
             "{'collapse':{'field':'city'},'sort':'n','search_after':[3]}", "[search_after]"),
         Arguments.of(
@@ -62,7 +62,7 @@ class SearchParserTest {
             "10000 hits"),
         Arguments.of("{'query':{'regexp':{'city':'A.*'}}}", "[regexp]"),
         Arguments.of("{'query':{'function_score':{'script_score':{}}}}", "[script_score]"),
-        Arguments.of("{'aggs':{'a':{'percentiles':{'field':'n'}}}}", "[percentiles]"),
+        Arguments.of("{'aggs':{'a':{'extended_stats':{'field':'n'}}}}", "[extended_stats]"),
         Arguments.of("{'aggs':{'a':{'terms':{'field':'n','missing':1.5}}}}", "whole numbers"),
         Arguments.of("{'aggs':{'a':{'terms':{'field':'n','include':'1.*'}}}}", "[include]"),
         Arguments.of("{'aggs':{'a':{'global':{},'aggs':{'b':{'global':{}}}}}}", "[global]"),

@@ -8,6 +8,7 @@ import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.Sight;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TieLeaders;
+import io.evenkeel.index.segment.VectorField;
 import io.evenkeel.schema.LuceneLayout;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 /** A segment in a file, mapped into memory until its last holder releases it. Thread-safe. */
 public final class Base extends Segment {
   /** Changes whenever a file written before could be misread. Such a file is deleted. */
-  public static final int FORMAT = 9;
+  public static final int FORMAT = 10;
 
   private static final int SIGHTS_KEPT = 64;
 
@@ -35,6 +36,7 @@ public final class Base extends Segment {
   private final TieLeaders tieLeaders;
   private final Map<String, TermField> terms = new HashMap<>();
   private final Map<String, NumberField> numbers = new HashMap<>();
+  private final Map<String, VectorField> vectors = new HashMap<>();
   private final Map<String, List<Children>> children = new HashMap<>();
   private final Map<Integer, Long> newestGenerations = new HashMap<>();
   private final Map<Selection, Sight> sights = new ConcurrentHashMap<>();
@@ -61,6 +63,7 @@ public final class Base extends Segment {
     contents
         .numbers()
         .forEach(f -> numbers.put(f.name().intern(), new BaseNumbers(f, start, size)));
+    contents.vectors().forEach(f -> vectors.put(f.name(), new BaseVectorField(f, start, size)));
     for (Contents.Nested part : contents.nested()) {
       children
           .computeIfAbsent(part.path(), _ -> new ArrayList<>())
@@ -119,6 +122,11 @@ public final class Base extends Segment {
   @Override
   public Map<String, NumberField> numberFields() {
     return numbers;
+  }
+
+  @Override
+  public Map<String, VectorField> vectorFields() {
+    return vectors;
   }
 
   @Override

@@ -20,6 +20,7 @@ record Contents(
     long rows,
     List<Terms> terms,
     List<Numbers> numbers,
+    List<BaseVectorField.Sections> vectors,
     List<Nested> nested) {
   static final Codec<Contents> CODEC = Codec.of(Contents.class);
 

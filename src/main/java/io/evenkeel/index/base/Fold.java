@@ -62,6 +62,10 @@ public record Fold(Base base, Seating seating) {
     for (String name : names(seating, segment -> segment.numberFields().keySet())) {
       new NumbersWriter(seating, name, cancellation).write(out).ifPresent(numbers::add);
     }
+    List<BaseVectorField.Sections> vectors = new ArrayList<>();
+    for (String name : names(seating, segment -> segment.vectorFields().keySet())) {
+      BaseVectorField.write(seating, name, out).ifPresent(vectors::add);
+    }
     int[] idPlaces = {};
     List<Contents.Terms> terms = new ArrayList<>();
     for (String name : names(seating, segment -> segment.termFields().keySet())) {
@@ -75,7 +79,7 @@ public record Fold(Base base, Seating seating) {
         ChildrenWriter.write(
             seating, names(seating, segment -> segment.children().keySet()), out, cancellation);
     return new Contents(
-        seating.size(), List.copyOf(roles.keySet()), rowsAt, terms, numbers, nested);
+        seating.size(), List.copyOf(roles.keySet()), rowsAt, terms, numbers, vectors, nested);
   }
 
   private static Set<String> names(Seating seating, Function<Segment, Set<String>> fields) {

@@ -58,7 +58,16 @@ public final class SlotContents {
     Map<String, List<AnalysedListing>> children = new HashMap<>();
     segment.children().forEach((path, parts) -> children.put(path, objects(parts, slot)));
     children.values().removeIf(List::isEmpty);
-    return new AnalysedListing(terms, numbers, children);
+    Map<String, float[]> vectors = new HashMap<>();
+    segment
+        .vectorFields()
+        .forEach(
+            (name, field) -> {
+              if (field.has(slot)) {
+                vectors.put(name, field.read(slot));
+              }
+            });
+    return new AnalysedListing(terms, numbers, vectors, children);
   }
 
   /** It overwrites the tokens. */

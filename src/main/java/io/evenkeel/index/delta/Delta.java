@@ -3,6 +3,7 @@ package io.evenkeel.index.delta;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.index.base.GrowingTerms;
+import io.evenkeel.index.base.GrowingVectorField;
 import io.evenkeel.index.base.Region;
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.Identity;
@@ -13,6 +14,7 @@ import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TieLeaders;
 import io.evenkeel.index.segment.TokenBuffer;
 import io.evenkeel.index.segment.Uninverted;
+import io.evenkeel.index.segment.VectorField;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.FieldTokens;
 import io.evenkeel.schema.LuceneLayout;
@@ -64,6 +66,7 @@ public final class Delta implements AutoCloseable {
 
   private final Map<String, GrowingTerms> terms = new HashMap<>();
   private final Map<String, GrowingNumbers> numbers = new HashMap<>();
+  private final Map<String, GrowingVectorField> vectors = new HashMap<>();
   private final Map<String, GrowingChildren> children = new HashMap<>();
   private final Map<Role, Integer> rolePlaces = new HashMap<>();
   private Role[] roles = {};
@@ -114,6 +117,7 @@ public final class Delta implements AutoCloseable {
       }
       requireNonNull(numbers.get(field.field())).add(slot, field.values(), commons);
     }
+    values.vectors().forEach((name, vector) -> add(slot, name, vector));
     values
         .children()
         .forEach(
@@ -121,6 +125,13 @@ public final class Delta implements AutoCloseable {
                 children
                     .computeIfAbsent(path, _ -> new GrowingChildren(commons))
                     .add(slot, group, listing, objects));
+  }
+
+  private void add(int slot, String name, float[] vector) {
+    commons.takeHeap(vectors.containsKey(name) ? 0 : BYTES_PER_FIELD);
+    vectors
+        .computeIfAbsent(name, _ -> new GrowingVectorField(commons.region, vector.length))
+        .add(slot, vector);
   }
 
   private void add(int slot, FieldTokens tokens) {
@@ -218,11 +229,21 @@ public final class Delta implements AutoCloseable {
     terms.forEach((name, field) -> termViews.put(name, field.view(size)));
     Map<String, NumberField> numberViews = HashMap.newHashMap(numbers.size());
     numbers.forEach((name, field) -> numberViews.put(name, field.view(commons.region, size)));
+    Map<String, VectorField> vectorViews = HashMap.newHashMap(vectors.size());
+    vectors.forEach((name, field) -> vectorViews.put(name, field.view(size)));
     List<Role> known = Arrays.asList(roles).subList(0, rolePlaces.size());
     Map<String, List<Children>> childViews = HashMap.newHashMap(children.size());
     children.forEach((path, objects) -> childViews.put(path, objects.view()));
     return new Parts(
-        commons.region, size, weight(), termViews, numberViews, childViews, known, rows);
+        commons.region,
+        size,
+        weight(),
+        termViews,
+        numberViews,
+        vectorViews,
+        childViews,
+        known,
+        rows);
   }
 
   private record Parts(
@@ -231,6 +252,7 @@ public final class Delta implements AutoCloseable {
       long bytes,
       Map<String, TermField> terms,
       Map<String, NumberField> numbers,
+      Map<String, VectorField> vectors,
       Map<String, List<Children>> children,
       List<Role> roles,
       long[] rows) {}
@@ -252,6 +274,7 @@ public final class Delta implements AutoCloseable {
     private final long bytes;
     private final Map<String, TermField> terms;
     private final Map<String, NumberField> numbers;
+    private final Map<String, VectorField> vectors;
     private final Map<String, List<Children>> children;
     private final List<Role> roles;
     private final long[] rows;
@@ -264,6 +287,7 @@ public final class Delta implements AutoCloseable {
       bytes = parts.bytes;
       terms = parts.terms;
       numbers = parts.numbers;
+      vectors = parts.vectors;
       roles = parts.roles;
       rows = parts.rows;
     }
@@ -281,6 +305,11 @@ public final class Delta implements AutoCloseable {
     @Override
     public Map<String, NumberField> numberFields() {
       return numbers;
+    }
+
+    @Override
+    public Map<String, VectorField> vectorFields() {
+      return vectors;
     }
 
     @Override

@@ -37,7 +37,12 @@ final class FunctionBounds {
     for (int i = 0; i < values.length; i++) {
       Rescoring.Part part = rescoring.parts().get(i);
       reaches[i] = part.filter() instanceof Node.All ? Reach.ALL : Reach.SOME;
-      values[i] = part.formula() instanceof Formula.FieldValue f ? most(f, segment) : 1;
+      values[i] =
+          switch (part.formula()) {
+            case Formula.FieldValue f -> most(f, segment);
+            case Formula.Feature f -> f.of(Float.MAX_VALUE);
+            default -> 1;
+          };
     }
   }
 
@@ -94,7 +99,8 @@ final class FunctionBounds {
         double below = f.origin() - LuceneLayout.toDouble(cuts.high(to - 1), f.floating());
         yield f.curve().height().applyAsDouble(Math.max(above, below));
       }
-      case Formula.One _, Formula.DistanceDecay _ -> 1;
+      case Formula.Feature f -> f.of(LuceneLayout.toDouble(cuts.high(to - 1), true));
+      case Formula.One _, Formula.Random _, Formula.DistanceDecay _ -> 1;
     };
   }
 

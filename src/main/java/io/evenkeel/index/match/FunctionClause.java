@@ -1,5 +1,6 @@
 package io.evenkeel.index.match;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
@@ -40,7 +41,7 @@ final class FunctionClause extends Scoring {
 
   static float ceiling(Rescoring rescoring, Clause query, double mostFactor) {
     return Double.isFinite(mostFactor + query.ceiling)
-        ? (float) join(rescoring, query.ceiling, mostFactor) * Sum.SLACK
+        ? (float) rescoring.boostMode().join(query.ceiling, mostFactor) * Sum.SLACK
         : Float.POSITIVE_INFINITY;
   }
 
@@ -84,7 +85,7 @@ final class FunctionClause extends Scoring {
     scratch.budget.spend(count * functions.length);
     for (int i = 0; i < count; i++) {
       double factor = Math.min(combined(slots[i]), rescoring.maxBoost());
-      double score = Math.min(Float.MAX_VALUE, join(rescoring, out[i], factor));
+      double score = Math.min(Float.MAX_VALUE, rescoring.boostMode().join(out[i], factor));
       out[i] = score > 0 ? (float) score : 0;
     }
   }
@@ -117,20 +118,26 @@ final class FunctionClause extends Scoring {
     };
   }
 
-  private static double join(Rescoring rescoring, double score, double factor) {
-    return switch (rescoring.boostMode()) {
-      case MULTIPLY -> score * factor;
-      case REPLACE -> factor;
-      case SUM -> score + factor;
-      case AVG -> (score + factor) / 2;
-      case MAX -> Math.max(score, factor);
-      case MIN -> Math.min(score, factor);
-    };
-  }
-
   private static IntToDoubleFunction function(Formula formula, Segment segment, Budget budget) {
     return switch (formula) {
       case Formula.One _ -> _ -> 1;
+      case Formula.Random f -> {
+        NumberField field = f.field() == null ? null : segment.numbers(f.field());
+        yield slot -> {
+          long source =
+              field == null || field.start(slot) == field.end(slot)
+                  ? segment.tieBreak(slot)
+                  : field.value(field.start(slot));
+          return (Hashing.komihash5_0().hashLongLongToLong(source, f.seed()) >>> 40) * 0x1p-24;
+        };
+      }
+      case Formula.Feature f -> {
+        NumberField field = segment.numbers(f.field());
+        yield slot ->
+            field == null || field.start(slot) == field.end(slot)
+                ? 0
+                : f.of(LuceneLayout.toDouble(field.value(field.start(slot)), true));
+      }
       case Formula.FieldValue f -> {
         NumberField field = segment.numbers(f.field());
         yield slot ->

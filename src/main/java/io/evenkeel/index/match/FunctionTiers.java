@@ -60,7 +60,8 @@ final class FunctionTiers {
       splitByFilter(function, set, count);
     } else {
       switch (rescoring.parts().get(function).formula()) {
-        case Formula.One _ -> offer(function + 1, set, count);
+        case Formula.One _, Formula.Random _ -> offer(function + 1, set, count);
+        case Formula.Feature f -> splitByNumber(function, f, f.field(), set, count);
         case Formula.FieldValue f -> splitByNumber(function, f, f.field(), set, count);
         case Formula.NumberDecay f -> splitByNumber(function, f, f.field(), set, count);
         case Formula.DistanceDecay f -> splitByDistance(function, f, set, count);

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.FieldTokens;
 import io.evenkeel.store.Listing;
+import java.util.Map;
 import java.util.Objects;
 
 /** Tells whether a slot holds what the record store does. */
@@ -44,6 +45,10 @@ public final class Identity {
       for (long value : field.values()) {
         sum += HASHER.hashLongLongToLong(field.field().hashCode(), value);
       }
+    }
+    for (Map.Entry<String, float[]> field : values.vectors().entrySet()) {
+      sum +=
+          HASHER.hashStream().putString(field.getKey()).putFloatArray(field.getValue()).getAsLong();
     }
     for (var objects : values.children().entrySet()) {
       for (AnalysedListing object : objects.getValue()) {

@@ -24,6 +24,8 @@ public abstract class Segment {
 
   public abstract Map<String, ? extends NumberField> numberFields();
 
+  public abstract Map<String, VectorField> vectorFields();
+
   /** By path, its slots' nested objects, in as many parts as their number takes. */
   public abstract Map<String, List<Children>> children();
 

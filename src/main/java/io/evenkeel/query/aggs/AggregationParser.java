@@ -127,7 +127,7 @@ public final class AggregationParser {
           case "terms" -> new TermsAggregation(this, options, subs);
           case "histogram", "date_histogram" ->
               new HistogramAggregation(context, type, options, subs);
-          case "global" -> FilterBuckets.single(type, new AggPlan.Global(subs.plans()), subs);
+          case "global" -> FilterBuckets.global(context.preliminaries().scope(), subs);
           case "nested", "reverse_nested" ->
               FilterBuckets.single(type, NestedBuckets.plan(context, type, options, subs), subs);
           case "range", "date_range" -> RangeBuckets.parse(context, type, options, subs);
@@ -140,6 +140,11 @@ public final class AggregationParser {
           case "min", "max", "avg", "sum", "stats" ->
               MetricAggregation.parse(context, type, leaf(options, subs));
           case "cardinality" -> CardinalityAggregation.parse(context, leaf(options, subs));
+          case "percentiles" -> PercentilesAggregation.parse(context, leaf(options, subs));
+          case "value_count" -> ValueCountAggregation.parse(context, leaf(options, subs));
+          case "composite" -> CompositeAggregation.parse(context, options, subs);
+          case "geotile_grid" -> GeoAggregations.tiles(context, options, subs);
+          case "geo_distance" -> GeoAggregations.rings(context, options, subs);
           case "top_hits" -> topHits(leaf(options, subs));
 
           default ->

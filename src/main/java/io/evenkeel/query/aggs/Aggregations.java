@@ -26,6 +26,15 @@ public final class Aggregations {
     return all.isEmpty();
   }
 
+  /** The place of the one with that name, or -1. */
+  int placeOf(String name) {
+    return Lists.map(all, Named::name).indexOf(name);
+  }
+
+  Aggregation get(int place) {
+    return all.get(place).aggregation();
+  }
+
   public List<AggPlan> plans() {
     return Lists.map(all, named -> named.aggregation().plan());
   }

@@ -6,6 +6,7 @@ import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.schema.json.Options;
 import java.io.IOException;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code cardinality} aggregation. */
@@ -32,6 +33,15 @@ record CardinalityAggregation(AggPlan.Distinct plan) implements Aggregation {
   @Override
   public void write(@Nullable AggPartial result, Rendering rendering, JsonGenerator json)
       throws IOException {
-    json.writeNumberField("value", result == null ? 0 : ((AggPartial.Distinct) result).count());
+    json.writeNumberField("value", count(result));
+  }
+
+  @Override
+  public @Nullable ToDoubleFunction<@Nullable AggPartial> metric(String name) {
+    return name.matches("|value") ? result -> (double) count(result) : null;
+  }
+
+  private static long count(@Nullable AggPartial result) {
+    return result == null ? 0 : ((AggPartial.Distinct) result).count();
   }
 }

@@ -1,7 +1,12 @@
 package io.evenkeel.query.aggs;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.query.parse.ParseContext;
+import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.json.Options;
@@ -9,8 +14,11 @@ import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.DateMath;
 import io.evenkeel.schema.value.NumberKind;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,5 +97,47 @@ record FacetField(String name, FieldType type, @Nullable DateMath dates, @Nullab
     return type instanceof FieldType.Bool bool
         ? bool.term(value.equals("1") ? "true" : value.equals("0") ? "false" : value)
         : Surrogates.mended(value);
+  }
+
+  /**
+   * The plan for a summary of its numbers. With {@code missing}, a second bucket counts the
+   * listings that lack a value.
+   */
+  AggPlan summing(AggPlan summary) {
+    return missing == null
+        ? summary
+        : new AggPlan.Filters(
+            List.of(Node.ALL, Nodes.not(new Node.Exists(name))), List.of(summary));
+  }
+
+  /** Reads the result of that plan. {@code repeated} sums up one value that comes so many times. */
+  AggPartial.Summary summary(
+      @Nullable AggPartial result,
+      AggPartial.Summary empty,
+      BiFunction<Double, Long, AggPartial.Summary> repeated) {
+    Long stored = missingNumber();
+    if (stored == null || !(result instanceof AggPartial.Buckets buckets)) {
+      return result == null ? empty : (AggPartial.Summary) result;
+    }
+    var present =
+        buckets.counts()[0] == 0
+            ? empty
+            : (AggPartial.Summary) buckets.subs().getFirst().getFirst();
+    long lacking = buckets.counts()[1];
+    return lacking == 0
+        ? present
+        : present.plus(repeated.apply(LuceneLayout.toDouble(stored, isFloating()), lacking));
+  }
+
+  /** Writes one of its values as a field, with null for NaN. */
+  void writeValue(String key, double value, JsonGenerator json) throws IOException {
+    if (Double.isNaN(value)) {
+      json.writeNullField(key);
+      return;
+    }
+    json.writeNumberField(key, value);
+    if (dates != null) {
+      json.writeStringField(key + "_as_string", dates.print((long) value));
+    }
   }
 }

@@ -1,15 +1,19 @@
 package io.evenkeel.query.aggs;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.parse.QueryParser;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code filters} aggregation, and makes those of one bucket. */
 final class FilterBuckets {
@@ -23,6 +27,31 @@ final class FilterBuckets {
   static Aggregation single(String type, AggPlan plan, Aggregations subs) {
     var label = new FixedBuckets.Label("", StrictJson.newObject());
     return new FixedBuckets(type, plan, FixedBuckets.Layout.SINGLE, List.of(label), subs);
+  }
+
+  /** One bucket of every listing that an alias's filter leaves, whatever the query. */
+  static Aggregation global(Node scope, Aggregations subs) {
+    return scope instanceof Node.All
+        ? single("global", new AggPlan.Global(subs.plans()), subs)
+        : new NarrowedGlobal("global", single("filter", scope, subs));
+  }
+
+  private record NarrowedGlobal(String typeName, Aggregation filter) implements Aggregation {
+    @Override
+    public AggPlan plan() {
+      return new AggPlan.Global(List.of(filter.plan()));
+    }
+
+    @Override
+    public void write(@Nullable AggPartial result, Rendering rendering, JsonGenerator json)
+        throws IOException {
+      filter.write(
+          result instanceof AggPartial.Buckets all && all.counts()[0] > 0
+              ? all.subs().getFirst().getFirst()
+              : null,
+          rendering,
+          json);
+    }
   }
 
   static Aggregation parse(QueryParser queries, Options options, Aggregations subs) {

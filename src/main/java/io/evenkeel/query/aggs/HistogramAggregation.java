@@ -41,17 +41,7 @@ final class HistogramAggregation implements Aggregation {
     this.typeName = type;
     this.subs = subs;
     field = FacetField.of(context, options, type);
-    if (type.equals("histogram")) {
-      double width = options.number("interval", 0);
-      if (width <= 0) {
-        throw options.error("needs an [interval] greater than 0");
-      }
-      rounding = new Rounding.ByWidth(field.isFloating(), width, options.number("offset", 0));
-    } else if (field.dates() != null) {
-      rounding = DateIntervals.parse(options, field.dates().zone());
-    } else {
-      throw AggregationParser.wrongType(field.name(), field.type(), type);
-    }
+    rounding = rounding(field, type, options);
     order = TermsAggregation.order(options, AggPlan.Order.KEY_ASCENDING);
     minCount = options.integer("min_doc_count", 0, 0, Integer.MAX_VALUE);
     keyed = options.flag("keyed", false);
@@ -86,6 +76,20 @@ final class HistogramAggregation implements Aggregation {
         bounds,
         bounds.has("min") ? key(bounds, "min") - offset : Long.MIN_VALUE,
         bounds.has("max") ? key(bounds, "max") - offset - 1 : Long.MAX_VALUE);
+  }
+
+  static Rounding rounding(FacetField field, String type, Options options) {
+    if (type.equals("histogram")) {
+      double width = options.number("interval", 0);
+      if (width <= 0) {
+        throw options.error("needs an [interval] greater than 0");
+      }
+      return new Rounding.ByWidth(field.isFloating(), width, options.number("offset", 0));
+    } else if (field.dates() != null) {
+      return DateIntervals.parse(options, field.dates().zone());
+    } else {
+      throw AggregationParser.wrongType(field.name(), field.type(), type);
+    }
   }
 
   private AggPlan.Range checked(Options bounds, long min, long max) {

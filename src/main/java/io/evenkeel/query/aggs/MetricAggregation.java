@@ -3,14 +3,11 @@ package io.evenkeel.query.aggs;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.plan.AggPlan;
-import io.evenkeel.query.plan.Node;
-import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.result.AggPartial;
-import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.json.Options;
-import io.evenkeel.schema.value.DateMath;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code min}, {@code max}, {@code avg}, {@code sum} and {@code stats} aggregations. */
@@ -19,37 +16,31 @@ record MetricAggregation(String typeName, FacetField field) implements Aggregati
     return new MetricAggregation(type, FacetField.of(context, options, type));
   }
 
-  /** With {@code missing}, a second bucket counts the listings that lack a value. */
   @Override
   public AggPlan plan() {
-    var stats = new AggPlan.Stats(field.name(), field.isFloating());
-    return field.missing() == null
-        ? stats
-        : new AggPlan.Filters(
-            List.of(Node.ALL, Nodes.not(new Node.Exists(field.name()))), List.of(stats));
+    return field.summing(new AggPlan.Stats(field.name(), field.isFloating()));
   }
 
   private AggPartial.Stats stats(@Nullable AggPartial result) {
-    Long missing = field.missingNumber();
-    if (missing == null || !(result instanceof AggPartial.Buckets buckets)) {
-      return result == null ? AggPartial.Stats.EMPTY : (AggPartial.Stats) result;
-    }
-    var present =
-        buckets.counts()[0] == 0
-            ? AggPartial.Stats.EMPTY
-            : (AggPartial.Stats) buckets.subs().getFirst().getFirst();
-    long lacking = buckets.counts()[1];
-    double value = LuceneLayout.toDouble(missing, field.isFloating());
-    return lacking == 0
-        ? present
-        : present.plus(new AggPartial.Stats(lacking, value, value, value * (double) lacking));
+    return (AggPartial.Stats)
+        field.summary(
+            result,
+            AggPartial.Stats.EMPTY,
+            (value, count) -> new AggPartial.Stats(count, value, value, value * (double) count));
+  }
+
+  @Override
+  public @Nullable ToDoubleFunction<@Nullable AggPartial> metric(String name) {
+    boolean several = typeName.equals("stats");
+    return name.matches(several ? "count|min|max|avg|sum" : "|value")
+        ? result -> value(several ? name : typeName, stats(result))
+        : null;
   }
 
   @Override
   public void write(@Nullable AggPartial result, Rendering rendering, JsonGenerator json)
       throws IOException {
     AggPartial.Stats stats = stats(result);
-
     if (!typeName.equals("stats")) {
       write("value", typeName, stats, json);
       return;
@@ -62,21 +53,20 @@ record MetricAggregation(String typeName, FacetField field) implements Aggregati
 
   private void write(String name, String metric, AggPartial.Stats stats, JsonGenerator json)
       throws IOException {
-    if (stats.count() == 0 && !metric.equals("sum")) {
-      json.writeNullField(name);
-      return;
+    if (stats.count() == 0 && metric.equals("sum")) {
+      json.writeNumberField(name, 0.0);
+    } else {
+      field.writeValue(name, value(metric, stats), json);
     }
-    double value =
-        switch (metric) {
-          case "min" -> stats.min();
-          case "max" -> stats.max();
-          case "avg" -> stats.sum() / (double) stats.count();
-          default -> stats.sum();
-        };
-    json.writeNumberField(name, value);
-    DateMath dates = field.dates();
-    if (dates != null && stats.count() > 0) {
-      json.writeStringField(name + "_as_string", dates.print((long) value));
-    }
+  }
+
+  private static double value(String metric, AggPartial.Stats stats) {
+    return switch (metric) {
+      case "count" -> (double) stats.count();
+      case "min" -> stats.count() == 0 ? Double.NaN : stats.min();
+      case "max" -> stats.count() == 0 ? Double.NaN : stats.max();
+      case "avg" -> stats.sum() / (double) stats.count();
+      default -> stats.sum();
+    };
   }
 }

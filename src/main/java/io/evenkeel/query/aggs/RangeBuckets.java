@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.json.Options;
@@ -13,6 +14,8 @@ import io.evenkeel.schema.value.NumberKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +30,11 @@ final class RangeBuckets {
   private final NumberKind kind;
   private final @Nullable DateMath dates;
 
-  private RangeBuckets(NumberKind kind, @Nullable DateMath dates) {
+  /** Where a range without a {@code from} starts. */
+  private final double lowest;
+
+  private RangeBuckets(NumberKind kind, @Nullable DateMath dates, double lowest) {
+    this.lowest = lowest;
     this.kind = kind;
     this.dates = dates;
   }
@@ -36,20 +43,43 @@ final class RangeBuckets {
     var field = FacetField.of(context, options, type);
     NumberKind kind =
         field.type() instanceof FieldType.Numeric numeric ? numeric.kind() : NumberKind.LONG;
-    var reader = new RangeBuckets(kind, field.dates());
+    var reader = new RangeBuckets(kind, field.dates(), Double.NEGATIVE_INFINITY);
+    return reader.read(
+        type,
+        options,
+        ranges -> plan(field, Lists.map(ranges, reader::stored), subs.plans()),
+        subs);
+  }
+
+  /** Those of {@code geo_distance}, whose filter for two bounds is given. */
+  static Aggregation ofDistances(
+      Options options, BiFunction<Double, Double, Node> between, Aggregations subs) {
+    return new RangeBuckets(NumberKind.DOUBLE, null, 0)
+        .read(
+            "geo_distance",
+            options,
+            ranges ->
+                new AggPlan.Filters(
+                    Lists.map(ranges, range -> between.apply(range.from(), range.to())),
+                    subs.plans()),
+            subs);
+  }
+
+  private Aggregation read(
+      String type, Options options, Function<List<Range>, AggPlan> plan, Aggregations subs) {
 
     List<JsonNode> given = options.list("ranges");
     if (given.isEmpty() || given.size() > MAX_RANGES) {
       throw options.error("needs from 1 to " + MAX_RANGES + " [ranges]");
     }
-    List<Range> ranges = new ArrayList<>(Lists.map(given, reader::range));
+    List<Range> ranges = new ArrayList<>(Lists.map(given, this::range));
     ranges.sort(BY_BOUNDS);
     boolean keyed = options.flag("keyed", false);
     return new FixedBuckets(
         type,
-        plan(field, Lists.map(ranges, reader::stored), subs.plans()),
+        plan.apply(ranges),
         keyed ? FixedBuckets.Layout.KEYED : FixedBuckets.Layout.ARRAY,
-        Lists.map(ranges, range -> reader.label(range, keyed)),
+        Lists.map(ranges, range -> label(range, keyed)),
         subs);
   }
 
@@ -66,7 +96,7 @@ final class RangeBuckets {
     var range =
         new Range(
             options.optionalText("key"),
-            bound(options, "from", Double.NEGATIVE_INFINITY),
+            bound(options, "from", lowest),
             bound(options, "to", Double.POSITIVE_INFINITY));
     options.finish();
     return range;
@@ -101,7 +131,10 @@ final class RangeBuckets {
   }
 
   private FixedBuckets.Label label(Range range, boolean keyed) {
-    String key = range.key() != null ? range.key() : print(range.from()) + "-" + print(range.to());
+    String key =
+        range.key() != null
+            ? range.key()
+            : (range.from() == lowest ? "*" : print(range.from())) + "-" + print(range.to());
     ObjectNode fields = keyed ? StrictJson.newObject() : StrictJson.newObject().put("key", key);
     describe(fields, "from", range.from());
     describe(fields, "to", range.to());

@@ -42,6 +42,7 @@ final class TermsAggregation implements Aggregation {
   private final AggPlan.@Nullable Keys exclude;
   private final AggPlan.Terms plan;
   private final boolean countsObjects;
+  private final @Nullable MetricOrder byMetric;
 
   /**
    * The number of the hidden plan that lists the index's first keys, if empty buckets are shown.
@@ -61,10 +62,14 @@ final class TermsAggregation implements Aggregation {
     // These only tune OpenSearch.
     options.get("execution_hint");
     options.get("collect_mode");
-    AggPlan.Order order = order(options, AggPlan.Order.COUNT_DESCENDING);
-    // Empty buckets come first only in this order, and any key might be one.
-    boolean emptyFirst = minCount == 0 && order == AggPlan.Order.COUNT_ASCENDING;
-    int usual = emptyFirst ? MAX_SIZE : Math.max(parser.exactValues(), size * 3 / 2 + 10);
+    byMetric = subs.isEmpty() ? null : MetricOrder.parse(options, subs);
+    AggPlan.Order order =
+        byMetric == null
+            ? order(options, AggPlan.Order.COUNT_DESCENDING)
+            : AggPlan.Order.COUNT_DESCENDING;
+    // By a metric, or with empty buckets first, no server can tell which keys will be shown.
+    boolean anyKey = byMetric != null || (minCount == 0 && order == AggPlan.Order.COUNT_ASCENDING);
+    int usual = anyKey ? MAX_SIZE : Math.max(parser.exactValues(), size * 3 / 2 + 10);
     int limit = Math.max(size, options.integer("shard_size", usual, 1, 2 * MAX_SIZE));
     plan = new AggPlan.Terms(field.name(), field.isNumeric(), limit, order, subs.plans());
     everyKey =
@@ -72,8 +77,7 @@ final class TermsAggregation implements Aggregation {
             ? -1
             : parser.hide(
                 firstKeys(
-                    emptyFirst ? limit : size,
-                    parser.context().nestedAbove(options.text("field"))));
+                    anyKey ? limit : size, parser.context().nestedAbove(options.text("field"))));
   }
 
   private AggPlan firstKeys(int count, List<String> paths) {
@@ -140,10 +144,7 @@ final class TermsAggregation implements Aggregation {
   @Override
   public void write(@Nullable AggPartial result, Rendering rendering, JsonGenerator json)
       throws IOException {
-    var terms =
-        result == null
-            ? new AggPartial.Terms(List.of(), new long[0], List.of(), 0, 0)
-            : (AggPartial.Terms) result;
+    var terms = result == null ? AggPartial.Terms.NONE : (AggPartial.Terms) result;
     terms = everyKey < 0 ? terms : withEmpty(terms, rendering.hidden(everyKey));
     long[] counts = terms.counts();
     List<Integer> shown = first(terms);
@@ -212,7 +213,9 @@ final class TermsAggregation implements Aggregation {
 
   /** A count that every shown bucket reaches. It rules most out without a look at their keys. */
   private long leastShown(long[] counts) {
-    if (plan.order() != AggPlan.Order.COUNT_DESCENDING || counts.length <= size) {
+    if (byMetric != null
+        || plan.order() != AggPlan.Order.COUNT_DESCENDING
+        || counts.length <= size) {
       return 0;
     }
     var largest = new LongHeap(size);
@@ -225,7 +228,8 @@ final class TermsAggregation implements Aggregation {
   /** The most that a count may lack for the servers' limits, or -1 if that is unknown. */
   private long errorBound(AggPartial.Terms terms, List<Integer> shown) {
     return switch (plan.order()) {
-      case COUNT_DESCENDING -> terms.errorBound();
+      case COUNT_DESCENDING ->
+          byMetric == null || terms.otherCount() == 0 ? terms.errorBound() : -1;
       case COUNT_ASCENDING -> terms.otherCount() == 0 ? 0 : -1;
       case KEY_ASCENDING, KEY_DESCENDING ->
           endsWithinTheLimit(terms, shown) ? 0 : terms.errorBound();
@@ -253,6 +257,9 @@ final class TermsAggregation implements Aggregation {
   private Comparator<Integer> order(AggPartial.Terms terms) {
     long[] counts = terms.counts();
     List<String> keys = terms.keys();
+    if (byMetric != null) {
+      return byMetric.of(terms).thenComparing(keys::get, this::compareKeys);
+    }
     return (a, b) -> {
       int byCount = Long.compare(counts[a], counts[b]);
       return switch (plan.order()) {

@@ -67,6 +67,17 @@ public final class Explainer {
       case Node.FunctionScore n -> functions(n, score, listing);
       case Node.Nested n ->
           match(score, text.of(n) + ", using score mode " + NodeText.lower(n.mode()));
+      case Node.Blend n ->
+          match(
+              score,
+              "rescored, "
+                  + NodeText.lower(n.mode())
+                  + " with weights "
+                  + n.weight()
+                  + " and "
+                  + n.otherWeight()
+                  + " of:",
+              matching(List.of(n.query(), n.other()), listing));
       default -> words.explain(node, score, listing);
     };
   }

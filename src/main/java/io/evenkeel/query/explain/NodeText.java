@@ -73,6 +73,15 @@ public final class NodeText {
       case Node.FunctionScore n -> "function score (" + of(n.query()) + ")";
       case Node.MinScore n -> "(" + of(n.query()) + ") scoring at least " + n.least();
       case Node.Nested n -> "nested " + n.paths().getLast() + " (" + of(n.query()) + ")";
+      case Node.Polygon n -> n.field() + ":polygon of " + (n.latitudes().size() - 1) + " corners";
+      case Node.Ring n ->
+          "%s:%s,%s at [%s TO %s} meters"
+              .formatted(n.field(), n.latitude(), n.longitude(), n.fromMeters(), n.toMeters());
+      case Node.Near n ->
+          n.field() + ":nearness by " + lower(n.space()) + (n.boost() == 1 ? "" : "^" + n.boost());
+      case Node.Listed n ->
+          "normalized score among the " + n.scores().size() + " best of a hybrid query's part";
+      case Node.Blend n -> "(" + of(n.query()) + ") rescored by (" + of(n.other()) + ")";
       case Node.Smallest n -> "min(" + n.field() + "):" + n.text();
     };
   }
@@ -83,6 +92,12 @@ public final class NodeText {
       case Formula.FieldValue f ->
           "field value function: %s(doc['%s'].value * factor=%s)"
               .formatted(lower(f.modifier()), f.field(), f.factor());
+      case Formula.Random f ->
+          "random score function (field: " + Objects.toString(f.field(), LuceneLayout.ID) + ")";
+      case Formula.Feature f ->
+          f.exponent() == 0
+              ? "log(%s + %s)".formatted(f.pivot(), f.field())
+              : "1 / (1 + (%s / %s)^%s)".formatted(f.pivot(), f.field(), f.exponent());
       case Formula.NumberDecay f -> decay(f.field(), String.valueOf(f.origin()), f.curve());
       case Formula.DistanceDecay f ->
           decay(f.field(), f.latitude() + "," + f.longitude(), f.curve());

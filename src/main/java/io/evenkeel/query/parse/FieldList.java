@@ -1,6 +1,5 @@
 package io.evenkeel.query.parse;
 
-import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Options;
@@ -63,7 +62,7 @@ record FieldList(Map<Mapped.Leaf, Float> boosts, boolean everyField) {
       return field == null ? List.of() : List.of(field);
     }
     return context.schema().leaves().stream()
-        .filter(field -> field.searchable() && !(field.type() instanceof FieldType.Geo))
+        .filter(field -> field.searchable() && !field.type().needsItsOwnQuery())
         .filter(field -> glob.matches(field.path()))
         .map(context::used)
         .toList();

@@ -6,16 +6,21 @@ import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.Rescoring;
 import io.evenkeel.query.plan.Rescoring.Formula;
 import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.LuceneLayout;
+import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.GeoPoint;
 import io.evenkeel.schema.value.NumberKind;
 import io.evenkeel.schema.value.Units;
+import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** The {@code function_score} query, with weights, decays and fields' values. */
+/** The {@code function_score} query, and the two that are special cases of it. */
 final class FunctionScores {
   private final ParseContext context;
   private final QueryParser queries;
@@ -58,11 +63,90 @@ final class FunctionScores {
     return new Node.FunctionScore(query, new Rescoring(parts, mode, boostMode, maxBoost));
   }
 
+  Node boosting(Options options, float outer) {
+    Node positive = queries.parse(options.require("positive"), ParseContext.boost(options, outer));
+    options.require("negative_boost");
+    return times(
+        positive,
+        new Rescoring.Part(
+            queries.filter(options.require("negative")),
+            new Formula.One(),
+            nonNegative(options, "negative_boost", 0)));
+  }
+
+  Node rankFeature(Options options, float outer) {
+    context.countClause();
+    String path = options.text("field");
+    float boost = ParseContext.boost(options, outer);
+    String name =
+        Stream.of("log", "sigmoid", "linear").filter(options::has).findFirst().orElse("saturation");
+    Options function = options.object(name);
+    Formula formula =
+        switch (name) {
+          case "log" -> new Formula.Feature(path, atLeast(1, function, "scaling_factor"), 0);
+          case "linear" -> new Formula.FieldValue(path, true, 1, Rescoring.Modifier.NONE, 0);
+          default ->
+              new Formula.Feature(
+                  path,
+                  atLeast(Float.MIN_NORMAL, function, "pivot"),
+                  name.equals("sigmoid") ? atLeast(Float.MIN_NORMAL, function, "exponent") : 1);
+        };
+    function.finish();
+    Mapped.Leaf field = context.searchable(path);
+    if (field != null && !(field.type() instanceof FieldType.Feature)) {
+      throw options.error("only works on [rank_feature] fields, not on [" + path + "]");
+    } else if (field != null
+        && name.equals("log")
+        && field.type().equals(new FieldType.Feature(false))) {
+      throw options.error("cannot use [log] on [" + path + "], which has a negative score impact");
+    }
+    return field == null
+        ? Node.NONE
+        : times(
+            Nodes.constant(new Node.Exists(path), boost), new Rescoring.Part(Node.ALL, formula, 1));
+  }
+
+  private static float atLeast(float least, Options options, String key) {
+    options.require(key);
+    float number = nonNegative(options, key, 0);
+    if (number < least) {
+      throw options.error("[" + key + "] must be at least " + least);
+    }
+    return number;
+  }
+
+  private static Node times(Node query, Rescoring.Part factor) {
+    return new Node.FunctionScore(
+        query,
+        new Rescoring(
+            List.of(factor),
+            Rescoring.ScoreMode.FIRST,
+            Rescoring.BoostMode.MULTIPLY,
+            Float.MAX_VALUE));
+  }
+
+  /** With {@code _seq_no} too it goes by the id, so an edit does not move a listing. */
+  private Formula random(Options options) {
+    String seed = options.text("seed", String.valueOf(context.nowMillis()));
+    String path = options.text("field", LuceneLayout.ID);
+    options.finish();
+    boolean byId = path.equals(LuceneLayout.ID) || path.equals("_seq_no");
+    if (!byId
+        && !(context.sortable(path) instanceof FieldType.Numeric
+            || context.sortable(path) instanceof FieldType.Date)) {
+      throw options.error(
+          "needs [_id], [_seq_no], or a number or date field, but [" + path + "] is none");
+    }
+    return new Formula.Random(Hashes.of(Surrogates.mended(seed)), byId ? null : path);
+  }
+
   private Rescoring.Part part(Options options, Node filter) {
     context.countClause();
     float weight = nonNegative(options, "weight", 1);
     if (options.has("field_value_factor")) {
       return new Rescoring.Part(filter, fieldValue(options.object("field_value_factor")), weight);
+    } else if (options.has("random_score")) {
+      return new Rescoring.Part(filter, random(options.object("random_score")), weight);
     }
     for (Rescoring.Shape shape : Rescoring.Shape.values()) {
       String key = shape.name().toLowerCase(Locale.ROOT);

@@ -6,13 +6,17 @@ import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.value.GeoPoint;
 import io.evenkeel.schema.value.Units;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Queries on places. */
-final class GeoQueries {
+public final class GeoQueries {
   private enum Measure {
     ARC,
     PLANE
   }
+
+  private static final int MOST_CORNERS = 10_000;
 
   private GeoQueries() {}
 
@@ -31,7 +35,7 @@ final class GeoQueries {
   }
 
   /** {@code plane} only permits a quicker estimate of the arc, so the arc is always measured. */
-  static void readDistanceType(Options options) {
+  public static void readDistanceType(Options options) {
     options.choice("distance_type", Measure.ARC);
   }
 
@@ -46,6 +50,27 @@ final class GeoQueries {
       throw options.error("has its top below its bottom");
     }
     return isMapped(context, path, ignoreUnmapped) ? box : Node.NONE;
+  }
+
+  static Node polygon(ParseContext context, Options options) {
+    boolean ignoreUnmapped = common(options);
+    String path = options.soleRemaining("field");
+    Options outline = options.object(path);
+    List<GeoPoint> corners = new ArrayList<>();
+    outline.list("points").forEach(point -> corners.add(GeoPoint.parse(point)));
+    outline.finish();
+    if (!corners.isEmpty() && !corners.getFirst().equals(corners.getLast())) {
+      corners.add(corners.getFirst());
+    }
+    if (corners.size() <= 3 || corners.size() > MOST_CORNERS + 1) {
+      throw options.error("needs from 3 to " + MOST_CORNERS + " [points]");
+    }
+    return isMapped(context, path, ignoreUnmapped)
+        ? new Node.Polygon(
+            path,
+            corners.stream().map(GeoPoint::latitude).toList(),
+            corners.stream().map(GeoPoint::longitude).toList())
+        : Node.NONE;
   }
 
   private static Node.Box byEdges(String path, Options edges) {

@@ -43,6 +43,7 @@ public final class ParseContext {
   private final AutomatonBudget automata;
   private final Weights weights;
   private final Nesting nesting;
+  private final Preliminaries preliminaries;
   private final long nowMillis;
   private Map<String, Node> named = Map.of();
   private boolean filtersByScore;
@@ -56,7 +57,9 @@ public final class ParseContext {
       long nowMillis,
       Runnable beforeAutomaton,
       List<Schema> beside,
-      Iterable<String> aliases) {
+      Iterable<String> aliases,
+      List<Preliminaries.Finding> findings) {
+    this.preliminaries = new Preliminaries(findings);
     this.aliases = aliases;
     this.beside = beside;
     this.automata = new AutomatonBudget(beforeAutomaton);
@@ -109,6 +112,30 @@ public final class ParseContext {
     return nesting;
   }
 
+  public Preliminaries preliminaries() {
+    return preliminaries;
+  }
+
+  /** Whoever reads them may decide by them which listings match. */
+  public TermStatistics statistics() {
+    return weights.statistics();
+  }
+
+  /** The published terms within some edits of a text, in order, each with its similarity to it. */
+  public Map<String, Float> nearTerms(String field, String text, int edits, int prefixLength) {
+    countClause();
+    countAutomaton();
+    return weights.similarities(field, text, edits, prefixLength, true);
+  }
+
+  public Node startingWith(String field, String prefix) {
+    return automata.count(new Node.Prefix(field, ValueQueries.limitedPattern(prefix)));
+  }
+
+  long nowMillis() {
+    return nowMillis;
+  }
+
   Weights weights() {
     return weights;
   }
@@ -140,6 +167,11 @@ public final class ParseContext {
   Mapped.Leaf used(Mapped.Leaf field) {
     newestField = Math.max(newestField, field.since());
     return field;
+  }
+
+  /** The fields that are read so far have no part in any score. */
+  public void forgetFields() {
+    newestField = 0;
   }
 
   /** The mapping version that added the newest of the fields that are read so far. */
@@ -257,7 +289,7 @@ public final class ParseContext {
   }
 
   /** Counts a clause against the limit. */
-  void countClause() {
+  public void countClause() {
     if (++clauses > MAX_CLAUSES) {
       throw tooManyClauses();
     }

@@ -27,7 +27,8 @@ public final class QueryParser {
           "match",
           "match_phrase",
           "match_phrase_prefix",
-          "match_bool_prefix");
+          "match_bool_prefix",
+          "knn");
 
   private static final List<String> CLAUSES =
       List.of("query", "must", "filter", "should", "must_not");
@@ -76,6 +77,16 @@ public final class QueryParser {
           NestedQuery.parse(context, this, options, ParseContext.boost(options, boost));
       case "query_string" ->
           parse(QueryString.translate(context, options), ParseContext.boost(options, boost));
+      case "boosting" -> new FunctionScores(context, this).boosting(options, boost);
+      case "rank_feature" -> new FunctionScores(context, this).rankFeature(options, boost);
+      case "more_like_this" -> new MoreLikeThis(context, options, boost).parse();
+      case "knn" ->
+          onField(
+              type,
+              options,
+              null,
+              (field, own) -> KnnQuery.parse(context, this, field, own, boost));
+      case "hybrid" -> throw options.error("must be a search's whole query");
       case "wrapper" -> parse(unwrapped(options), boost);
       case "multi_match" -> MultiMatch.parse(context, options, boost);
       case "simple_query_string" -> SimpleQueryString.parse(context, options, boost);
@@ -137,6 +148,7 @@ public final class QueryParser {
       case "ids" -> constant(options, boost, () -> values.ids(options));
       case "exists" -> constant(options, boost, () -> values.exists(options.text("field")));
       case "geo_distance" -> constant(options, boost, () -> GeoQueries.distance(context, options));
+      case "geo_polygon" -> constant(options, boost, () -> GeoQueries.polygon(context, options));
       case "geo_bounding_box" -> constant(options, boost, () -> GeoQueries.box(context, options));
       default ->
           throw new ApiException(

@@ -53,8 +53,7 @@ final class RangeQueries {
       case FieldType.Numeric type ->
           numbers(path, lower, upper, (value, up) -> number(type, value, !up));
       case FieldType.Date _ -> numbers(path, lower, upper, dates::parse);
-      case FieldType.Geo _ ->
-          throw new IllegalArgumentException("field [" + path + "] needs a geo query");
+      default -> throw ValueQueries.needsItsOwnQuery(field);
     };
   }
 

@@ -72,8 +72,7 @@ class TextLeaves {
   }
 
   private Node startingWith(String text) {
-    var prefix = new Node.Prefix(field, ValueQueries.limitedPattern(text));
-    return Nodes.constant(context.automata().count(prefix), boost);
+    return Nodes.constant(context.startingWith(field, text), boost);
   }
 
   private static Node joined(

@@ -113,9 +113,13 @@ final class ValueQueries {
           Nodes.termSet(field.path(), Lists.map(values, value -> termOf(field, value)));
       case FieldType.Numeric type -> numbers(field.path(), type, values);
       case FieldType.Date type -> dates(field.path(), context.dates(type.format()), values);
-      case FieldType.Geo _ ->
-          throw new IllegalArgumentException("field [" + field.path() + "] needs a geo query");
+      default -> throw needsItsOwnQuery(field);
     };
+  }
+
+  static IllegalArgumentException needsItsOwnQuery(Mapped.Leaf field) {
+    return new IllegalArgumentException(
+        "field [%s] needs a query for its type, [%s]".formatted(field.path(), field.type().name()));
   }
 
   private static Node numbers(String path, FieldType.Numeric type, List<String> values) {

@@ -13,6 +13,7 @@ import io.evenkeel.schema.Schema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -193,15 +194,12 @@ final class Weights {
     countAutomaton.run();
     decideMatches |= fuzziness.mostTerms() < Fuzziness.ALL_TERMS;
     int prefix = fuzziness.prefixLength();
-    var automaton =
-        automata.count(new NearTerms(text, edits, prefix, fuzziness.transpositions())).automaton();
+
     List<String> near = new ArrayList<>(List.of(text));
-    if (automaton.runAutomaton != null) {
-      near.addAll(Dictionary.of(statistics, field).acceptedBy(automaton.runAutomaton));
-    }
+    near.addAll(published(field, new NearTerms(text, edits, prefix, fuzziness.transpositions())));
     float weight = boost * idf(field, commonest(field, near));
     if (fuzziness.mostTerms() < Fuzziness.ALL_TERMS && near.size() > fuzziness.mostTerms()) {
-      return nearest(field, text, near.subList(1, near.size()), fuzziness, boost);
+      return nearest(field, text, fuzziness, boost);
     }
     return new Node.Fuzzy(
         field, text, edits, prefix, fuzziness.transpositions(), weight, averageLength(field));
@@ -211,24 +209,17 @@ final class Weights {
    * A fuzzy word that stands only for the nearest of some published terms. The word itself always
    * matches, since it may be too rare or too new to be published.
    */
-  private Node nearest(
-      String field, String text, List<String> published, Fuzziness fuzziness, float boost) {
-    var oneEdit =
-        automata
-            .count(new NearTerms(text, 1, fuzziness.prefixLength(), fuzziness.transpositions()))
-            .automaton()
-            .runAutomaton;
-    Set<String> close =
-        oneEdit == null
-            ? Set.of()
-            : Set.copyOf(Dictionary.of(statistics, field).acceptedBy(oneEdit));
-    Function<String, Float> similarity =
-        term ->
-            Node.Fuzzy.similarity(
-                term.equals(text) ? 0 : close.contains(term) ? 1 : 2,
-                (int) Math.min(term.codePoints().count(), text.codePoints().count()));
+  private Node nearest(String field, String text, Fuzziness fuzziness, float boost) {
+    Map<String, Float> near =
+        similarities(
+            field,
+            text,
+            fuzziness.edits(text),
+            fuzziness.prefixLength(),
+            fuzziness.transpositions());
+    Function<String, Float> similarity = term -> near.getOrDefault(term, 1f);
     List<String> kept =
-        published.stream()
+        near.keySet().stream()
             .sorted(Comparator.comparing(similarity).reversed())
             .limit(fuzziness.mostTerms())
             .toList();
@@ -250,6 +241,30 @@ final class Weights {
     return first.size() < most
         ? List.of()
         : Stream.concat(prefixes.stream(), first.stream().limit(most)).distinct().toList();
+  }
+
+  Map<String, Float> similarities(
+      String field, String text, int edits, int prefix, boolean transpositions) {
+    Set<String> close =
+        Set.copyOf(published(field, new NearTerms(text, 1, prefix, transpositions)));
+    Map<String, Float> near = new LinkedHashMap<>();
+    for (String term : published(field, new NearTerms(text, edits, prefix, transpositions))) {
+      int shorter = (int) Math.min(term.codePoints().count(), text.codePoints().count());
+      near.put(
+          term,
+          Node.Fuzzy.similarity(term.equals(text) ? 0 : close.contains(term) ? 1 : 2, shorter));
+    }
+    return near;
+  }
+
+  private List<String> published(String field, NearTerms near) {
+    var automaton = automata.count(near).automaton().runAutomaton;
+    return automaton == null ? List.of() : Dictionary.of(statistics, field).acceptedBy(automaton);
+  }
+
+  TermStatistics statistics() {
+    decideMatches = true;
+    return statistics;
   }
 
   private long commonest(String field, List<String> texts) {

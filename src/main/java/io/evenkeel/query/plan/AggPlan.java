@@ -31,7 +31,8 @@ public sealed interface AggPlan {
       case Holders a -> new Holders(a.levels, subs);
       case Ranges a -> new Ranges(a.field, a.ranges, subs);
       case Filters a -> new Filters(a.filters, subs);
-      case Distinct _, TopHits _, Stats _ -> this;
+      case Composite a -> new Composite(a.sources, a.after, a.limit, subs);
+      case Distinct _, TopHits _, Stats _, Spread _ -> this;
     };
   }
 
@@ -109,6 +110,17 @@ public sealed interface AggPlan {
    * @param collapsed whether to keep only the first hit for each value of the last sort key
    */
   record TopHits(Plan plan, boolean collapsed) implements AggPlan {}
+
+  /**
+   * A bucket per tuple of keys, answered by {@code AggPartial.Terms} with {@linkplain
+   * KeySource#joined joined} keys. A server returns the first {@code limit} that come after {@code
+   * after}.
+   */
+  record Composite(List<KeySource> sources, @Nullable String after, int limit, List<AggPlan> subs)
+      implements AggPlan {}
+
+  /** Every value of a numeric field, answered by {@code AggPartial.Spread}. */
+  record Spread(String field, boolean floating) implements AggPlan {}
 
   /** A bucket per range, answered by {@code AggPartial.Buckets}. Ranges may overlap. */
   record Ranges(String field, List<Range> ranges, List<AggPlan> subs) implements AggPlan {}

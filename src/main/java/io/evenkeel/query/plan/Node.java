@@ -1,15 +1,17 @@
 package io.evenkeel.query.plan;
 
+import io.evenkeel.schema.value.VectorSpace;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A query: which listings match, and with what score.
  *
  * <p>Only {@link Term}, {@link Synonyms}, {@link Phrase}, {@link PhrasePrefix}, {@link AnyPhrase},
- * {@link Fuzzy}, {@link Constant}, {@link FunctionScore} and {@link Nested} produce a score. Every
- * other leaf is a pure filter that scores 0. A {@code weight} is boost times idf; {@link Bm25}
- * turns it into a score.
+ * {@link Fuzzy}, {@link Constant}, {@link FunctionScore}, {@link Nested}, {@link Near}, {@link
+ * Listed} and {@link Blend} produce a score. Every other leaf is a pure filter that scores 0. A
+ * {@code weight} is boost times idf; {@link Bm25} turns it into a score.
  */
 public sealed interface Node {
   Node ALL = new All();
@@ -155,4 +157,24 @@ public sealed interface Node {
 
   /** Those whose smallest keyword, in UTF-8 order, is this one. */
   record Smallest(String field, String text) implements Node {}
+
+  /** Any point within a polygon, whose last corner is its first. */
+  record Polygon(String field, List<Double> latitudes, List<Double> longitudes) implements Node {}
+
+  /** Any point that is at least one number of metres from a place, and less than another. */
+  record Ring(String field, double latitude, double longitude, double fromMeters, double toMeters)
+      implements Node {}
+
+  /** Those with a vector, scored by its nearness to this one, times a boost. */
+  record Near(String field, float[] vector, VectorSpace space, float boost) implements Node {}
+
+  /** Those with these ids, each with its own score. */
+  record Listed(Map<String, Float> scores) implements Node {}
+
+  /**
+   * The query's listings, with its scores times a weight. Where the other matches too, its score
+   * times its weight is joined to that.
+   */
+  record Blend(Node query, float weight, Node other, float otherWeight, Rescoring.BoostMode mode)
+      implements Node {}
 }

@@ -1,6 +1,7 @@
 package io.evenkeel.query.plan;
 
 import io.evenkeel.runtime.Lists;
+import io.evenkeel.schema.LuceneLayout;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,6 +35,17 @@ public final class Nodes {
 
   public static Node termSet(String field, Collection<String> texts) {
     return texts.isEmpty() ? Node.NONE : new Node.TermSet(field, List.copyOf(new TreeSet<>(texts)));
+  }
+
+  public static Node ids(Collection<String> ids) {
+    return termSet(LuceneLayout.ID, ids);
+  }
+
+  /** Those of the query's listings that pass a filter, with the same scores. */
+  public static Node filtered(Node query, Node filter) {
+    return filter instanceof Node.All
+        ? query
+        : bool(List.of(query), List.of(), List.of(filter), List.of(), 0);
   }
 
   /** As {@link Node.Nested}. Where every object scores the same, none needs scoring. */
@@ -92,6 +104,9 @@ public final class Nodes {
       case Node.MinScore n -> new Node.Constant(n, 0);
       case Node.DisMax n -> anyOf(unscored(n.choices()));
       case Node.FunctionScore n -> unscored(n.query());
+      case Node.Blend n -> unscored(n.query());
+      case Node.Near n -> new Node.Exists(n.field());
+      case Node.Listed n -> ids(n.scores().keySet());
       case Node.Nested n -> nested(n.paths(), n.query(), Node.Nested.Mode.NONE);
       case Node.Bool n -> {
         var clauses = new Clauses();

@@ -3,6 +3,7 @@ package io.evenkeel.query.plan;
 import io.evenkeel.runtime.ApiException;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How {@code function_score} changes a score: the values of the functions that apply are combined
@@ -40,6 +41,21 @@ public record Rescoring(
                   .formatted(result, value, field));
         }
         return result;
+      }
+    }
+
+    /** From 0 up to 1, by a hash of the seed and the field's smallest number, or else the id. */
+    record Random(long seed, @Nullable String field) implements Formula {}
+
+    /**
+     * Rises with a {@code rank_feature}: its logarithm after {@code pivot} is added if {@code
+     * exponent} is 0, and otherwise from 0 to 1, passing a half at the pivot.
+     */
+    record Feature(String field, double pivot, double exponent) implements Formula {
+      public double of(double value) {
+        return exponent == 0
+            ? StrictMath.log(pivot + value)
+            : 1 / (1 + StrictMath.pow(pivot / value, exponent));
       }
     }
 
@@ -122,6 +138,17 @@ public record Rescoring(
     SUM,
     AVG,
     MAX,
-    MIN
+    MIN;
+
+    public double join(double score, double factor) {
+      return switch (this) {
+        case MULTIPLY -> score * factor;
+        case REPLACE -> factor;
+        case SUM -> score + factor;
+        case AVG -> (score + factor) / 2;
+        case MAX -> Math.max(score, factor);
+        case MIN -> Math.min(score, factor);
+      };
+    }
   }
 }

@@ -172,17 +172,22 @@ public final class HitFields {
     ObjectNode fields = StrictJson.newObject();
     Map<Boolean, Map<String, List<JsonNode>>> read = new HashMap<>();
     for (Wanted each : wanted) {
-      Stream<Comparable<?>> values =
-          read
-              .computeIfAbsent(
+      List<JsonNode> all =
+          read.computeIfAbsent(
                   each.form == Form.FIELDS,
                   plain ->
                       plain
                           ? GivenValues.inSource(schema, source)
                           : GivenValues.indexed(schema, source, mappingVersion, path))
-              .getOrDefault(each.field.path(), List.of())
-              .stream()
-              .flatMap(given -> valueIfItFits(each, given));
+              .getOrDefault(each.field.path(), List.of());
+      if (each.field.type() instanceof FieldType.Vector
+          || each.field.type() instanceof FieldType.Completion) {
+        all.forEach(
+            given ->
+                fields.withArrayProperty(each.field.path()).addAll(StrictJson.oneOrMany(given)));
+        continue;
+      }
+      Stream<Comparable<?>> values = all.stream().flatMap(given -> valueIfItFits(each, given));
       if (each.form == Form.DOCVALUE_FIELDS) {
         values =
             (each.field.type() instanceof FieldType.Keyword ? values.distinct() : values).sorted();
@@ -206,6 +211,9 @@ public final class HitFields {
   private static Comparable<?> value(Mapped.Leaf field, JsonNode given, Form form) {
     boolean asIndexed = form == Form.DOCVALUE_FIELDS;
     return switch (field.type()) {
+      case FieldType.Vector _, FieldType.Completion _ ->
+          throw new IllegalStateException("its values are shown as they were given");
+      case FieldType.Feature _ -> NumberKind.decimal(given).floatValue();
       case FieldType.Text _ -> Surrogates.mended(given.asText());
       case FieldType.Bool type -> Boolean.valueOf(type.term(given.asText()));
       case FieldType.Keyword type -> type.term(given.asText());

@@ -85,6 +85,7 @@ final class Sought {
       case Node.Constant n -> add(n.filter());
       case Node.FunctionScore n -> add(n.query());
       case Node.MinScore n -> add(n.query());
+      case Node.Blend n -> add(n.query());
       case Node.Nested n -> add(n.query());
       case Node.AnyPhrase n -> n.spellings().forEach(this::add);
       case Node.Phrase n when isWanted(n.field()) -> addPhrase(n, false);

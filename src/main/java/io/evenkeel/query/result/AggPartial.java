@@ -30,7 +30,9 @@ public sealed interface AggPartial {
       List<List<AggPartial>> subs,
       long otherCount,
       long errorBound)
-      implements AggPartial {}
+      implements AggPartial {
+    public static final Terms NONE = new Terms(List.of(), new long[0], List.of(), 0, 0);
+  }
 
   /** One bucket per range or filter of the plan, in the plan's order. */
   record Buckets(long[] counts, List<List<AggPartial>> subs) implements AggPartial {}
@@ -55,9 +57,70 @@ public sealed interface AggPartial {
   }
 
   /**
-   * The smallest hashes of a set of values, in ascending order. Until there are {@code most}, they
-   * count the values exactly. Hashes are spread evenly, so from then on the last tells how many
-   * there must be, to within about one part in {@code sqrt(most)}.
+   * How some numbers are spread: ascending values, and how often each comes. Past {@link #MOST}
+   * values, those whose doubles differ only in their last {@code dropped} bits count as the least
+   * of them. So the result does not depend on the order in which parts are added.
+   */
+  record Spread(double[] values, long[] counts, int dropped) implements Summary {
+    public static final int MOST = 8192;
+    public static final Spread EMPTY = new Spread(new double[0], new long[0], 0);
+
+    /** It takes the array over. */
+    public static Spread of(double[] values) {
+      Arrays.sort(values);
+      long[] ones = new long[values.length];
+      Arrays.fill(ones, 1);
+      return joined(values, ones, 0);
+    }
+
+    @Override
+    public Spread plus(Summary summary) {
+      var other = (Spread) summary;
+      double[] both = new double[values.length + other.values.length];
+      long[] bothCounts = new long[both.length];
+      for (int own = 0, theirs = 0; own + theirs < both.length; ) {
+        int at = own + theirs;
+        boolean ownFirst =
+            theirs == other.values.length
+                || (own < values.length && values[own] <= other.values[theirs]);
+        both[at] = ownFirst ? values[own] : other.values[theirs];
+        bothCounts[at] = ownFirst ? counts[own++] : other.counts[theirs++];
+      }
+      return joined(both, bothCounts, Math.max(dropped, other.dropped));
+    }
+
+    private static Spread joined(double[] values, long[] counts, int dropped) {
+      int kept = 0;
+      for (int i = 0; i < values.length; i++) {
+        if (kept > 0
+            && (Double.doubleToLongBits(values[i]) ^ Double.doubleToLongBits(values[kept - 1]))
+                    >>> dropped
+                == 0) {
+          counts[kept - 1] += counts[i];
+        } else {
+          values[kept] = values[i];
+          counts[kept++] = counts[i];
+        }
+      }
+      var spread = new Spread(Arrays.copyOf(values, kept), Arrays.copyOf(counts, kept), dropped);
+      return kept <= MOST ? spread : joined(spread.values, spread.counts, dropped + 1);
+    }
+
+    /** The value that has that percentage of the numbers before it, or NaN if there are none. */
+    public double percentile(double percent) {
+      long before = (long) (percent / 100 * (double) Arrays.stream(counts).sum());
+      int at = 0;
+      while (at < values.length - 1 && before >= counts[at]) {
+        before -= counts[at++];
+      }
+      return values.length == 0 ? Double.NaN : values[at];
+    }
+  }
+
+  /**
+   * * The smallest hashes of a set of values, in ascending order. Until there are {@code most},
+   * they count the values exactly. Hashes are spread evenly, so from then on the last tells how
+   * many there must be, to within about one part in {@code sqrt(most)}.
    */
   record Distinct(long[] hashes, int most) implements Summary {
     /** It takes the array over. */

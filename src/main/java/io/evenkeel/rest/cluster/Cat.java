@@ -123,7 +123,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
                             table.add(
                                 alias,
                                 index.name(),
-                                "-",
+                                options.has("filter") ? "*" : "-",
                                 "-",
                                 "-",
                                 options.path("is_write_index").asText("-"))));
@@ -151,7 +151,10 @@ public record Cat(Coordination coordination, Searcher searcher) {
                     index.uuid(),
                     map.groups().size(),
                     searcher.indexes().replicas(),
-                    searcher.count(index).handle((count, _) -> count == null ? "" : count).join()));
+                    searcher
+                        .count(index.withFilter(null))
+                        .handle((count, _) -> count == null ? "" : count)
+                        .join()));
     return table;
   }
 

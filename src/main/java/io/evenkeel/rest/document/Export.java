@@ -104,7 +104,12 @@ public final class Export {
         .noneMatch(each -> each.name().equals(name))) {
       return indexes.withId(name, Long.parseLong(cursor.group(1)));
     }
-    return indexes.named(name).join();
+    OpenIndex index = indexes.named(name).join();
+    if (index.schema().aliasOptions(name).has("filter")) {
+      throw ApiException.badRequest(
+          "an export does not support the filtered alias [" + name + "]. Name its index");
+    }
+    return index;
   }
 
   private static String format(Cursor cursor) {

@@ -1,11 +1,19 @@
 package io.evenkeel.rest.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.parse.QueryParser;
+import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.Surrogates;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -28,6 +36,7 @@ record AliasChange(
     @Nullable ObjectNode options,
     @Nullable Boolean mustExist) {
   private static final int MOST_ALIASES = 1_000;
+  private static final int LONGEST_FILTER = 16_384;
 
   /** Reads the object inside {@code add}, {@code remove} or {@code remove_index}. */
   static AliasChange parse(String verb, JsonNode action) {
@@ -41,7 +50,9 @@ record AliasChange(
     Invalid.refuseUnknownFields(
         "[" + verb + "]",
         action,
-        Set.of("index", "indices", "alias", "aliases", adds ? "is_write_index" : "must_exist"));
+        adds
+            ? Set.of("index", "indices", "alias", "aliases", "is_write_index", "filter")
+            : Set.of("index", "indices", "alias", "aliases", "must_exist"));
     return new AliasChange(
         false,
         names(action, "index", "indices"),
@@ -59,7 +70,8 @@ record AliasChange(
     if (given != null) {
       given.forEachEntry(
           (name, body) -> {
-            Invalid.refuseUnknownFields("alias [" + name + "]", body, Set.of("is_write_index"));
+            Invalid.refuseUnknownFields(
+                "alias [" + name + "]", body, Set.of("is_write_index", "filter"));
             new AliasChange(false, List.of(), List.of(name), options(body), null)
                 .applyTo(aliases, _ -> false);
           });
@@ -90,10 +102,33 @@ record AliasChange(
   }
 
   private static ObjectNode options(JsonNode action) {
-    if (!action.hasNonNull("is_write_index")) {
-      return Json.object();
+    ObjectNode options = Json.object();
+    if (action.hasNonNull("filter")) {
+      options.set("filter", action.get("filter"));
     }
-    return Json.object().put("is_write_index", Json.scalars(action).flag("is_write_index", false));
+    if (action.hasNonNull("is_write_index")) {
+      options.put("is_write_index", Json.scalars(action).flag("is_write_index", false));
+    }
+    return options;
+  }
+
+  /** Throws a 400 unless a query can be the filter of an alias of that index. */
+  static void checkFilter(String alias, JsonNode filter, String index, Schema schema) {
+    String text = Json.object().set("query", filter).toString();
+    try {
+      if (text.length() > LONGEST_FILTER || Surrogates.hasHalf(text)) {
+        throw ApiException.badRequest("it is limited to " + LONGEST_FILTER + " whole characters");
+      } else if (QueryParser.nullClause(filter) != null) {
+        throw ApiException.badRequest("[" + QueryParser.nullClause(filter) + "] is null");
+      } else if (new SearchParser(index, schema, new NoStatistics(), 0)
+          .count(text.getBytes(UTF_8), Map.of())
+          .awaitsPreliminary()) {
+        throw ApiException.badRequest("its matches cannot depend on other listings");
+      }
+    } catch (ApiException e) {
+      throw ApiException.badRequest(
+          "failed to parse filter for alias [" + alias + "]: " + e.reason());
+    }
   }
 
   private static List<String> names(JsonNode action, String one, String many) {

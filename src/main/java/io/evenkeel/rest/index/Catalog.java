@@ -24,6 +24,8 @@ public final class Catalog {
   /** What each name and each alias stands for, in order of name. */
   private final Map<String, List<OpenIndex>> meanings = new HashMap<>();
 
+  private final Map<String, List<OpenIndex>> filtered = new HashMap<>();
+
   Catalog(List<IndexInfo> infos) {
     this.infos = infos;
     infos.forEach(info -> byName.put(info.name(), OpenIndex.of(info)));
@@ -40,6 +42,13 @@ public final class Catalog {
                       List.of(index),
                       (some, more) -> Stream.concat(some.stream(), more.stream()).toList()));
     }
+    meanings.forEach(
+        (name, indexes) ->
+            filtered.put(
+                name,
+                indexes.stream()
+                    .map(index -> index.withFilter(index.schema().aliasOptions(name).get("filter")))
+                    .toList()));
   }
 
   List<IndexInfo> infos() {
@@ -63,6 +72,11 @@ public final class Catalog {
   /** The indexes that have that name or alias. */
   public List<OpenIndex> resolve(String name) {
     return meanings.getOrDefault(name, List.of());
+  }
+
+  /** The same, each with the filter that the alias has there. */
+  List<OpenIndex> searched(String name) {
+    return filtered.getOrDefault(name, List.of());
   }
 
   /** Every name and alias. */

@@ -49,6 +49,7 @@ final class CatalogChange {
     } else if (!before.resolve(name).isEmpty()) {
       throw IndexNames.invalid("index", name, "already exists as alias");
     }
+    checkFilters(name, schema, ownAliases);
     String definition = Schema.parse(schema.withAliases(ownAliases)).inWordSpace(freeWordSpace());
     created = new Command.ChangeIndexes.NewIndex(name, definition, nowMillis);
     aliases.put(name, ownAliases);
@@ -95,6 +96,7 @@ final class CatalogChange {
       } else if (schemas.containsKey(index.id())
           || touched.stream()
               .anyMatch(alias -> next.has(alias) || before.resolve(alias).contains(index))) {
+        checkFilters(index.name(), index.schema(), next);
         // Even if its own aliases stay. The new mapping version is what makes its servers turn away
         // a router that has the old meaning.
         redefined.put(
@@ -124,6 +126,15 @@ final class CatalogChange {
           .forEach(touched::add);
     }
     return touched;
+  }
+
+  private static void checkFilters(String index, Schema schema, ObjectNode next) {
+    next.forEachEntry(
+        (alias, options) -> {
+          if (options.has("filter") && !options.equals(schema.aliasOptions(alias))) {
+            AliasChange.checkFilter(alias, options.get("filter"), index, schema);
+          }
+        });
   }
 
   private void checkAliases() {

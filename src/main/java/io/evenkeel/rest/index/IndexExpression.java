@@ -3,10 +3,10 @@ package io.evenkeel.rest.index;
 import io.evenkeel.http.Params;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Glob;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 
 /**
  * The indexes that a request names: names, wildcards and exclusions.
@@ -85,11 +85,11 @@ public record IndexExpression(
    */
   List<OpenIndex> select(Catalog catalog) {
     List<OpenIndex> plain =
-        parts.size() == 1 && throughAliases ? catalog.resolve(parts.getFirst()) : List.of();
+        parts.size() == 1 && throughAliases ? catalog.searched(parts.getFirst()) : List.of();
     if (!plain.isEmpty() && plain.getFirst().isWhole()) {
       return plain;
     }
-    var selected = new TreeSet<>(Comparator.comparing(OpenIndex::name));
+    var selected = new TreeMap<String, List<OpenIndex>>();
     for (String part : parts) {
       boolean excludes = part.startsWith("-");
       boolean wildcard = part.indexOf('*') >= 0;
@@ -102,9 +102,10 @@ public record IndexExpression(
       boolean barredAlias =
           matched.isEmpty() && catalog.resolve(name).stream().anyMatch(OpenIndex::isWhole);
       if (excludes && !barredAlias) {
-        matched.forEach(selected::remove);
+        matched.forEach(index -> selected.remove(index.name()));
       } else if (!excludes && ((wildcard ? allowNone : ignoreUnavailable) || !matched.isEmpty())) {
-        selected.addAll(matched);
+        matched.forEach(
+            index -> selected.computeIfAbsent(index.name(), _ -> new ArrayList<>()).add(index));
       } else {
         throw barredAlias
             ? ApiException.badRequest(
@@ -117,13 +118,13 @@ public record IndexExpression(
     if (selected.isEmpty() && !allowNone) {
       throw ApiException.noSuchIndex(String.join(",", parts));
     }
-    return List.copyOf(selected);
+    return selected.values().stream().map(OpenIndex::throughAny).toList();
   }
 
   private List<OpenIndex> matching(Glob pattern, Catalog catalog) {
     return catalog.names().stream()
         .filter(name -> pattern.matches(name) && (throughAliases || catalog.index(name) != null))
-        .flatMap(name -> catalog.resolve(name).stream())
+        .flatMap(name -> catalog.searched(name).stream())
         .filter(index -> unrestored || index.isWhole())
         .toList();
   }

@@ -245,7 +245,8 @@ public final class Indexes {
 
   /** The same index with the newest mapping here. Throws a 404 if it has been deleted. */
   public OpenIndex reopen(OpenIndex index) {
-    return orThrow(catalog().index(index.id()), () -> ApiException.noSuchIndex(index.name()));
+    return orThrow(catalog().index(index.id()), () -> ApiException.noSuchIndex(index.name()))
+        .withFilter(index.filter());
   }
 
   private CompletableFuture<Catalog> latest() {

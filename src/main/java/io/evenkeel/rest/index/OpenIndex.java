@@ -1,12 +1,38 @@
 package io.evenkeel.rest.index;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.schema.Schema;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** An index as of one version of the map, with its mapping parsed. */
-public record OpenIndex(IndexInfo info, Schema schema) {
+/**
+ * An index as of one version of the map, with its mapping parsed.
+ *
+ * @param filter the query that narrows its searches, if it was selected through filtered aliases
+ */
+public record OpenIndex(IndexInfo info, Schema schema, @Nullable JsonNode filter) {
+  public OpenIndex(IndexInfo info, Schema schema) {
+    this(info, schema, null);
+  }
+
+  public OpenIndex withFilter(@Nullable JsonNode other) {
+    return other == null && filter == null ? this : new OpenIndex(info, schema, other);
+  }
+
+  /** The same index through any of several names. One without a filter shows all of it. */
+  static OpenIndex throughAny(List<OpenIndex> ways) {
+    List<JsonNode> filters = ways.stream().flatMap(way -> Stream.ofNullable(way.filter)).toList();
+    ObjectNode any = Json.object();
+    any.putObject("bool").putArray("should").addAll(filters.stream().distinct().toList());
+    return ways.size() == 1
+        ? ways.getFirst()
+        : ways.getFirst().withFilter(filters.size() < ways.size() ? null : any);
+  }
+
   static OpenIndex of(IndexInfo info) {
     return new OpenIndex(info, Schema.parse(info.definition()));
   }

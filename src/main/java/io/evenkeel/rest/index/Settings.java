@@ -47,7 +47,7 @@ final class Settings {
     ObjectNode root = Json.object();
     flat.forEachEntry(
         (name, value) -> {
-          List<String> path = List.of(name.split("\\.", -1));
+          List<String> path = List.of(name.split("\\.", name.startsWith("index.knn.") ? 2 : -1));
           ObjectNode parent = root;
           for (String step : path.subList(0, path.size() - 1)) {
             parent = parent.withObjectProperty(step);

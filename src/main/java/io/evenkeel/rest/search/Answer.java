@@ -132,6 +132,9 @@ record Answer(
               style.typedKeys(),
               (number, found) -> writeList(json, result, lists.get(number), found, style),
               json);
+      if (extras != null && extras.suggestions() != null) {
+        extras.suggestions().write(json, style.typedKeys());
+      }
     }
   }
 

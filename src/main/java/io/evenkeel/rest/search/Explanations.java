@@ -1,5 +1,6 @@
 package io.evenkeel.rest.search;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -24,12 +25,12 @@ import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.apache.lucene.search.Explanation;
 
@@ -64,38 +65,40 @@ public record Explanations(Searcher searcher) {
       throw ApiException.badRequest("[_only_nodes] is not supported in [_explain]");
     }
     searcher.indexes().catchUp();
-    OpenIndex named = searcher.indexes().named(params.require("index")).join();
-    long nowMillis = searcher.clock().millis();
-    ObjectNode byId = Json.object();
-    byId.putObject("query").putObject("ids").put("values", id);
-    List<SearchResult.Shown> found =
-        new Matches(searcher.paidBy(request), named, nowMillis, byId, Map.of())
-            .page(null, null)
-            .page();
-
-    OpenIndex index = searcher.indexes().reopen(named);
-    var asked =
-        new Matches(
-            searcher, index, nowMillis, body.put("explain", true).put("size", 0), params.values());
-    SearchRequest search =
-        asked.parse(Objects.requireNonNullElse(asked.weights(), new NoStatistics()));
+    String name = params.require("index");
+    var _ = searcher.indexes().named(name).join(); // It refuses a name of several indexes.
+    byte[] explaining =
+        Surrogates.escaped(body.put("explain", true).put("size", 0).toString()).getBytes(UTF_8);
+    Answer answer =
+        searcher
+            .paidBy(request)
+            .search(
+                new Params(Map.of("index", name)),
+                parser -> parser.search(explaining, params.values()).finding(id),
+                request.workers())
+            .join();
+    SearchResult result = requireNonNull(answer.result());
+    List<SearchResult.Shown> found = result.page();
+    if (!answer.isComplete()) {
+      throw Searcher.incomplete(result);
+    }
     return RestResponse.object(
         found.isEmpty() ? 404 : 200,
         json -> {
-          json.writeStringField("_index", index.name());
+          json.writeStringField("_index", answer.index());
           json.writeStringField("_id", id);
           if (found.isEmpty()) {
             json.writeBooleanField("matched", false);
           } else {
-            write(json, index.schema(), search, found.getFirst().listing(), params);
+            write(json, result.request(), found.getFirst().listing(), params);
           }
         });
   }
 
   private static void write(
-      JsonGenerator json, Schema schema, SearchRequest search, Listing listing, Params params)
-      throws IOException {
+      JsonGenerator json, SearchRequest search, Listing listing, Params params) throws IOException {
     byte[] source = requireNonNull(listing.source());
+    Schema schema = requireNonNull(search.extras()).schema();
     Explainer explainer = requireNonNull(requireNonNull(search.shown().details()).explainer());
     Explanation why =
         LoneListing.explain(
@@ -133,8 +136,8 @@ public record Explanations(Searcher searcher) {
       verdict.put("index", index.name());
       try {
         Node query =
-            new SearchParser(
-                    index.name(), index.schema(), new NoStatistics(), searcher.clock().millis())
+            searcher
+                .parser(index, new NoStatistics(), searcher.clock().millis())
                 .query(request.body(), params.values());
         verdict.put("valid", true).put("explanation", new NodeText(index.schema()).of(query));
       } catch (ApiException e) {

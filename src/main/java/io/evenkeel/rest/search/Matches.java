@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.Plan;
@@ -12,6 +11,7 @@ import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.index.Replanning;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
@@ -68,9 +68,17 @@ record Matches(
   }
 
   SearchRequest parse(TermStatistics statistics) {
-    return new SearchParser(index.name(), index.schema(), statistics, nowMillis)
-        .withAliases(aliases)
-        .search(Surrogates.escaped(body.toString()).getBytes(UTF_8), parameters);
+    SearchRequest search =
+        searcher
+            .parser(index, statistics, nowMillis)
+            .withAliases(aliases)
+            .search(Surrogates.escaped(body.toString()).getBytes(UTF_8), parameters);
+    if (search.awaitsPreliminary()) {
+      // Its matches would be chosen afresh for each page.
+      throw ApiException.badRequest(
+          "a scroll or a write by query does not support [knn] with [k], [hybrid], [rescore], [completion], or [more_like_this] with [_id]");
+    }
+    return search;
   }
 
   /**
@@ -78,7 +86,11 @@ record Matches(
    * change it: a word that the other fields drop may count there, or a pattern may take it in.
    */
   long meaningIn(OpenIndex mapped) {
-    Plan plan = new Matches(searcher, mapped, nowMillis, body, parameters, aliases).check().plan();
+    Plan plan =
+        new Matches(
+                searcher, mapped.withFilter(index.filter()), nowMillis, body, parameters, aliases)
+            .check()
+            .plan();
     byte[] bytes =
         PLANS.encode(
             new Plan(plan.query(), plan.postFilter(), plan.sort(), List.of(), 0, false, List.of()));

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *     matters
  * @param body the search, with a sort that ends in the id
  * @param aliases the index's at the first page, if the search asks for them
+ * @param filter that of the alias that the first page came through
  * @param shownSorts how many of its sort fields the client asked for
  * @param total that of the first page
  * @param after the last hit's sort values, as JSON
@@ -48,6 +49,7 @@ record ScrollId(
     String body,
     Map<String, String> parameters,
     List<String> aliases,
+    @Nullable String filter,
     int shownSorts,
     long total,
     @Nullable String after) {
@@ -73,6 +75,7 @@ record ScrollId(
         body,
         parameters,
         aliases,
+        filter,
         shownSorts,
         newTotal,
         newAfter);
@@ -80,7 +83,7 @@ record ScrollId(
 
   /** Only what {@link #next} changes. */
   ScrollId place() {
-    return new ScrollId("", 0, 0, 0, 0, 0, null, 0, "", Map.of(), List.of(), 0, total, after);
+    return new ScrollId("", 0, 0, 0, 0, 0, null, 0, "", Map.of(), List.of(), null, 0, total, after);
   }
 
   @Nullable Statistics statistics() {

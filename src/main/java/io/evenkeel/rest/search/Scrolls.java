@@ -106,6 +106,7 @@ public record Scrolls(Searcher searcher) {
             later,
             parameters,
             matches.aliasesAskedFor(),
+            index.filter() == null ? null : index.filter().toString(),
             sort.size(),
             0,
             null);
@@ -180,7 +181,7 @@ public record Scrolls(Searcher searcher) {
     var matches =
         new Matches(
             searcher.paidBy(request),
-            indexOf(id),
+            indexOf(id).withFilter(id.filter() == null ? null : parse(id.filter())),
             id.nowMillis(),
             parse(id.body()),
             id.parameters(),

@@ -2,12 +2,15 @@ package io.evenkeel.rest.search;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.parse.Circumstances;
+import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.rest.Coordination;
@@ -18,6 +21,7 @@ import io.evenkeel.rest.index.Replanning;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.search.Pins;
 import io.evenkeel.search.SearchResult;
@@ -164,7 +168,9 @@ public record Searcher(
     return Preference.servers(params.get("preference", ""), map);
   }
 
-  /** As {@link SearchService#search}, with the check of {@link NewerListings}. */
+  /**
+   * As {@link SearchService#search}, with its preliminaries and the check of {@link NewerListings}.
+   */
   CompletableFuture<SearchResult> search(
       OpenIndex index,
       long nowMillis,
@@ -173,21 +179,61 @@ public record Searcher(
       Function<SearchParser, SearchRequest> parse,
       long startNanos,
       Executor caller) {
+    Function<SearchParser, SearchRequest> next = parse.andThen(SearchRequest::nextToRun);
     var newer =
         new NewerListings(
             indexes,
             coordination,
             index,
-            mapped -> on(mapped, nowMillis, parse).apply(new NoStatistics()).plan());
+            mapped -> on(mapped, nowMillis, next).apply(new NoStatistics()).plan());
     return service
-        .search(index.info(), on(index, nowMillis, parse), fixed, only, startNanos, caller, payer)
-        .thenCompose(result -> newer.check(result, caller));
+        .search(index.info(), on(index, nowMillis, next), fixed, only, startNanos, caller, payer)
+        .thenCompose(
+            result -> {
+              CompletableFuture<SearchResult> checked = newer.check(result, caller);
+              if (!result.request().awaitsPreliminary()) {
+                return checked;
+              }
+              // A client's own timeout covers every step. Otherwise each may wait the usual time.
+              long nextNanos = result.request().timeout() == null ? service.nowNanos() : startNanos;
+              return checked
+                  .thenComposeAsync(
+                      _ ->
+                          search(
+                              index,
+                              nowMillis,
+                              fixed,
+                              only,
+                              knowing(result, parse),
+                              nextNanos,
+                              caller),
+                      Platform.threads(Thread::startVirtualThread))
+                  .thenApply(last -> last.after(result));
+            });
   }
 
-  static Function<TermStatistics, SearchRequest> on(
+  /** The same parsing with one more finding. The latest is given to the parser first. */
+  private Function<SearchParser, SearchRequest> knowing(
+      SearchResult preliminary, Function<SearchParser, SearchRequest> parse) {
+    Preliminaries.Finding finding = preliminary.finding();
+    if (payer != null) {
+      payer.add((long) Searches.BYTES_PER_SKIPPED_HIT * finding.merged().hits().size());
+    }
+    return parser -> parse.apply(parser.under(parser.circumstances().withEarlier(finding)));
+  }
+
+  private Function<TermStatistics, SearchRequest> on(
       OpenIndex index, long nowMillis, Function<SearchParser, SearchRequest> parse) {
-    return statistics ->
-        parse.apply(new SearchParser(index.name(), index.schema(), statistics, nowMillis));
+    return statistics -> parse.apply(parser(index, statistics, nowMillis));
+  }
+
+  SearchParser parser(OpenIndex index, TermStatistics statistics, long nowMillis) {
+    return new SearchParser(index.name(), index.schema(), statistics, nowMillis)
+        .under(new Circumstances(index.filter(), this::pipeline, List.of()));
+  }
+
+  private JsonNode pipeline(String name) {
+    throw ApiException.badRequest("Pipeline " + name + " is not defined");
   }
 
   /** There is nothing to find, but a search that could never work is still refused. */

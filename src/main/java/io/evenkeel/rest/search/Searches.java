@@ -24,7 +24,7 @@ public final class Searches {
   /** What a running search holds for a hit, an ordinary listing included, and for a bucket. */
   private static final int BYTES_PER_HIT = 2048;
 
-  private static final int BYTES_PER_SKIPPED_HIT = 256;
+  static final int BYTES_PER_SKIPPED_HIT = 256;
   private static final int BYTES_PER_BUCKET = 32;
 
   /** These tune how OpenSearch reaches an index's shards. Here each index acts as one shard. */

@@ -44,7 +44,8 @@ class PlainWordsTest {
                       .collect(Collectors.joining(" ")));
       var kind = random.nextBoolean() ? Match.Kind.WORDS : Match.Kind.PHRASE;
       var context =
-          new ParseContext("jobs", schema, new NoStatistics(), 0, () -> {}, List.of(), List.of());
+          new ParseContext(
+              "jobs", schema, new NoStatistics(), 0, () -> {}, List.of(), List.of(), List.of());
       var match = new Match(context, kind, ParseContext.options(json, "match"), false);
       var leaves =
           new TextLeaves(context, "title", Fuzziness.fixed(0, 0, true, Fuzziness.ALL_TERMS), 2);

@@ -1,0 +1,94 @@
+package io.evenkeel.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.query.parse.Circumstances;
+import io.evenkeel.query.parse.Fusion;
+import io.evenkeel.query.parse.ParseContext;
+import io.evenkeel.query.parse.QueryParser;
+import io.evenkeel.query.parse.Rescorers;
+import io.evenkeel.query.parse.SortField;
+import io.evenkeel.query.parse.SortParser;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What decides a search's hits and their scores: its {@code query}, with its {@code min_score} and
+ * {@code rescore}, and its {@code post_filter}. Its alias's filter becomes the context's scope.
+ *
+ * @param newestField as in {@link SearchRequest}
+ */
+record SearchQuery(Node query, @Nullable Node postFilter, int newestField) {
+  /** So many of each part's hits score in a hybrid query, unless the page needs more. */
+  private static final int HYBRID_DEPTH = 100;
+
+  static SearchQuery parse(ParseContext context, Options search, Circumstances circumstances) {
+    Node scope =
+        circumstances.filter() == null
+            ? Node.ALL
+            : new QueryParser(context).filter(circumstances.filter());
+    context.preliminaries().narrowTo(scope);
+    JsonNode postFilterJson = search.get("post_filter");
+    Node postFilter =
+        postFilterJson == null ? Node.ALL : new QueryParser(context).filter(postFilterJson);
+    context.forgetFields();
+
+    JsonNode json = search.get("query");
+    boolean hybrid = json != null && json.size() == 1 && json.has("hybrid");
+    Fusion fusion =
+        hybrid || search.get("search_pipeline") != null
+            ? fusion(context, search, circumstances)
+            : null;
+    Node query;
+    if (json == null) {
+      boolean onlySuggests =
+          search.has("suggest") && !search.has("aggs") && !search.has("aggregations");
+      query = onlySuggests ? Node.NONE : Nodes.constant(Node.ALL, 1);
+    } else if (hybrid && fusion != null) {
+      if (search.has("search_after")
+          && sort(context, search).anyMatch(SortKey.Score.class::isInstance)) {
+        throw ApiException.badRequest(
+            "[hybrid] does not support [search_after] by [_score], since writes move its scores");
+      }
+      long window =
+          (long) search.integer("from", 0, 0, Integer.MAX_VALUE)
+              + search.integer("size", 0, 0, Integer.MAX_VALUE);
+      query =
+          fusion.hybrid(
+              context,
+              search.object("query").object("hybrid"),
+              postFilter,
+              Math.clamp(window, HYBRID_DEPTH, Integer.MAX_VALUE));
+    } else {
+      query = new QueryParser(context).parse(json, 1);
+    }
+    query = context.withMinScore(query, search);
+    if (!search.list("rescore").isEmpty()) {
+      if (search.has("collapse") || sort(context, search).findAny().isPresent()) {
+        throw ApiException.badRequest("[rescore] cannot be used with [sort] or [collapse]");
+      }
+      query = Rescorers.apply(context, search, query, postFilter);
+    }
+    return new SearchQuery(
+        query, postFilterJson == null ? null : postFilter, context.newestField());
+  }
+
+  private static Stream<SortKey> sort(ParseContext context, Options search) {
+    return new SortParser(context).parse(search.list("sort")).stream().map(SortField::key);
+  }
+
+  private static Fusion fusion(ParseContext context, Options search, Circumstances circumstances) {
+    if (search.get("search_pipeline") instanceof ObjectNode inline) {
+      return Fusion.of(inline);
+    }
+    String name = search.text("search_pipeline", context.schema().defaultPipeline());
+    return Fusion.of(
+        name.equals("_none") ? StrictJson.newObject() : circumstances.pipelines().apply(name));
+  }
+}

@@ -1,0 +1,59 @@
+package io.evenkeel.query.parse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.json.Options;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The {@code knn} query. Its {@code k} matches are the nearest of the whole index. */
+final class KnnQuery {
+  private static final int MOST_NEIGHBOURS = 10_000;
+
+  private KnnQuery() {}
+
+  static Node parse(
+      ParseContext context, QueryParser queries, String path, Options options, float outer) {
+    context.countClause();
+    if (Stream.of("k", "min_score", "max_distance").filter(options::has).count() != 1) {
+      throw options.error("requires exactly one of [k], [min_score] and [max_distance]");
+    }
+    int k = options.has("k") ? options.integer("k", 1, 1, MOST_NEIGHBOURS) : 0;
+    double minScore = options.number("min_score", 0);
+    double maxDistance = options.number("max_distance", 0);
+    float boost = ParseContext.boost(options, outer);
+    JsonNode vector = options.require("vector");
+    JsonNode filter = options.get("filter");
+    List.of("method_parameters", "rescore").forEach(options::get); // The search is exact.
+    boolean ignoreUnmapped = options.flag("ignore_unmapped", false);
+    Mapped.Leaf field = context.searchable(path);
+    if (field == null && ignoreUnmapped) {
+      return Node.NONE;
+    }
+    if (field == null || !(field.type() instanceof FieldType.Vector type)) {
+      throw ParseContext.unfit("Field '" + path + "' is not knn_vector type.");
+    }
+    if (!context.nesting().levels().isEmpty() || !context.nestedAbove(path).isEmpty()) {
+      throw options.error("is not supported on nested objects");
+    }
+
+    // With a boost of 0, nearness must still decide the matches.
+    float scale = boost == 0 ? 1 : boost;
+    Node near = new Node.Near(path, type.read(vector), type.space(), scale);
+    double least = options.has("max_distance") ? type.space().score(maxDistance) : minScore;
+    Node candidates =
+        Nodes.filtered(
+            k > 0 ? near : new Node.MinScore(near, (float) (scale * least)),
+            filter == null ? Node.ALL : queries.filter(filter));
+    // The nearest are scored and filtered again, since they may have changed in between.
+    Node matches =
+        k == 0
+            ? candidates
+            : Nodes.filtered(
+                candidates, Preliminaries.idsOf(context.preliminaries().best(candidates, k)));
+    return boost == 0 ? Nodes.unscored(matches) : matches;
+  }
+}

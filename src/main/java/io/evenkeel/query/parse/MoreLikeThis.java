@@ -1,0 +1,233 @@
+package io.evenkeel.query.parse;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.Tokens;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.Surrogates;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.lucene.search.similarities.ClassicSimilarity;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code more_like_this} query. It chooses its terms by the cluster's statistics. */
+final class MoreLikeThis {
+  private record Choice(String field, String term, float merit) {}
+
+  /** What {@code like} or {@code unlike} gives: bare texts, listings' texts by field, and ids. */
+  private record Examples(
+      List<String> texts, Map<String, List<String>> ofListings, List<String> ids) {}
+
+  private static final int MOST_EXAMPLES = 100;
+  private static final ClassicSimilarity TF_IDF = new ClassicSimilarity();
+
+  private final ParseContext context;
+  private final Options options;
+  private final int mostTerms;
+  private final int minTermFreq;
+  private final int minDocFreq;
+  private final int maxDocFreq;
+  private final int minLength;
+  private final int maxLength;
+  private final Set<String> stopWords;
+  private final @Nullable String analyzer;
+  private final String minimumShould;
+  private final float termBoost;
+  private final float boost;
+
+  MoreLikeThis(ParseContext context, Options options, float outer) {
+    this.context = context;
+    this.options = options;
+    mostTerms = options.integer("max_query_terms", 25, 1, Integer.MAX_VALUE);
+    minTermFreq = count("min_term_freq", 2);
+    minDocFreq = count("min_doc_freq", 5);
+    maxDocFreq = count("max_doc_freq", Integer.MAX_VALUE);
+    minLength = count("min_word_length", 0);
+    maxLength = count("max_word_length", 0);
+    stopWords = Set.copyOf(options.texts("stop_words"));
+    analyzer = options.optionalText("analyzer");
+    minimumShould = options.text("minimum_should_match", "30%");
+    termBoost = ParseContext.boost(1, options.number("boost_terms", 0));
+    boost = ParseContext.boost(options, outer);
+  }
+
+  private int count(String key, int fallback) {
+    return options.integer(key, fallback, 0, Integer.MAX_VALUE);
+  }
+
+  Node parse() {
+    if (options.list("like").isEmpty()) {
+      throw options.error("requires [like]");
+    }
+    List<Mapped.Leaf> fields = fields();
+    Examples like = examples("like");
+    Examples unlike = examples("unlike");
+    List<Node> ofListings = new ArrayList<>();
+    fields.forEach(
+        field ->
+            ofListings.addAll(
+                terms(
+                    List.of(field),
+                    like.ofListings.getOrDefault(field.path(), List.of()),
+                    unlike)));
+
+    List<Node> ofTexts = fields.isEmpty() ? List.of() : terms(fields, like.texts, unlike);
+    Node own = options.flag("include", false) ? Node.NONE : Nodes.ids(like.ids);
+    return Nodes.bool(
+        List.of(), List.of(enoughOf(ofListings), enoughOf(ofTexts)), List.of(), List.of(own), 1);
+  }
+
+  private Node enoughOf(List<Node> terms) {
+    return Nodes.bool(
+        List.of(), terms, List.of(), List.of(), MinimumShouldMatch.of(minimumShould, terms.size()));
+  }
+
+  private List<Mapped.Leaf> fields() {
+    boolean strict = options.flag("fail_on_unsupported_field", true);
+    if (options.texts("fields").isEmpty()) {
+      throw options.error("requires [fields]");
+    }
+    List<Mapped.Leaf> fields = new ArrayList<>();
+    for (String path : new LinkedHashSet<>(options.texts("fields"))) {
+      Mapped.Leaf field = context.searchable(path);
+      if (field != null
+          && (field.type() instanceof FieldType.Text
+              || field.type() instanceof FieldType.Keyword)) {
+        fields.add(field);
+      } else if (field != null && strict) {
+        throw options.error("only supports text and keyword fields, not [" + path + "]");
+      }
+    }
+    return fields;
+  }
+
+  private Examples examples(String key) {
+    if (options.list(key).size() > MOST_EXAMPLES) {
+      throw options.error("[" + key + "] is limited to " + MOST_EXAMPLES + " entries");
+    }
+    var examples = new Examples(new ArrayList<>(), new HashMap<>(), new ArrayList<>());
+    List<byte[]> sources = new ArrayList<>();
+    for (JsonNode json : options.list(key)) {
+      if (json.isValueNode()) {
+        examples.texts.add(Surrogates.mended(json.asText()));
+        continue;
+      }
+      Options item = ParseContext.options(json, key);
+      String index = item.optionalText("_index");
+      if (index != null && context.inIndex(List.of(index)) instanceof Node.None) {
+        throw item.error("does not support a listing of another index, [" + index + "]");
+      }
+      if (item.has("doc")) {
+        sources.add(Surrogates.escaped(item.require("doc").toString()).getBytes(UTF_8));
+      } else {
+        examples.ids.add(Surrogates.mended(item.text("_id")));
+      }
+      item.get("routing"); // The id alone finds a listing.
+      item.finish();
+    }
+    if (!examples.ids.isEmpty()) {
+      context
+          .preliminaries()
+          .run(Plan.of(Nodes.ids(examples.ids), examples.ids.size()), true)
+          .listings()
+          .forEach(listing -> sources.add(listing.json()));
+    }
+    for (byte[] source : sources) {
+      context
+          .schema()
+          .strings(source)
+          .forEach(
+              (path, texts) ->
+                  examples.ofListings.computeIfAbsent(path, _ -> new ArrayList<>()).addAll(texts));
+    }
+    return examples;
+  }
+
+  /**
+   * The terms of some texts that tell most about them. As in Lucene, they are analysed as for the
+   * first field, and each is looked for in the field where it is commonest.
+   */
+  private List<Node> terms(List<Mapped.Leaf> fields, List<String> texts, Examples unlike) {
+    Mapped.Leaf field = fields.getFirst();
+    Map<String, Integer> frequencies = frequencies(field, texts);
+    frequencies.keySet().removeAll(frequencies(field, unlike.texts).keySet());
+    frequencies
+        .keySet()
+        .removeAll(
+            frequencies(field, unlike.ofListings.getOrDefault(field.path(), List.of())).keySet());
+
+    List<Choice> choices = new ArrayList<>();
+    frequencies.forEach(
+        (term, frequency) -> {
+          String path =
+              Collections.max(fields, Comparator.comparingLong(each -> having(each.path(), term)))
+                  .path();
+          long having = having(path, term);
+          if (frequency >= minTermFreq
+              && having >= Math.max(1, minDocFreq)
+              && having <= maxDocFreq
+              && !isNoise(term)) {
+            choices.add(
+                new Choice(
+                    path,
+                    term,
+                    frequency * TF_IDF.idf(having, context.statistics().docCount(path))));
+          }
+        });
+    choices.sort(Comparator.comparingDouble(Choice::merit).reversed());
+    List<Node> terms = new ArrayList<>();
+    for (Choice choice : choices.subList(0, Math.min(mostTerms, choices.size()))) {
+      context.countClause();
+      terms.add(
+          context
+              .weights()
+              .term(
+                  choice.field,
+                  choice.term,
+                  ParseContext.boost(
+                      boost,
+                      termBoost == 0 ? 1 : termBoost * choice.merit / choices.getFirst().merit)));
+    }
+    return terms;
+  }
+
+  private long having(String field, String term) {
+    return context.statistics().mayExist(field, term)
+        ? context.statistics().docFreq(field, term)
+        : 0;
+  }
+
+  private boolean isNoise(String term) {
+    return term.length() < minLength
+        || (maxLength > 0 && term.length() > maxLength)
+        || stopWords.contains(term);
+  }
+
+  private Map<String, Integer> frequencies(Mapped.Leaf field, List<String> texts) {
+    Map<String, Integer> frequencies = new TreeMap<>();
+    for (String text : texts) {
+      if (field.type() instanceof FieldType.Text type) {
+        Tokens.forEach(
+            analyzer == null ? type.analyzer() : context.schema().analyzers().analyzer(analyzer),
+            text,
+            term -> frequencies.merge(term.utf8ToString(), 1, Integer::sum));
+      } else {
+        frequencies.merge(ValueQueries.termOf(field, text), 1, Integer::sum);
+      }
+    }
+    return frequencies;
+  }
+}

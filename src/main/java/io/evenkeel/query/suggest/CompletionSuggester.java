@@ -1,0 +1,229 @@
+package io.evenkeel.query.suggest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.evenkeel.query.parse.ParseContext;
+import io.evenkeel.query.parse.QueryParser;
+import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortValue;
+import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.query.result.AggPartial;
+import io.evenkeel.query.result.Hit;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.Suggestion;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The {@code completion} suggester. A preliminary search lists the first {@linkplain
+ * Suggestion#RANK ranks} among the inputs that fit, each with some listings that have it. Another
+ * follows if duplicates have left too few, and the last fetches the listings.
+ */
+final class CompletionSuggester {
+  /** One way to be in a wanted context: by a field of the listing, or by the input's own. */
+  private record Context(String name, String value, Node ofListing, Node ofInput) {}
+
+  private record Option(String rank, Hit hit, Context context) {
+    Suggestion suggestion() {
+      return Suggestion.ofRank(rank);
+    }
+  }
+
+  private static final int MOST_OPTIONS = 100;
+  private static final int MOST_CONTEXTS = 100;
+
+  private final ParseContext search;
+  private final SourceFilter shown;
+  private final FieldType.Completion type;
+  private final List<String> paths;
+  private final List<Context> contexts = new ArrayList<>();
+  private final int size;
+  private final boolean distinct;
+  private final Set<String> texts = new HashSet<>();
+  private final Map<String, Option> chosen = new LinkedHashMap<>();
+
+  CompletionSuggester(ParseContext search, Options options, SourceFilter shown) {
+    this.search = search;
+    this.shown = shown;
+    String field = options.text("field");
+    Mapped.Leaf leaf = search.schema().field(field);
+    if (leaf == null || !(leaf.type() instanceof FieldType.Completion completion)) {
+      throw options.error("Field [" + field + "] is not a completion suggest field");
+    }
+    type = completion;
+    paths = Stream.concat(search.nestedAbove(field).stream(), Stream.of(field)).toList();
+    size = options.integer("size", 5, 1, MOST_OPTIONS);
+    distinct = options.flag("skip_duplicates", false);
+    options.get("shard_size"); // The options are exact.
+    Options wanted = options.object("contexts");
+    type.contexts()
+        .forEach((name, path) -> wanted.list(name).forEach(given -> addContext(name, path, given)));
+    wanted.finish();
+    if (type.contexts().isEmpty()) {
+      contexts.add(new Context("", "", Node.ALL, Node.ALL));
+    } else if (contexts.isEmpty() || contexts.size() > MOST_CONTEXTS) {
+      throw options.error("needs from 1 to " + MOST_CONTEXTS + " [contexts]");
+    }
+  }
+
+  private void addContext(String name, String path, JsonNode given) {
+    Options options =
+        ParseContext.options(
+            given.isObject() ? given : StrictJson.newObject().set("context", given), "contexts");
+    String value = options.text("context");
+    options.allowOnly("prefix", "false");
+    if (options.number("boost", 1) != 1) {
+      throw options.error("does not support [boost]");
+    }
+    options.finish();
+    contexts.add(
+        new Context(
+            name,
+            value,
+            Node.ALL,
+            Nodes.termSet(Suggestion.CONTEXT, List.of(Suggestion.context(name, value)))));
+    if (!path.isEmpty()) {
+      JsonNode term = StrictJson.newObject().set("term", StrictJson.newObject().put(path, value));
+      contexts.add(new Context(name, value, new QueryParser(search).filter(term), Node.ALL));
+    }
+  }
+
+  void suggest(String prefix, ArrayNode entries) {
+    Node fits =
+        Nodes.anyOf(
+            Suggestion.spellings(type, type.searchAnalyzer(), prefix).stream()
+                .map(spelling -> search.startingWith(Suggestion.SPELLING, spelling))
+                .toList());
+    for (boolean more = true; more && chosen.size() < size; ) {
+      more = chooseAmong(Nodes.filtered(fits, Nodes.not(Nodes.termSet(Suggestion.TEXT, texts))));
+    }
+
+    // A listing that has changed since is shown only if it still has its suggestion.
+    Node listings =
+        Nodes.anyOf(
+            chosen.values().stream()
+                .map(
+                    option ->
+                        Nodes.filtered(
+                            Nodes.ids(List.of(option.hit.id())),
+                            holders(
+                                Nodes.termSet(Suggestion.RANK, List.of(option.rank)),
+                                option.context)))
+                .toList());
+    Map<String, byte[]> sources = new HashMap<>();
+    if (!chosen.isEmpty()) {
+      search
+          .preliminaries()
+          .run(Plan.of(listings, size), true)
+          .listings()
+          .forEach(listing -> sources.put(listing.id(), listing.json()));
+    }
+    ArrayNode options = Suggestions.entry(entries, prefix, 0, prefix.length());
+    chosen.forEach(
+        (id, option) -> {
+          byte[] source = sources.get(id);
+          if (source != null) {
+            write(option, source, options.addObject());
+          }
+        });
+  }
+
+  private Node holders(Node inputs, Context context) {
+    return Nodes.filtered(
+        Nodes.nested(paths, Nodes.filtered(inputs, context.ofInput), Node.Nested.Mode.NONE),
+        context.ofListing);
+  }
+
+  /** Takes the first of some inputs, one for each listing. Returns whether there may be others. */
+  private boolean chooseAmong(Node inputs) {
+    var plan =
+        new Plan(
+            Nodes.nested(paths, inputs, Node.Nested.Mode.NONE),
+            null,
+            List.of(),
+            List.of(),
+            0,
+            false,
+            contexts.stream().map(context -> firstRanks(inputs, context)).toList());
+    List<AggPartial> results = search.preliminaries().run(plan, false).merged().aggs();
+    var byRank = new TreeMap<String, List<Option>>(SortValue::compareText);
+    for (int i = 0; i < results.size(); i++) {
+      if (within(results.get(i)) instanceof AggPartial.Terms ranks) {
+        for (int bucket = 0; bucket < ranks.keys().size(); bucket++) {
+          String rank = ranks.keys().get(bucket);
+          for (Hit hit :
+              ((AggPartial.TopHits) within(ranks.subs().get(bucket).getFirst())).hits()) {
+            byRank
+                .computeIfAbsent(rank, _ -> new ArrayList<>())
+                .add(new Option(rank, hit, contexts.get(i)));
+          }
+        }
+      }
+    }
+    // Only the first ranks are sure to be among every server's first.
+    byRank.values().stream()
+        .limit(size)
+        .flatMap(List::stream)
+        .forEach(
+            option -> {
+              if (chosen.size() < size
+                  && !chosen.containsKey(option.hit.id())
+                  && (!distinct || texts.add(option.suggestion().text()))) {
+                chosen.put(option.hit.id(), option);
+              }
+            });
+    return byRank.size() >= size;
+  }
+
+  private AggPlan firstRanks(Node inputs, Context context) {
+    var listings =
+        new AggPlan.Holders(
+            paths.size(), List.of(new AggPlan.TopHits(Plan.of(Node.ALL, size), false)));
+    var ranks =
+        new AggPlan.Terms(
+            Suggestion.RANK, false, size, AggPlan.Order.KEY_ASCENDING, List.of(listings));
+    var fitting =
+        new AggPlan.Filters(List.of(Nodes.filtered(inputs, context.ofInput)), List.of(ranks));
+    Node others = Nodes.not(Nodes.ids(chosen.keySet()));
+    return new AggPlan.Filters(
+        List.of(Nodes.filtered(others, context.ofListing)),
+        List.of(new AggPlan.Nested(paths, List.of(fitting))));
+  }
+
+  /** What lies within lone buckets, or the first of them that is empty. */
+  private static AggPartial within(AggPartial result) {
+    return result instanceof AggPartial.Buckets lone && lone.counts()[0] > 0
+        ? within(lone.subs().getFirst().getFirst())
+        : result;
+  }
+
+  private void write(Option option, byte[] source, ObjectNode json) {
+    json.put("text", option.suggestion().text())
+        .put("_index", search.constantOf("_index"))
+        .put("_id", option.hit.id())
+        .put("_score", (float) option.suggestion().weight());
+    if (shown.enabled()) {
+      json.putRawValue("_source", new RawValue(new String(shown.apply(source), UTF_8)));
+    }
+    if (!type.contexts().isEmpty()) {
+      json.putObject("contexts").putArray(option.context.name).add(option.context.value);
+    }
+  }
+}
