@@ -21,6 +21,9 @@ public record ClusterConfig(
     int groupSize,
     Placement placement) {
 
+  /** It puts each server in twelve groups of three. */
+  public static final int GROUPS_PER_SERVER = 4;
+
   /** How a new listing's server is chosen among the members of its group. */
   public enum Placement {
     TWO_CHOICE,
@@ -35,9 +38,8 @@ public record ClusterConfig(
     require(groups >= 1, "a cluster needs at least one group");
   }
 
-  /** Four groups per server, which puts each server in twelve groups of three. */
   public static int defaultGroups(int servers) {
-    return Math.max(24, 4 * servers);
+    return Math.max(24, GROUPS_PER_SERVER * servers);
   }
 
   private static void require(boolean condition, String message) {

@@ -229,6 +229,7 @@ final class Leadership {
     ClusterMap map = runner.map();
     if (!map.groupsChangedSince(census.map()).isEmpty()
         || !map.serversChangedSince(census.map()).isEmpty()
+        || !map.growth().equals(census.map().growth())
         || !map.laidOut()) {
       census = new Census(map);
     }

@@ -244,7 +244,9 @@ final class MemberPlan {
   }
 
   private void attempt(Group group, int leaver, IntPredicate worthwhile) {
-    if (mayChange(group, leaver) && !hasAbsentMember(group)) {
+    // Its halves can then go to different servers, which gives each server more partners.
+    boolean splitsFirst = map.splitsBefore(group.id()) < Integer.MAX_VALUE;
+    if (mayChange(group, leaver) && !hasAbsentMember(group) && !splitsFirst) {
       searchesLeft--;
       replace(group, leaver, ELECTIVE_LIMIT, levelToImprove, worthwhile);
     }

@@ -69,6 +69,10 @@ final class Planner {
         commands.add(new Command.DeclareLost(server.id()));
       }
     }
+    if (SplitPlan.shouldDouble(map, cluster)) {
+      commands.add(new Command.WantGroups(2 * map.groups().size()));
+      return commands;
+    }
     disks.observe(census, nowNanos);
     laggards.observe(census, disks::isFull, nowNanos);
     var plan =

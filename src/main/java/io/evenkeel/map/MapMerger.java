@@ -57,7 +57,8 @@ public final class MapMerger {
         && map.lineage().pinnedAt() >= known.lineage().pinnedAt()
         && map.servers().size() >= known.servers().size()
         && map.groups().size() >= known.groups().size()
-        && known.groups().stream().allMatch(each -> map.group(each.id()).epoch() >= each.epoch())
+        && splitUpTo(map.groups().size(), known).stream()
+            .allMatch(each -> map.group(each.id()).epoch() >= each.epoch())
         && known.indexes().stream().allMatch(each -> covers(map, each))
         && map.indexes().stream().noneMatch(known.lineage()::deletes);
   }
@@ -138,7 +139,7 @@ public final class MapMerger {
   /** A group may have gone on whole in one map after it split in the other, so both halves have. */
   private static List<Group> splitUpTo(int count, ClusterMap map) {
     var groups = new ArrayList<>(map.groups());
-    while (groups.size() < count) {
+    while (map.laidOut() && groups.size() < count) {
       Group whole = groups.get(map.ranges().parentOf(groups.size()));
       groups.set(whole.id(), whole.half(whole.id()));
       groups.add(whole.half(groups.size()));

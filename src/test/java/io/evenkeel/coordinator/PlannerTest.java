@@ -231,6 +231,41 @@ class PlannerTest {
     assertWholeAcrossZones(3);
   }
 
+  @Test
+  void aClusterThatGrowsAHundredfoldGivesEveryServerItsGroupsAndSeveralPartners() {
+    start(3);
+    apply(IntStream.range(3, 300).<Command>mapToObj(Layout::exampleServer).toList());
+    settle();
+
+    assertThat(map().groups()).hasSize(1_536);
+    assertEven();
+    assertWholeAcrossZones(3);
+    assertThat(
+            map().servers().stream()
+                .map(
+                    server ->
+                        map().groupsOf(server.id()).stream()
+                                .flatMap(group -> group.members().stream())
+                                .distinct()
+                                .count()
+                            - 1)
+                .sorted())
+        .as("partners")
+        .allMatch(count -> count >= 6);
+  }
+
+  @Test
+  void groupsSplitOnlyOnceThereAreOverHalfAsManyServersAgain() {
+    start(12);
+    apply(IntStream.range(12, 18).<Command>mapToObj(Layout::exampleServer).toList());
+    settle();
+    assertThat(map().groups()).hasSize(48);
+
+    apply(List.of(Layout.exampleServer(18)));
+    settle();
+    assertThat(map().groups()).hasSize(96);
+  }
+
   private void start(int servers) {
     state = new MapState(3, MapState.Snapshot.of(Layout.example(servers, 4 * servers, 3, 1)));
     var cluster = SimCoordinators.cluster(3, servers, 4 * servers, 3);
@@ -272,6 +307,10 @@ class PlannerTest {
       assertThat(round).as("rounds").isLessThan(1_000);
       long version = map().version();
       apply(map().groups().stream().flatMap(this::nextStep).toList());
+      while (map().isSplitting()) {
+        Group next = map().group(map().ranges().nextToSplit());
+        apply(List.of(new Command.Split(next.id(), next.epoch())));
+      }
       List<Command> plan = planner.plan(new Census(map()), _ -> refusing, Set.of(), nowNanos);
       changes += (int) plan.stream().filter(Command.SetMembers.class::isInstance).count();
       apply(plan);

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.Growth;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.map.Replica;
@@ -54,7 +56,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
 
   private final Path folder;
   private final Map<String, Listing> listings = new HashMap<>();
-  private final long[] positions = new long[GROUPS];
+  private final long[] positions = new long[8 * GROUPS];
   private volatile ClusterMap map;
   private volatile long skippedNanos;
   private Consumer<ClusterMap> mapListener = _ -> {};
@@ -113,7 +115,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
                 () -> System.nanoTime() + skippedNanos,
                 new Headroom(),
                 new AtomicLong(System.nanoTime() - Duration.ofDays(1).toNanos())));
-    IntStream.range(0, GROUPS).forEach(index::reset);
+    map.groups().forEach(group -> index.reset(group.id()));
     return this;
   }
 
@@ -155,15 +157,47 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     return Ranges.equal(GROUPS).groupOf(Hashes.of(id));
   }
 
+  /** Its group after any splits. */
+  int holderOf(String id) {
+    return map.ranges().groupOf(Hashes.of(id));
+  }
+
+  /** Splits the next group, in the map and the store. */
+  synchronized void split() {
+    Ranges before = map.ranges();
+    Group whole = map.group(before.nextToSplit());
+    var groups = new ArrayList<>(map.groups());
+    groups.add(whole.half(before.count()));
+    positions[before.count()] = positions[whole.id()];
+    publish(groups);
+    if (index != null) {
+      index.split(whole.id(), before.depth(whole.id()), before.count());
+    }
+  }
+
+  private void publish(List<Group> groups) {
+    var growth = new Growth(GROUPS, groups.size());
+    publish(
+        new ClusterMap(
+            map.version() + 1,
+            map.servers(),
+            groups,
+            map.indexes(),
+            List.of(),
+            Lineage.NONE,
+            Map.of(),
+            growth));
+  }
+
   /** Writes a listing, or deletes it if the source is null. An edit stays with its owner. */
   synchronized void write(String id, byte[] source, int ownerIfNew) {
     Listing before = listings.get(id);
     Owner owner = before == null ? Owner.of(ownerIfNew) : before.owner();
-    long seqNo = positions[groupOf(id)] + 1;
+    long seqNo = positions[holderOf(id)] + 1;
     var after =
         new Listing(
             info().id(), Hashes.of(id), id, source, 1, false, seqNo, 1 + seqNo / 7, 1, owner);
-    commit(groupOf(id), List.of(new Change(before, after)));
+    commit(holderOf(id), List.of(new Change(before, after)));
   }
 
   /** Logs a batch of moves, by id and target, for the group's next generation. */
@@ -211,7 +245,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
 
   /** Replaces a group's listings whole, as a copy or a drop does. */
   synchronized void replaceGroup(int group, List<Listing> copied, long position) {
-    listings.keySet().removeIf(id -> groupOf(id) == group);
+    listings.keySet().removeIf(id -> holderOf(id) == group);
     copied.forEach(listing -> listings.put(listing.id(), listing));
     positions[group] = position;
     epoch++;
@@ -224,7 +258,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   void publishNextGeneration(int group) {
     var groups = new ArrayList<>(map.groups());
     groups.set(group, map.group(group).withGeneration(map.group(group).generation() + 1));
-    publish(new ClusterMap(map.version() + 1, map.servers(), groups, map.indexes(), List.of()));
+    publish(groups);
   }
 
   synchronized void replaceIndex(IndexInfo info) {
@@ -281,7 +315,8 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   }
 
   synchronized boolean allSearchable() {
-    return IntStream.range(0, GROUPS).allMatch(g -> index().searchablePosition(g) == positions[g]);
+    return IntStream.range(0, map.groups().size())
+        .allMatch(g -> index().searchablePosition(g) == positions[g]);
   }
 
   static void await(BooleanSupplier condition) {
@@ -344,11 +379,17 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     Iterator<Listing> rest =
         listings.values().stream()
             .filter(listing -> ids.test(listing.id()))
-            .filter(listing -> listing.indexId() == indexId && groupOf(listing.id()) == group)
+            .filter(listing -> listing.indexId() == indexId && holderOf(listing.id()) == group)
             .sorted((a, b) -> Long.compareUnsigned(a.hash(), b.hash()))
             .toList()
             .iterator();
+    int depth = map.ranges().depth(group);
     return new Scan() {
+      @Override
+      public int depth() {
+        return depth;
+      }
+
       @Override
       public LogPoint point() {
         return point;

@@ -29,6 +29,27 @@ class MapMergerTest {
   }
 
   @Test
+  void aGroupThatWentOnWholeUnderALostSplitGoesOnInBothHalves() {
+    var start = MapState.Snapshot.of(upgraded(10));
+    var split = new MapState(3, start);
+    split.apply(List.of(new Command.WantGroups(4), new Command.Split(0, 1)));
+    var whole = new MapState(3, start);
+    List<Replica> pair = whole.map().group(0).inSync().subList(1, 3);
+    whole.apply(List.of(new Command.ChangeGroup(0, 1, pair.getFirst().server(), pair, false)));
+
+    assertThat(MapMerger.covers(whole.map(), split.map())).isFalse();
+    for (ClusterMap merged :
+        List.of(
+            MapMerger.merge(split.map(), whole.map()), MapMerger.merge(whole.map(), split.map()))) {
+      assertThat(List.of(merged.group(0), merged.group(2)))
+          .allMatch(half -> half.inSync().equals(pair) && half.epoch() == 3);
+      assertThat(List.of(split.map(), whole.map()))
+          .allMatch(each -> MapMerger.covers(merged, each));
+    }
+    assertThat(MapMerger.covers(split.map(), whole.map())).isFalse();
+  }
+
+  @Test
   void anIndexThatWasMadeAfterTheBackupWasRestoredIsKept() {
     var made = new IndexInfo(15, "other", "{}", 1, 3_000);
     ClusterMap backup = upgraded(10);

@@ -3,16 +3,19 @@ package io.evenkeel.sim.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.SimHttp.Call;
 import io.evenkeel.sim.cluster.RaceHistory.Look;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** Clients that get and search through the API, and hand all that they see to the histories. */
 final class ApiReaders {
   static final String PARTIAL = "searches that name a server";
+  static final String EXPORTED = "exports checked";
   static final String REFUSED = "gets and searches refused";
 
   /** Each version has a tag of its own, so that facet tells which version of each id it counted. */
@@ -52,6 +55,36 @@ final class ApiReaders {
             id.absent(look);
           }
           tally.count(Tally.READ);
+        });
+  }
+
+  /** Exports the index a small page at a time, so that groups can split between its pages. */
+  void export(ApiIndex index) {
+    exportPage(index, "", new HashSet<>(), cluster.world.nowNanos());
+  }
+
+  private void exportPage(ApiIndex index, String cursor, Set<String> seen, long fromNanos) {
+    look(
+        index,
+        new Call("GET", "/" + index.name + "/_export?size=50" + cursor, ""),
+        false,
+        (reply, look) -> {
+          for (JsonNode listing : reply.required("listings")) {
+            String id = listing.required("_id").asText();
+            Violation.unless(seen.add(id), () -> "an export has " + id + " twice");
+            index.byId.get(id).counted(listing.requiredAt("/_source/number").asInt(), look);
+          }
+          if (reply.hasNonNull("next")) {
+            cluster.world.after(
+                cluster.upTo(Duration.ofSeconds(1)),
+                () -> exportPage(index, "&cursor=" + reply.get("next").asText(), seen, fromNanos));
+            return;
+          }
+          var whole = new Look("an export", false, fromNanos, look.toNanos());
+          index.byId.values().stream()
+              .filter(id -> !seen.contains(id.id))
+              .forEach(id -> id.absent(whole));
+          tally.count(EXPORTED);
         });
   }
 

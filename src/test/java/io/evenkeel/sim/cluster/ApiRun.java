@@ -120,6 +120,7 @@ final class ApiRun extends SeededRun {
     repeat(pick(50, 200), () -> readers.searchContested(index));
     repeat(pick(200, 600), () -> readers.searchAll(index));
     repeat(pick(400, 1_500), this::skew);
+    repeat(3_000, () -> readers.export(index));
     repeat(
         100,
         () -> {

@@ -23,6 +23,8 @@ class ApiSimulationTest {
             ApiWriters.HUNG_UP,
             ApiWriters.NOOPS,
             ApiWriters.BY_QUERY,
+            ApiReaders.EXPORTED,
+            Splits.SPLIT,
             WordAudit.AUDITED)) {
       assertThat(seeds.tally.of(work)).as(work).isGreaterThan(SEEDS);
     }

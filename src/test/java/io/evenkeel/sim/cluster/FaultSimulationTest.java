@@ -15,7 +15,8 @@ class FaultSimulationTest {
     Seeds seeds = Seeds.run(0, SEEDS);
 
     assertThat(seeds.failures).isEmpty();
-    for (String work : List.of(Tally.ACKNOWLEDGED, Tally.READ, Tally.SEARCHED, Tally.MOVED)) {
+    for (String work :
+        List.of(Tally.ACKNOWLEDGED, Tally.READ, Tally.SEARCHED, Tally.MOVED, Splits.SPLIT)) {
       assertThat(seeds.tally.of(work)).as(work).isGreaterThan(3L * SEEDS);
     }
   }

@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import io.evenkeel.coordinator.Tuning;
 import io.evenkeel.map.Group;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.store.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -44,6 +45,20 @@ final class Outages {
 
   List<ServerProcess> servers(Predicate<ServerProcess> which) {
     return cluster.servers.stream().filter(which).toList();
+  }
+
+  List<MemoryDisk> backUp() {
+    return cluster.servers.stream().map(server -> server.disk.backup()).toList();
+  }
+
+  /** Restarts every server, each on one of the disks. */
+  void restartOn(List<MemoryDisk> disks) {
+    cluster.servers.forEach(ServerProcess::kill);
+    for (int i = 0; i < disks.size(); i++) {
+      cluster.servers.get(i).disk = disks.get(i);
+    }
+    cluster.servers.forEach(ServerProcess::start);
+    runMillis(20_000);
   }
 
   /** How many times any group's leader or in-sync set has changed. */

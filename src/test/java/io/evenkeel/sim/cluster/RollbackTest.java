@@ -27,14 +27,14 @@ class RollbackTest {
     List<LogPosition> earlier = List.of();
     for (int time = 0; time < 2; time++) {
       write();
-      List<MemoryDisk> backup = backUp();
+      List<MemoryDisk> backup = run.backUp();
       write();
       cluster.servers.forEach(ServerProcess::cutPower);
       if (coordinatorsRestart) {
         THREE.forEach(cluster.coordinators::cutPower);
         THREE.forEach(cluster.coordinators::start);
       }
-      restartOn(backup);
+      run.restartOn(backup);
       apply(new Command.AcceptRollback(earlier));
       run.runMillis(10_000);
 
@@ -49,13 +49,13 @@ class RollbackTest {
 
   @Test
   void oneCurrentDiskEndsTheWait() {
-    List<MemoryDisk> backup = backUp();
+    List<MemoryDisk> backup = run.backUp();
     write();
-    MemoryDisk current = backUp().getLast();
-    restartOn(backup);
+    MemoryDisk current = run.backUp().getLast();
+    run.restartOn(backup);
     assertThat(rolledBack()).hasSize(GROUPS);
 
-    restartOn(List.of(backup.get(0), backup.get(1), current));
+    run.restartOn(List.of(backup.get(0), backup.get(1), current));
 
     assertItGoesOn();
   }
@@ -72,9 +72,9 @@ class RollbackTest {
   @Test
   void aBackupThatLacksOnlyLaterEpochsIsNoLoss() {
     write();
-    List<MemoryDisk> backup = backUp();
-    restartOn(backUp());
-    restartOn(backup);
+    List<MemoryDisk> backup = run.backUp();
+    run.restartOn(run.backUp());
+    run.restartOn(backup);
 
     assertItGoesOn();
   }
@@ -82,16 +82,16 @@ class RollbackTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void writesThatWereGivenUpAreNotMissedAgainEvenByARestoredMapLog(boolean byDeclareLost) {
-    List<MemoryDisk> backup = backUp();
+    List<MemoryDisk> backup = run.backUp();
     for (int round = 0; round < 20; round++) {
       write();
     }
     List<byte[]> mapLogs = THREE.stream().map(i -> cluster.coordinators.disk(i).read()).toList();
     var lateReport = new LogPosition(0, cluster.map().group(0).epoch(), 99, 99, 99);
-    restartOn(backup);
+    run.restartOn(backup);
     if (byDeclareLost) {
       THREE.forEach(server -> apply(new Command.DeclareLost(server)));
-      restartOn(backup);
+      run.restartOn(backup);
     } else {
       apply(new Command.AcceptRollback(rolledBack()));
     }
@@ -99,14 +99,14 @@ class RollbackTest {
     assertItGoesOn();
 
     apply(new Command.NoteCommits(List.of(lateReport)));
-    restartOn(backUp());
+    run.restartOn(run.backUp());
     assertItGoesOn();
 
     cluster.servers.forEach(ServerProcess::cutPower);
     THREE.forEach(cluster.coordinators::kill);
     THREE.forEach(i -> cluster.coordinators.disk(i).replace(mapLogs.get(i)));
     THREE.forEach(cluster.coordinators::start);
-    restartOn(backUp());
+    run.restartOn(run.backUp());
     assertItGoesOn();
   }
 
@@ -121,17 +121,6 @@ class RollbackTest {
     operator.createIndex(
         "after-" + run.ledger.indexId, id -> run.ledger = new Ledger(id, 5 * GROUPS));
     cluster.await(operator::idle, Duration.ofSeconds(30), () -> "no index");
-  }
-
-  private List<MemoryDisk> backUp() {
-    return cluster.servers.stream().map(server -> server.disk.backup()).toList();
-  }
-
-  private void restartOn(List<MemoryDisk> disks) {
-    cluster.servers.forEach(ServerProcess::kill);
-    THREE.forEach(i -> cluster.servers.get(i).disk = disks.get(i));
-    cluster.servers.forEach(ServerProcess::start);
-    run.runMillis(20_000);
   }
 
   private List<LogPosition> rolledBack() {

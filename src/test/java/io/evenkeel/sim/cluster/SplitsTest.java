@@ -1,0 +1,117 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.map.LogPosition;
+import io.evenkeel.store.MemoryDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What splits cost, and the faults around them that random runs may not have. */
+class SplitsTest {
+  private static final List<Integer> THREE = List.of(0, 1, 2);
+  private static final Duration LIMIT = Duration.ofMinutes(3);
+  private static final int GROUPS = 6;
+
+  private final Outages run = new Outages(1, 3, 1, GROUPS).settle();
+  private final SimCluster cluster = run.cluster;
+  private final Operator operator = new Operator(cluster);
+
+  @Test
+  void groupsSplitAsServersAreAddedAndNobodyWaitsLong() {
+    var shuffler = new Shuffler(cluster, run.tally);
+    cluster.repeat(500, () -> shuffler.moveSome(0));
+    while (cluster.servers.size() < 21) {
+      cluster.addServer();
+    }
+    for (int round = 0; round < 300; round++) {
+      assertThat(run.writeStallMillis()).isLessThan(500);
+      assertThat(run.unansweredMillisOf(100)).isLessThanOrEqualTo(20);
+    }
+    cluster.awaitRest(LIMIT);
+
+    assertThat(cluster.map().groups()).hasSize(8 * GROUPS);
+    assertThat(cluster.map().servers())
+        .allMatch(each -> cluster.map().groupsOf(each.id()).size() >= 6);
+    audit();
+  }
+
+  @ParameterizedTest(name = "server {0}")
+  @ValueSource(ints = {0, 1, 2})
+  void aServerThatFreezesJustAsItsGroupSplitsStopsNoSearch(int victim) {
+    write();
+    operator.order(new Command.WantGroups(GROUPS + 1), _ -> {});
+    run.world.runUntil(() -> cluster.map().groups().size() > GROUPS, LIMIT);
+    cluster.servers.get(victim).node.pause();
+
+    assertThat(run.writeStallMillis()).isLessThan(3_000);
+    assertThat(run.unansweredMillisOf(5_000)).isZero();
+  }
+
+  @Test
+  void disksFromBeforeTwoRoundsOfSplitsHaveEveryListing() {
+    write();
+    List<MemoryDisk> backup = run.backUp();
+    splitUpTo(4 * GROUPS);
+    run.restartOn(backup);
+
+    cluster.awaitRest(LIMIT);
+    audit();
+  }
+
+  @Test
+  void bothHalvesNoticeThatTheyLackWritesFromBeforeTheirSplit() {
+    write();
+    List<MemoryDisk> backup = run.backUp();
+    write();
+    cluster.servers.forEach(ServerProcess::kill);
+    operator.order(
+        new Command.WantGroups(GROUPS + 1),
+        _ -> operator.order(new Command.Split(0, cluster.map().group(0).epoch()), _ -> {}));
+    cluster.await(operator::idle, LIMIT, () -> "no outcome");
+    run.restartOn(backup);
+
+    assertThat(cluster.coordinators.get(cluster.coordinators.leader()).standing().rolledBack())
+        .extracting(LogPosition::group)
+        .contains(0, GROUPS);
+  }
+
+  @ParameterizedTest(name = "servers restart: {0}")
+  @ValueSource(booleans = {false, true})
+  void coordinatorsFromABackupLearnOfSplitsFromTheServers(boolean serversRestart) {
+    List<byte[]> mapLogs = THREE.stream().map(i -> cluster.coordinators.disk(i).read()).toList();
+    splitUpTo(2 * GROUPS + 1);
+    write();
+    THREE.forEach(cluster.coordinators::kill);
+    THREE.forEach(i -> cluster.coordinators.disk(i).replace(mapLogs.get(i)));
+    THREE.forEach(cluster.coordinators::start);
+    if (serversRestart) {
+      run.restartOn(run.backUp());
+    }
+
+    cluster.await(
+        () -> cluster.coordinators.map().groups().size() == 2 * GROUPS + 1,
+        LIMIT,
+        () -> "no merge");
+    cluster.awaitRest(LIMIT);
+    audit();
+  }
+
+  private void splitUpTo(int groups) {
+    operator.order(new Command.WantGroups(groups), _ -> {});
+    cluster.await(() -> cluster.map().groups().size() == groups, LIMIT, () -> "no splits");
+  }
+
+  private void write() {
+    assertThat(run.writeStallMillis()).isLessThan(3_000);
+    run.runMillis(2_000);
+  }
+
+  private void audit() {
+    new FinalAudit(cluster, run.clients, run.ledger).run();
+  }
+}
