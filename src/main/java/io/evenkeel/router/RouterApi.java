@@ -32,6 +32,7 @@ import io.evenkeel.rest.index.Redefine;
 import io.evenkeel.rest.index.Upkeep;
 import io.evenkeel.rest.search.ByQuery;
 import io.evenkeel.rest.search.Explanations;
+import io.evenkeel.rest.search.Pipelines;
 import io.evenkeel.rest.search.Scrolls;
 import io.evenkeel.rest.search.SearchLog;
 import io.evenkeel.rest.search.Searcher;
@@ -150,6 +151,8 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                 new TaskEndpoints(tasks).routes(),
                 new Scrolls(searcher).routes(),
                 new Explanations(searcher).routes(),
+                Pipelines.of(coordination).routes(),
+                indexes.templates().routes(),
                 new ClusterHealth(coordination, indexes).routes(),
                 new Cat(coordination, searcher).routes(),
                 new Status(name, coordination, coordinators, balance, vitals, searches, writes)

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Checks an index's settings and gives them one form: nested, without the {@code index} level. */
-final class IndexSettings {
+public final class IndexSettings {
   /** Settings that only size or tune OpenSearch. They are kept, and change nothing. */
   private static final Pattern INERT =
       Pattern.compile(
@@ -69,7 +69,7 @@ final class IndexSettings {
     add(settings, "", changes);
   }
 
-  static ObjectNode normalize(JsonNode settings) {
+  public static ObjectNode normalize(JsonNode settings) {
     if (!settings.isObject()) {
       throw ApiException.badRequest("[settings] must be an object");
     }

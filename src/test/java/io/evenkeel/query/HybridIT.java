@@ -114,6 +114,22 @@ class HybridIT {
   }
 
   @Test
+  void aStoredPipelineIsNamedByTheSearchOrByTheIndex() {
+    String pipeline = "{'phase_results_processors':[{'score-ranker-processor':{}}]}";
+    String query = "'query':{'hybrid':{'queries':[%s,%s]}}".formatted(WORDS, MEANING);
+    Map<String, Double> expected =
+        scores("/fixture/_search", query + ",'search_pipeline':" + pipeline);
+    send("PUT", "/_search/pipeline/ranks", pipeline).orThrow();
+    assertThat(scores("/fixture/_search?search_pipeline=ranks", query)).isEqualTo(expected);
+    send("PUT", "/fixture/_settings", "{'search.default_pipeline':'ranks'}").orThrow();
+    assertThat(scores("/fixture/_search", query)).isEqualTo(expected);
+    send("PUT", "/fixture/_settings", "{'search.default_pipeline':null}").orThrow();
+    assertThat(scores("/fixture/_search", query)).isNotEqualTo(expected);
+    send("DELETE", "/_search/pipeline/ranks", "").orThrow();
+    assertThat(send("GET", "/fixture/_search?search_pipeline=ranks", "").status()).isEqualTo(400);
+  }
+
+  @Test
   void explainKnowsWhichListingsAreAmongTheNearest() {
     List<String> ids = List.copyOf(scores(MEANING.replace("6", "7")).keySet());
     assertThat(

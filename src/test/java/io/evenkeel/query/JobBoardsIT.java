@@ -21,7 +21,15 @@ class JobBoardsIT {
 
   static Stream<Arguments> lines() {
     return Stream.of(
-            "options", "analysis", "explain", "vectors", "ranking", "suggest", "facets", "aliases")
+            "options",
+            "analysis",
+            "explain",
+            "vectors",
+            "ranking",
+            "suggest",
+            "facets",
+            "aliases",
+            "templates")
         .flatMap(
             name -> Fixture.withAnswers("boards/" + name + ".txt", "boards/" + name + ".jsonl"));
   }

@@ -1,6 +1,5 @@
 package io.evenkeel.rest.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,7 +13,6 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
-import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.wire.Hashes;
 import java.time.InstantSource;
 import java.util.List;
@@ -33,11 +31,13 @@ public final class Indexes {
 
   private final Coordination coordination;
   private final InstantSource clock;
+  private final Templates templates;
   private volatile Catalog known = Catalog.EMPTY;
 
   public Indexes(Coordination coordination, InstantSource clock) {
     this.coordination = coordination;
     this.clock = clock;
+    templates = new Templates(coordination);
   }
 
   /** The indexes as this router knows them, which may trail the coordinators. */
@@ -163,7 +163,7 @@ public final class Indexes {
   /**
    * The index that writes to that name or alias go to. Blocks.
    *
-   * @param create whether to create it, with no mapping, if there is no such name
+   * @param create whether to create it, from the templates, if there is no such name
    */
   public OpenIndex toWrite(String name, boolean create, Permit permit) {
     OpenIndex index = catalog().toWrite(name);
@@ -174,7 +174,7 @@ public final class Indexes {
     while (create && catalog().resolve(name).isEmpty()) {
       var change = new CatalogChange(catalog());
       if (change.before().resolve(name).isEmpty()) {
-        change.create(name, NO_SCHEMA, Json.object(), clock.millis());
+        create(change, name, Definition.of(templates.under(name, Json.object()), false), false);
         submit(change, permit);
       }
     }
@@ -186,17 +186,21 @@ public final class Indexes {
   void create(String name, byte[] body, boolean restored, Permit permit) {
     ObjectNode request = StrictJson.body(body, "parse_exception");
     WordLists.CONFIGURED.inline(request);
-    ObjectNode aliases = AliasChange.ofNewIndex(request.remove("aliases"));
-    byte[] rest = Surrogates.escaped(request.toString()).getBytes(UTF_8);
-    Schema schema = Schema.parse(restored ? Schema.defineRestored(rest) : Schema.define(rest));
-    change(
-        permit,
-        change -> {
-          change.create(name, schema, aliases, clock.millis());
-          if (!restored) {
-            AnalysisLimit.check(change.before(), null, schema);
-          }
-        });
+    catchUp(); // With the templates. A restored index has all of its definition already.
+    Definition definition =
+        Definition.of(restored ? request : templates.under(name, request), restored);
+    change(permit, change -> create(change, name, definition, restored));
+  }
+
+  private void create(CatalogChange change, String name, Definition definition, boolean restored) {
+    change.create(name, definition.schema(), definition.aliases(), clock.millis());
+    if (!restored) {
+      AnalysisLimit.check(change.before(), null, definition.schema());
+    }
+  }
+
+  public Templates templates() {
+    return templates;
   }
 
   /** Plans a change and makes it, planning again for as long as another comes between. Blocks. */

@@ -2,7 +2,6 @@ package io.evenkeel.rest.search;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.map.ClusterMap;
@@ -229,11 +228,9 @@ public record Searcher(
 
   SearchParser parser(OpenIndex index, TermStatistics statistics, long nowMillis) {
     return new SearchParser(index.name(), index.schema(), statistics, nowMillis)
-        .under(new Circumstances(index.filter(), this::pipeline, List.of()));
-  }
-
-  private JsonNode pipeline(String name) {
-    throw ApiException.badRequest("Pipeline " + name + " is not defined");
+        .under(
+            new Circumstances(
+                index.filter(), name -> Pipelines.find(coordination, name), List.of()));
   }
 
   /** There is nothing to find, but a search that could never work is still refused. */

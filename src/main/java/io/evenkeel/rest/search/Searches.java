@@ -153,7 +153,7 @@ public final class Searches {
   }
 
   /** Moves a search to a worker, because its parsing would hold up a network thread. */
-  private static final class SlowToParse extends RuntimeException {
+  static final class SlowToParse extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     SlowToParse() {

@@ -29,6 +29,18 @@ public record Glob(String pattern, boolean isLiteral) {
     return name.length() - tail.length() >= at && name.endsWith(tail);
   }
 
+  /** Whether some name matches both. */
+  public boolean overlaps(Glob other) {
+    if (isLiteral || other.isLiteral) {
+      return isLiteral ? other.matches(pattern) : matches(other.pattern);
+    }
+    int head = Math.min(pattern.indexOf('*'), other.pattern.indexOf('*'));
+    String tail = pattern.substring(pattern.lastIndexOf('*') + 1);
+    String otherTail = other.pattern.substring(other.pattern.lastIndexOf('*') + 1);
+    return pattern.regionMatches(0, other.pattern, 0, head)
+        && (tail.endsWith(otherTail) || otherTail.endsWith(tail));
+  }
+
   /** Whether the pattern could match some path within the object at this one. */
   public boolean reachesInto(String path) {
     String within = path + ".";

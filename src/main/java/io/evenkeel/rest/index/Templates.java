@@ -1,0 +1,254 @@
+package io.evenkeel.rest.index;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Route;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.NamedBodies;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.IndexSettings;
+import io.evenkeel.schema.json.Glob;
+import io.evenkeel.schema.json.Options;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Index templates, their components, and the older kind of template. Each is stored as it is shown.
+ * Only the creation of an index reads them.
+ */
+public final class Templates {
+  private static final List<String> PARTS = List.of("settings", "mappings", "aliases");
+  private static final String PATTERNS = "index_patterns";
+  private static final String COMPONENTS = "composed_of";
+  private static final int MOST_NAMES = 100;
+
+  private final NamedBodies composable;
+  private final NamedBodies components;
+  private final NamedBodies legacy;
+
+  Templates(Coordination coordination) {
+    composable = new NamedBodies(coordination, new Composable());
+    components = new NamedBodies(coordination, new Component());
+    legacy = new NamedBodies(coordination, new Legacy());
+  }
+
+  public List<Route> routes() {
+    return Stream.of(composable, components, legacy)
+        .flatMap(kind -> kind.routes().stream())
+        .toList();
+  }
+
+  /** A request to create an index, laid over the templates that fit its name. */
+  ObjectNode under(String index, ObjectNode request) {
+    List<ObjectNode> best = fitting(composable, index, "priority");
+    List<JsonNode> layers =
+        new ArrayList<>(
+            best.isEmpty() ? fitting(legacy, index, "order") : layersOf(best.getLast()));
+    layers.add(request);
+    return layers.size() == 1 ? request : request.deepCopy().setAll(merged(index, layers));
+  }
+
+  private static List<ObjectNode> fitting(NamedBodies templates, String index, String rank) {
+    return templates.known().values().stream()
+        .filter(template -> patterns(template).anyMatch(glob -> glob.matches(index)))
+        .sorted(Comparator.comparingLong(template -> template.path(rank).asLong()))
+        .toList();
+  }
+
+  private static Stream<Glob> patterns(JsonNode template) {
+    return template.path(PATTERNS).valueStream().map(pattern -> new Glob(pattern.asText()));
+  }
+
+  private List<JsonNode> layersOf(JsonNode template) {
+    List<JsonNode> layers = new ArrayList<>();
+    for (JsonNode name : template.path(COMPONENTS)) {
+      JsonNode component = components.known().get(name.asText());
+      if (component == null) {
+        throw ApiException.badRequest(
+            "the component template [" + name.asText() + "] does not exist");
+      }
+      layers.add(component.path("template"));
+    }
+    layers.add(template.path("template"));
+    return layers;
+  }
+
+  /** Later layers win: setting by setting, and field by field. */
+  private static ObjectNode merged(String index, List<JsonNode> layers) {
+    ObjectNode all = Json.object();
+    for (JsonNode layer : layers) {
+      var parts =
+          new Options(layer.isObject() ? layer : Json.object(), "template", "parse_exception");
+      PARTS.forEach(parts::object);
+      if (parts.has("settings")) {
+        overlay(
+            all.withObjectProperty("settings"),
+            IndexSettings.normalize(layer.get("settings")),
+            true);
+      }
+      overlay(all.withObjectProperty("mappings"), layer.path("mappings"), false);
+      layer
+          .path("aliases")
+          .forEachEntry(
+              (alias, options) ->
+                  all.withObjectProperty("aliases").set(alias.replace("{index}", index), options));
+    }
+    return all;
+  }
+
+  private static void overlay(ObjectNode lower, JsonNode upper, boolean byOption) {
+    upper.forEachEntry(
+        (key, value) -> {
+          boolean field =
+              value.path("type").isTextual()
+                  && !value.get("type").asText().matches("object|nested");
+          if (lower.get(key) instanceof ObjectNode inner
+              && value.isObject()
+              && (byOption || !field)) {
+            overlay(inner, value, byOption);
+          } else {
+            lower.set(key, value.deepCopy());
+          }
+        });
+  }
+
+  /** Reads the word lists of a layer, and gives its settings the form in which they are shown. */
+  private static void tidy(JsonNode layer, Options options) {
+    PARTS.forEach(options::object);
+    options.finish();
+    WordLists.CONFIGURED.inline(layer);
+    if (options.has("settings")) {
+      ((ObjectNode) layer)
+          .set(
+              "settings",
+              Json.object().set("index", IndexSettings.normalize(layer.get("settings"))));
+    }
+  }
+
+  private static Options options(String name, ObjectNode body) {
+    var options = new Options(body, "template " + name, "parse_exception");
+    options.integer("version", 0, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    options.object("_meta");
+    return options;
+  }
+
+  /** Makes a list of an option that may be one name. */
+  private static void list(ObjectNode body, Options options, String key, int least) {
+    List<String> names = options.texts(key);
+    if (names.size() < least || names.size() > MOST_NAMES) {
+      throw options.error("needs from %d to %d [%s]".formatted(least, MOST_NAMES, key));
+    }
+    if (options.has(key)) {
+      names.forEach(body.putArray(key)::add);
+    }
+  }
+
+  /** Throws a 400 unless an index could be made of the layers alone. */
+  private static void checkWhole(List<JsonNode> layers) {
+    var _ = Definition.of(merged("index", layers), false);
+  }
+
+  private static ObjectNode listed(String noun, Map<String, ObjectNode> found) {
+    ObjectNode answer = Json.object();
+    ArrayNode all = answer.putArray(noun + "s");
+    found.forEach((name, body) -> all.addObject().put("name", name).set(noun, body));
+    return answer;
+  }
+
+  private final class Composable implements NamedBodies.Kind {
+    @Override
+    public String path() {
+      return "/_index_template";
+    }
+
+    @Override
+    public ObjectNode checked(String name, ObjectNode body) {
+      Options options = options(name, body);
+      list(body, options, PATTERNS, 1);
+      list(body, options, COMPONENTS, 0);
+      int priority = options.integer("priority", 0, 0, Integer.MAX_VALUE);
+      tidy(body.path("template"), options.object("template"));
+      options.finish();
+      composable
+          .known()
+          .forEach(
+              (other, rival) -> {
+                if (!other.equals(name)
+                    && rival.path("priority").asLong() == priority
+                    && patterns(rival).anyMatch(glob -> patterns(body).anyMatch(glob::overlaps))) {
+                  throw options.error(
+                      "fits some of the same names as ["
+                          + other
+                          + "], so it needs another [priority]");
+                }
+              });
+      checkWhole(layersOf(body));
+      return body;
+    }
+
+    @Override
+    public ObjectNode shown(Map<String, ObjectNode> found) {
+      return listed("index_template", found);
+    }
+  }
+
+  private final class Component implements NamedBodies.Kind {
+    @Override
+    public String path() {
+      return "/_component_template";
+    }
+
+    @Override
+    public ObjectNode checked(String name, ObjectNode body) {
+      Options options = options(name, body);
+      tidy(options.require("template"), options.object("template"));
+      options.finish();
+      checkWhole(List.of(body.get("template")));
+      return body;
+    }
+
+    @Override
+    public ObjectNode shown(Map<String, ObjectNode> found) {
+      return listed("component_template", found);
+    }
+
+    @Override
+    public void checkUnused(String name) {
+      composable
+          .known()
+          .forEach(
+              (user, template) -> {
+                if (template
+                    .path(COMPONENTS)
+                    .valueStream()
+                    .anyMatch(each -> each.asText().equals(name))) {
+                  throw ApiException.badRequest(
+                      "[" + name + "] is still in use by the index template [" + user + "]");
+                }
+              });
+    }
+  }
+
+  private static final class Legacy implements NamedBodies.Kind {
+    @Override
+    public String path() {
+      return "/_template";
+    }
+
+    @Override
+    public ObjectNode checked(String name, ObjectNode body) {
+      Options options = options(name, body);
+      list(body, options, PATTERNS, 1);
+      int order = options.integer("order", 0, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      tidy(body, options);
+      checkWhole(List.of(body));
+      PARTS.forEach(body::withObjectProperty);
+      return body.put("order", order);
+    }
+  }
+}
