@@ -1,5 +1,7 @@
 package io.evenkeel.query.plan;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +38,42 @@ public final class TermPacking {
   private static Node bool(Node.Bool bool) {
     int minimum = bool.minimumShould();
     List<Node> must = joined(bool.must(), true);
-    List<Node> should = minimum <= 1 ? joined(bool.should(), false) : each(bool.should());
-    boolean single =
-        must.size() + should.size() == 1 && bool.filter().isEmpty() && bool.mustNot().isEmpty();
-    if (single && minimum == should.size()) {
-      return must.isEmpty() ? should.getFirst() : must.getFirst();
+    List<Node> should =
+        minimum <= 1 ? joined(merged(bool.should(), false), false) : each(bool.should());
+    List<Node> filter = each(merged(bool.filter(), true));
+    if (must.size() + should.size() + filter.size() == 1
+        && bool.mustNot().isEmpty()
+        && minimum == should.size()
+        && bool.filter().stream().allMatch(Node.TermSet.class::isInstance)) {
+      return (!must.isEmpty() ? must : should.isEmpty() ? filter : should).getFirst();
     }
-    return new Node.Bool(must, should, each(bool.filter()), each(bool.mustNot()), minimum);
+    return new Node.Bool(must, should, filter, each(bool.mustNot()), minimum);
+  }
+
+  /** Makes one node of neighbours that ask for all, or for any, of a field's terms unscored. */
+  private static List<Node> merged(List<Node> nodes, boolean all) {
+    if (nodes.size() < 2) {
+      return nodes;
+    }
+    List<Node> merged = new ArrayList<>(nodes.size());
+    for (int from = 0, to; from < nodes.size(); from = Math.max(to, from + 1)) {
+      String field = nodes.get(from) instanceof Node.TermSet first ? first.field() : "";
+      Set<String> texts = new LinkedHashSet<>();
+      for (to = from;
+          to < nodes.size()
+              && nodes.get(to) instanceof Node.TermSet next
+              && next.field().equals(field)
+              && (!all || next.texts().size() == 1)
+              && texts.size() + next.texts().size() <= Node.Words.MOST;
+          to++) {
+        texts.addAll(next.texts());
+      }
+      merged.add(
+          to - from < 2
+              ? nodes.get(from)
+              : new Node.Words(field, all, 1, PackedTerms.of(List.copyOf(texts))));
+    }
+    return merged;
   }
 
   /** A sum is rounded once, so its terms are joined only if they are the whole of it. */
