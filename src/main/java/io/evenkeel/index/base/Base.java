@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Role;
@@ -144,7 +145,9 @@ public final class Base extends Segment {
     return Memory.i64(row(slot) + Rows.TIE_BREAK);
   }
 
-  @Override
+  @Override public void expectRow(int slot, Lines lines) { lines.add(row(slot)); }
+
+@Override
   public TieLeaders tieLeaders() {
     return tieLeaders;
   }

@@ -43,7 +43,7 @@ final class BaseImpacts implements ImpactOrder {
 
   @Override
   public void match(int length, Slots in, Slots out) {
-    out.setAnd(in, lengths + length * bitmapBytes, 0);
+    Fetch.ifWide(lengths + length * bitmapBytes, in); out.setAnd(in, lengths + length * bitmapBytes, 0);
   }
 
   @Override

@@ -21,7 +21,7 @@ final class BaseNumbers extends NumberField {
     present = file + field.present();
     values = file + field.values();
     full = field.full();
-    bins = field.bins() == null ? null : new BaseBins(field.bins(), file, values, slots);
+    bins = field.bins() == null ? null : new BaseBins(field.bins(), file, values, slots, full);
     boxes = field.boxes();
   }
 
@@ -49,7 +49,7 @@ final class BaseNumbers extends NumberField {
 
   @Override
   public boolean soleValues(int[] slots, int count, long[] out) {
-    for (int i = 0; full && i < count; i++) {
+    if (full) { Fetch.entries(values, Long.BYTES, slots, 0, count); } for (int i = 0; full && i < count; i++) {
       out[i] = value(slots[i]);
     }
     return full;

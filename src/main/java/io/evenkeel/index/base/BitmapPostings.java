@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.BoundVectors;
 import io.evenkeel.index.segment.Slots;
 
@@ -18,8 +19,10 @@ final class BitmapPostings extends BasePostings {
     details = marks + 4L * wordCount;
   }
 
-  @Override
-  public void match(Slots in, Slots out) {
+  @Override public void expect(Slots in, Lines lines){lines.addBitmap(words,in);}
+
+@Override
+  public void match(Slots in, Slots out) { Fetch.ifWide(words, in);
     out.setAnd(in, words, 0);
   }
 
@@ -63,6 +66,6 @@ final class BitmapPostings extends BasePostings {
 
   @Override
   public void addTo(long[] bitmap, Slots in) {
-    in.addTo(bitmap, words);
+    Fetch.ifWide(words, in); in.addTo(bitmap, words);
   }
 }

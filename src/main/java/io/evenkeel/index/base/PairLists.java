@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.Slots;
 
@@ -93,7 +94,7 @@ final class PairLists {
     /** No entry of the part is past {@code lastRun}. */
     private void addTo(long[] bitmap, long runs, int from, int to, int lastRun) {
       if (to - from <= SHORT || Long.bitCount(runs) > PARTS) {
-        Fetch.range(place(from), place(Math.min(to, from + 4 * SHORT)));
+        Prefetch.range(place(from), place(Math.min(to, from + 4 * SHORT)));
         for (int i = from; i < to; i++) {
           int entry = entry(i);
           bitmap[Sightings.slot(entry) >>> 6] |= (long) isOwn(entry) << Sightings.slot(entry);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class PhraseCounter implements PhraseIndex.Counter {
 
   static final int TOUCHED_AHEAD = Slots.WORDS;
+private static final int BYTES_NEAR_HINT = 40;
 
   private final BaseTerms field;
   private final @Nullable IntPredicate next;
@@ -110,21 +111,11 @@ final class PhraseCounter implements PhraseIndex.Counter {
   /** Brings the texts into the cache in short loops, so that the misses overlap. */
   static void touch(
       BaseTerms field, BasePostings anchor, int[] slots, int[] details, int from, int to) {
-    long[] hinted = anchor.buffer.words;
-    int sum = 0;
     for (int i = from; i < to; i++) {
-      hinted[i - from] = hinted(field.unitsOf(slots[i]), field.unitsOf(slots[i] + 1), details[i]);
-    }
-    for (int i = 0; i < to - from; i++) {
-      sum += Memory.u8(hinted[i]) + Memory.u8(hinted[i] + 40);
-    }
-    Fetch.keep(sum);
-    for (int i = from; i < to; i++) {
-      if (Detail.mostTimes(details[i]) > 1) {
-        Fetch.range(hinted[i - from], field.unitsOf(slots[i] + 1));
-      }
-    }
-  }
+ long end = field.unitsOf(slots[i] + 1);
+ long hinted = hinted(field.unitsOf(slots[i]), end, details[i]);
+ anchor.buffer.lines.add(hinted, Detail.mostTimes(details[i]) > 1 ? end : hinted + BYTES_NEAR_HINT); } anchor.buffer.lines.fetch();
+}
 
   static long hinted(long start, long end, int detail) {
     return start + ((((end - start) * Detail.hint(detail)) >>> Detail.HINT_BITS) & -2L);

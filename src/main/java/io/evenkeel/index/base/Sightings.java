@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Prefetch;
 import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.index.segment.Segment;
 import java.io.IOException;
@@ -163,7 +164,7 @@ final class Sightings implements AutoCloseable {
         index % FETCHED_CHUNKS == 0 && i < Math.min(own.size(), index + FETCHED_CHUNKS);
         i++) {
       long chunk = chunks + (long) CHUNK_BYTES * own.get(i);
-      Fetch.range(chunk, chunk + CHUNK_BYTES);
+      Prefetch.range(chunk, chunk + CHUNK_BYTES);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Prefetch;
 import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.MergedTerms;
@@ -195,7 +196,7 @@ final class Vocabulary {
     for (int number = firstNumber; number < size() && bytes.length() > 0; number += step) {
       sum += bytes.bytes()[Math.min(starts.buffer[rankOfNumber[number]], bytes.length() - 1)];
     }
-    Fetch.keep(sum);
+    Prefetch.keep(sum);
   }
 
   /** Points {@code out} at a term's bytes. */

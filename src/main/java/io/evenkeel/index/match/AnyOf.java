@@ -1,5 +1,6 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Slots;
 
 /** The slots that match at least some number of choices. */
@@ -45,7 +46,9 @@ final class AnyOf extends Clause {
     return sets;
   }
 
-  @Override
+  @Override void expect(Slots in, Lines lines){for(Clause choice:choices){choice.matcher.expect(in, lines);}}
+
+@Override
   public void match(Slots in, Slots out) {
     if (minimum <= 1 && matched.length > 0) {
       matchRemembered(in, out);

@@ -1,5 +1,6 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 
@@ -22,7 +23,9 @@ final class AnyTerm extends Clause {
     return new AnyTerm(terms, Math.min(READS_SOME_VALUES, postings / (slots + 1)), scratch);
   }
 
-  @Override
+  @Override void expect(Slots in, Lines lines){for(Postings term:terms){term.expect(in, lines);}}
+
+@Override
   public void match(Slots in, Slots out) {
     long runs = 0;
     for (Postings term : terms) {

@@ -1,5 +1,6 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Boxes;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
@@ -31,7 +32,9 @@ public final class AreaClause extends Clause {
     return AllOf.of(exact.new Near(), exact);
   }
 
-  private final class Near extends Clause {
+  final class Near extends Clause { final Lines lines = scratch.buffer.lines;
+
+
     Near() {
       super(FIRST, 0);
     }

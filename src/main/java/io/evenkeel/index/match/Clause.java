@@ -1,5 +1,6 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Slots;
 import java.util.Arrays;
@@ -63,7 +64,10 @@ public abstract class Clause {
   /** Sets {@code out}, which may be {@code in}, to the slots of {@code in} that match. */
   public abstract void match(Slots in, Slots out);
 
-  /** Writes the scores of a batch of the slots that it matched. */
+  /** May list what it will read to match some of a set. */
+void expect(Slots in, Lines lines){}
+
+/** Writes the scores of a batch of the slots that it matched. */
   public void score(int[] slots, int count, float[] out) {
     Arrays.fill(out, 0, count, 0);
   }

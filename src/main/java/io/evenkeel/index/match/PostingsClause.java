@@ -1,5 +1,6 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 
@@ -12,7 +13,9 @@ final class PostingsClause extends Clause implements Occurrences {
     this.postings = postings;
   }
 
-  @Override
+  @Override void expect(Slots in, Lines lines){postings.expect(in, lines);}
+
+@Override
   public void match(Slots in, Slots out) {
     postings.match(in, out);
   }

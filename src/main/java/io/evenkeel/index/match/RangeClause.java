@@ -1,5 +1,6 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
@@ -37,7 +38,9 @@ final class RangeClause extends Clause {
         bins.cuts().high(to - 1) > max ? new Edge(bins, to - 1, min, max, scratch) : ALL);
   }
 
-  @Override
+  @Override void expect(Slots in, Lines lines){bins.expect(from, in, lines);}
+
+@Override
   public void match(Slots in, Slots out) {
     bins.match(from, to, in, out);
   }
@@ -48,7 +51,7 @@ final class RangeClause extends Clause {
     return asked == bins ? new Bins.Span(from, to) : null;
   }
 
-  /** Everything but the slots of one bin whose values are outside a range. */
+  /** Rules out the slots of a range's first or last bin whose values are outside it. */
   private static final class Edge extends Filter {
     private final Bins bins;
     private final int bin;
@@ -65,7 +68,8 @@ final class RangeClause extends Clause {
 
     @Override
     void doubt(Slots candidates, Slots doubtful) {
-      bins.match(bin, bin + 1, candidates, doubtful);
+      // The candidates are in the range's bins already, so one side of this bin is settled.
+if (bins.cuts().low(bin) < min) { bins.matchBelow(bin + 1, candidates, doubtful); } else { bins.match(bin, bins.cuts().size(), candidates, doubtful); }
     }
 
     @Override

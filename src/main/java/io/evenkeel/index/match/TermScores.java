@@ -109,7 +109,7 @@ final class TermScores extends Scoring {
           weights[0], scratch.presences, count, scratch.lengthFactors(averageLength), out);
       return;
     }
-    double[] sums = scratch.termSums;
+     double[] sums = scratch.termSums;
     for (long left = addRare(everyTerm(), slots, count); left != 0; left &= left - 1) {
       add(Slots.lowest(left), slots, count, left == everyTerm() ? Scratch.ZEROS : sums, sums);
     }

@@ -32,7 +32,13 @@ public abstract class Bins {
   /** Sets {@code out} to the slots of {@code in} whose coarse bin is from one up to the other. */
   public abstract void match(int fromBin, int toBin, Slots in, Slots out);
 
-  /** Writes the value of each slot, or {@code missing}. */
+  /** The same for the slots that are below a bin, or have no value. */
+public abstract void matchBelow(int bin, Slots in, Slots out);
+
+/** Lists what tells whether a set's slots are below a bin. */
+public abstract void expect(int bin, Slots in, Lines lines);
+
+/** Writes the value of each slot, or {@code missing}. */
   public abstract void values(int[] slots, int count, long missing, long[] out);
 
   /** Writes the fine bin of each slot from one index up to another, from the start of the array. */

@@ -18,10 +18,8 @@ public abstract class Postings {
     public final char[] bySlot = new char[Slots.RUN];
     public final TokenBuffer tokens = new TokenBuffer();
 
-    /** Takes the sum of reads that are made only to bring memory into the cache. */
-    public int touched;
-
-    public final int[] peaks = new int[Segment.MAX_SLOTS / Long.SIZE];
+    public final Lines lines = new Lines();
+public final int[] peaks = new int[Segment.MAX_SLOTS / Long.SIZE];
     private final long[] bitmap = new long[Segment.MAX_SLOTS / Long.SIZE];
 
     /** A word for each 64 slots, of which those runs are 0. It is valid until the next call. */
@@ -55,7 +53,10 @@ public abstract class Postings {
   /** Sets {@code out}, which may be {@code in}, to the slots of {@code in} that it has. */
   public abstract void match(Slots in, Slots out);
 
-  /** Writes the 64 words of one of its runs, and returns their summary. */
+  /** Lists what {@link #match} will read for a set. */
+public void expect(Slots in, Lines lines){}
+
+/** Writes the 64 words of one of its runs, and returns their summary. */
   public abstract long read(int run, long[] words);
 
   /** Writes the presences of some slots, which are in order. The frequency is 0 where it is not. */

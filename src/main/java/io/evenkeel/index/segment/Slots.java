@@ -63,7 +63,10 @@ public final class Slots {
     return runs == 0;
   }
 
-  public void clear() {
+  /** Whether it is spread over more runs than most radii leave. */
+public boolean isWide() { return Long.bitCount(runs) > 4; }
+
+public void clear() {
     runs = 0;
   }
 
