@@ -50,6 +50,10 @@ final class CapacityMeter {
     return busy > 0 ? (float) (done / busy) : Load.UNKNOWN.capacity();
   }
 
+  synchronized int idleThreads() {
+    return Math.max(0, threads - frames);
+  }
+
   /** This follows a change sooner than the capacity does. */
   synchronized float busyThreads() {
     return (float) latelyBusySeconds.perSecond(clock.nowNanos());

@@ -48,6 +48,23 @@ final class FrameQueue {
         threads);
   }
 
+  int idleThreads() {
+    return meter.idleThreads();
+  }
+
+  /** Has a thread do some of the work of a frame that is being answered. */
+  void help(Runnable work) {
+    meter.queued();
+    threads.execute(
+        () -> {
+          try {
+            work.run();
+          } finally {
+            meter.ended(0);
+          }
+        });
+  }
+
   Load load() {
     return new Load(meter.capacity(), meter.busyThreads(), Demand.NONE);
   }

@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.wire.ByteReader;
@@ -38,6 +39,26 @@ final class PackedJob {
     int mostHits = in.readSignedInt();
     int start = in.skipBytes();
     return new PackedJob(mostHits, frame, start, in.position());
+  }
+
+  /**
+   * Cuts a frame's jobs into even pieces, and returns where each starts and where the last ends.
+   * There are as many as can have {@code leastJobs} each, from one up to {@code mostPieces}.
+   */
+  static int[] cut(byte[] frame, int mostPieces, int leastJobs) {
+    var starts = new IntArrayList();
+    for (var in = new ByteReader(frame); mostPieces > 1 && in.remaining() > 0; ) {
+      starts.add(in.position());
+      in.readSignedInt();
+      in.skipBytes();
+    }
+    int pieces = Math.clamp(starts.size() / leastJobs, 1, mostPieces);
+    int[] cuts = new int[pieces + 1];
+    for (int i = 1; i < pieces; i++) {
+      cuts[i] = starts.get(i * starts.size() / pieces);
+    }
+    cuts[pieces] = frame.length;
+    return cuts;
   }
 
   /** What an owner runs for the next job. */

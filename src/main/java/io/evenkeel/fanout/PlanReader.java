@@ -16,26 +16,32 @@ final class PlanReader {
 
   private final byte[] frame;
   private final ByteReader jobs;
+  private final int end;
   private final Plan[] decoded = new Plan[AT_A_TIME];
   private final Consumer<List<Plan>> coming;
   private int count;
   private int taken;
 
-  /** {@code coming} hears of each few plans before the first of them is given out. */
-  PlanReader(byte[] packedJobs, Consumer<List<Plan>> coming) {
+  /**
+   * Reads the jobs between two offsets. {@code coming} hears of each few plans before the first of
+   * them is given out.
+   */
+  PlanReader(byte[] packedJobs, int from, int to, Consumer<List<Plan>> coming) {
     this.coming = coming;
     frame = packedJobs;
     jobs = new ByteReader(packedJobs);
+    jobs.seek(from);
+    end = to;
   }
 
   boolean hasNext() {
-    return taken < count || jobs.remaining() > 0;
+    return taken < count || jobs.position() < end;
   }
 
   Plan next() {
     if (taken == count) {
       taken = 0;
-      for (count = 0; count < AT_A_TIME && jobs.remaining() > 0; count++) {
+      for (count = 0; count < AT_A_TIME && jobs.position() < end; count++) {
         decoded[count] = PackedJob.readPlan(frame, jobs);
       }
       coming.accept(Arrays.asList(Arrays.copyOf(decoded, count)));

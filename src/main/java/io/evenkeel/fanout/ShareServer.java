@@ -9,19 +9,14 @@ import io.evenkeel.fanout.RecentAnswers.Answered;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerRoom;
-import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.replication.ShareGuard;
-import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.runtime.Platform;
 import io.evenkeel.wire.Codec;
 import io.prometheus.metrics.core.metrics.Counter;
-import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -220,7 +215,7 @@ public final class ShareServer {
     while (!shares.isEmpty()) {
       Glossary glossary = visit.desk.glossary.updateAndGet(Glossary::orFresh);
       try (ShareIndex.Snapshot snapshot = index.open(indexId, asOf, shares);
-          var writer = new AnswerWriter(glossary, room)) {
+          var run = new FrameRun(snapshot, glossary, room, visit.desk.queue)) {
         List<Integer> refused = snapshot.refused();
         List<Share> searched =
             shares.stream().filter(share -> !refused.contains(share.group())).toList();
@@ -230,10 +225,7 @@ public final class ShareServer {
             searched.isEmpty()
                 ? null
                 : visit.known.complete(
-                    visit.ask.frame(),
-                    searched,
-                    glossary,
-                    jobs -> run(visit, jobs, snapshot, searched, writer));
+                    visit.ask.frame(), searched, glossary, jobs -> run(visit, jobs, run, searched));
         if (answers == null) {
           break;
         }
@@ -249,54 +241,23 @@ public final class ShareServer {
 
   /** Returns null as soon as nobody waits for the answers. */
   private @Nullable PackedAnswers run(
-      Visit visit,
-      byte[] packedJobs,
-      ShareIndex.Snapshot snapshot,
-      List<Share> shares,
-      AnswerWriter writer) {
-    Desk desk = visit.desk;
-    long startCpuNanos = Platform.threadCpuNanos();
-    int owners = owners(shares);
-    int searches = 0;
-    for (var plans = new PlanReader(packedJobs, snapshot::expect); plans.hasNext(); searches++) {
-      if (visit.deadline.leftNanos(nowNanos()) <= 0) {
-        desk.count(SearchWork.DROPPED_FRAME);
-        return null;
-      }
-      run(plans.next(), owners, snapshot, writer);
+      Visit visit, byte[] packedJobs, FrameRun run, List<Share> shares) {
+    PackedAnswers answers =
+        run.answer(packedJobs, owners(shares), () -> visit.deadline.leftNanos(nowNanos()) > 0);
+    if (answers == null) {
+      visit.desk.count(SearchWork.DROPPED_FRAME);
+      return null;
     }
+    int searches = run.searches();
     boolean covers = shares.stream().anyMatch(share -> share.owner() != self);
-    long cpuNanos = Platform.threadCpuNanos() - startCpuNanos;
-    desk.count(new SearchWork(searches, covers ? searches : 0, cpuNanos, 0));
+    visit.desk.count(new SearchWork(searches, covers ? searches : 0, run.cpuNanos(), 0));
     SEARCHES.inc(searches);
     FRAMES.inc();
-    return writer.finish();
+    return answers;
   }
 
   private static int owners(List<Share> shares) {
     return (int) shares.stream().mapToInt(Share::owner).distinct().count();
-  }
-
-  /** Where several owners' buckets take one answer past a limit, it is cut as one owner's is. */
-  private static void run(
-      Plan asked, int owners, ShareIndex.Snapshot snapshot, AnswerWriter writer) {
-    Plan plan = owners == 1 ? asked : asked.forOwners(owners);
-    writer.begin(plan);
-    try {
-      snapshot.search(plan, writer);
-      writer.end();
-    } catch (ApiException failure) {
-      if (!plan.equals(asked)) {
-        run(asked, 1, snapshot, writer);
-      } else {
-        writer.fail(failure);
-      }
-    } catch (UncheckedIOException damage) {
-      throw damage; // The fault is this server's, so the others should cover the whole frame.
-    } catch (RuntimeException failure) {
-      LOG.warn("A search failed", failure);
-      writer.fail(new ApiException(500, "search_phase_execution_exception", failure.toString()));
-    }
   }
 
   private Reply replyWith(Answered answered, AskShares ask, ClusterMap asOf) {
