@@ -20,7 +20,7 @@ One read from a segment is about ten calls deep. In a small method C2 flattens t
 method was ideal, which misled us for a while. In a larger one it stops part-way, and makes real calls, some into code that was never optimized.
 Which methods suffer changes from run to run.
 
-`Unsafe` is deprecated, and Netty already needs the option that allows it. It is confined to `index.base.Memory`. The first row had no
+`Unsafe` is deprecated, and Netty already needs the option that allows it. It is confined to `index.segment.Memory`. The first row had no
 checks either, so nothing was lost in safety. What stands in for them is that a file is read only after its checksum has passed, and only while it is held.
 
 Folding gained nothing (296 against 288 µs a listing).

@@ -82,6 +82,18 @@ class BestFirstTest {
           new Node.Fuzzy(
               "title", word.get(), 1 + random.nextInt(2), prefix, random.nextBoolean(), 2, 4),
           search % 2 == 0 ? 3 : 2_000);
+      SmallIndex.awaitSideWork(segments);
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void findsTheBestWhereScoresAreSoSmallThatRoundingDecides(long seed) {
+    var random = new Random(seed);
+    index(seed, 3_000, random, () -> "w" + (int) (Math.pow(60, random.nextDouble()) - 1));
+    for (int search = 0; search < 600; search++) {
+      float boost = Float.MIN_VALUE * (1 << random.nextInt(search % 4 == 0 ? 26 : 5));
+      compare(new RandomPlans(random).boostedBy(boost).resultsPage(), 1 + random.nextInt(5));
     }
   }
 

@@ -114,6 +114,7 @@ class FacetCountsTest {
   }
 
   private JointColumn[] columns() {
+    SmallIndex.awaitSideWork(segments);
     return segments.getFirst().segment().jointColumns().all();
   }
 
@@ -162,6 +163,7 @@ class FacetCountsTest {
   }
 
   private void check(List<AggPlan> facets, int matches) {
+    SmallIndex.awaitSideWork(segments);
     List<AggPartial> answers = search(facets, matches);
     for (int i = 0; i < facets.size(); i++) {
       if (facets.get(i) instanceof AggPlan.Terms terms) {

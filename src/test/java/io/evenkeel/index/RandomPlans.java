@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 final class RandomPlans {
   private final Random random;
   private boolean everyKind;
+  private float boost = 1;
 
   RandomPlans(Random random) {
     this.random = random;
@@ -26,6 +27,11 @@ final class RandomPlans {
   /** Adds the queries that {@link PlainScan} does not know. */
   RandomPlans withEveryKindOfQuery() {
     everyKind = true;
+    return this;
+  }
+
+  RandomPlans boostedBy(float factor) {
+    boost = factor;
     return this;
   }
 
@@ -121,12 +127,13 @@ final class RandomPlans {
     return oneIn(2) ? query : new Node.FunctionScore(query, rescoring());
   }
 
-  private Node words(String field, List<String> words, boolean all, float boost) {
+  private Node words(String field, List<String> words, boolean all, float factor) {
     float length = averageLength();
     List<Node> terms =
         words.stream()
             .<Node>map(
-                word -> new Node.Term(field, word, boost * weight() / (oneIn(6) ? 100 : 1), length))
+                word ->
+                    new Node.Term(field, word, factor * weight() / (oneIn(6) ? 100 : 1), length))
             .toList();
     return new Node.Bool(
         all ? terms : List.of(), all ? List.of() : terms, List.of(), List.of(), all ? 0 : 1);
@@ -157,7 +164,9 @@ final class RandomPlans {
     return new Rescoring(
         some(
             1 + random.nextInt(2),
-            () -> new Rescoring.Part(oneIn(2) ? Node.ALL : filter(), oneOf(formulas), weight())),
+            () ->
+                new Rescoring.Part(
+                    oneIn(2) ? Node.ALL : filter(), oneOf(formulas), weight() / boost)),
         oneOf(List.of(Rescoring.ScoreMode.values())),
         oneOf(List.of(Rescoring.BoostMode.values())),
         oneIn(2) ? 3 : Float.MAX_VALUE);
@@ -296,7 +305,7 @@ final class RandomPlans {
   }
 
   private float weight() {
-    return 0.1f + random.nextFloat(6);
+    return boost * (0.1f + random.nextFloat(6));
   }
 
   private float averageLength() {

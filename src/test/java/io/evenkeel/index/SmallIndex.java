@@ -10,6 +10,7 @@ import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
+import io.evenkeel.index.segment.SideWork;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Partial;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Segments made by hand from listings of group 0, which server 0 owns. Its bases stay mapped. */
@@ -90,5 +92,12 @@ public final class SmallIndex {
   static List<?> comparableAnswer(List<LiveSegment> segments, Plan plan) {
     Partial answer = search(segments, plan);
     return List.of(answer.total(), answer.hits(), PlainScan.comparable(answer.aggs()));
+  }
+
+  /** Waits until what earlier searches have asked for is built. */
+  static void awaitSideWork(List<LiveSegment> segments) {
+    var done = new CompletableFuture<Boolean>();
+    new SideWork().start(segments.getFirst().segment(), () -> done.complete(true));
+    done.join();
   }
 }

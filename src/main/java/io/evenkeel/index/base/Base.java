@@ -1,7 +1,8 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Children;
+import io.evenkeel.index.segment.Lines;
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
@@ -41,9 +42,12 @@ public final class Base extends Segment {
   private final Map<String, List<Children>> children = new HashMap<>();
   private final Map<Integer, Long> newestGenerations = new HashMap<>();
   private final Map<Selection, Sight> sights = new ConcurrentHashMap<>();
-  private final AtomicInteger holders = new AtomicInteger(1);
 
-  private Base(MappedFile file, Contents contents) {
+  /** Those of the file, which the segments of its nested objects share. */
+  private final AtomicInteger holders;
+
+  private Base(MappedFile file, Contents contents, AtomicInteger holders) {
+    this.holders = holders;
     this.file = file;
     long start = file.address();
     size = contents.size();
@@ -68,7 +72,7 @@ public final class Base extends Segment {
     for (Contents.Nested part : contents.nested()) {
       children
           .computeIfAbsent(part.path(), _ -> new ArrayList<>())
-          .add(new BaseChildren(new Base(file, part.contents()), part, start));
+          .add(new BaseChildren(new Base(file, part.contents(), holders), part, start));
     }
   }
 
@@ -79,7 +83,7 @@ public final class Base extends Segment {
    */
   public static Base open(Path path, Cancellation cancellation) throws IOException {
     MappedFile file = MappedFile.open(path, cancellation);
-    return new Base(file, Contents.CODEC.decode(file.table()));
+    return new Base(file, Contents.CODEC.decode(file.table()), new AtomicInteger(1));
   }
 
   /** Has all its pages brought in shortly. Until then a search may have to wait for some. */
@@ -145,9 +149,12 @@ public final class Base extends Segment {
     return Memory.i64(row(slot) + Rows.TIE_BREAK);
   }
 
-  @Override public void expectRow(int slot, Lines lines) { lines.add(row(slot)); }
+  @Override
+  public void expectRow(int slot, Lines lines) {
+    lines.add(row(slot));
+  }
 
-@Override
+  @Override
   public TieLeaders tieLeaders() {
     return tieLeaders;
   }

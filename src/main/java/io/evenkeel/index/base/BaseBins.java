@@ -1,8 +1,9 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Cuts;
+import io.evenkeel.index.segment.Lines;
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Slots;
 
 /** A field's bins in a base. {@link Contents.Binning} describes its sections. */
@@ -13,10 +14,12 @@ final class BaseBins extends Bins {
   private final long sorted;
   private final long bitmapBytes;
 
-/** Whether every slot has a value. */
-private final boolean full;
+  /** Whether every slot has a value. */
+  private final boolean full;
 
-  BaseBins(Contents.Binning bins, long file, long values, int slots, boolean full) { super(bins.cuts(), bins.fine()); this.full = full;
+  BaseBins(Contents.Binning bins, long file, long values, int slots, boolean full) {
+    super(bins.cuts(), bins.fine());
+    this.full = full;
     this.values = values;
     bySlot = file + bins.fineBySlot();
     sorted = bins.sorted() == 0 ? 0 : file + bins.sorted();
@@ -30,28 +33,41 @@ private final boolean full;
       out.clear();
       return;
     }
-    if (fromBin == 0 && full) { out.set(in); } else { and(fromBin, 0, in, out); }
- matchBelow(toBin, out, out);
-}
+    if (fromBin == 0 && full) {
+      out.set(in);
+    } else {
+      and(fromBin, 0, in, out);
+    }
+    matchBelow(toBin, out, out);
+  }
 
-@Override public void matchBelow(int bin, Slots in, Slots out) {
- if (bin < cuts().size()) { and(bin, -1, in, out); } else { out.set(in); }
-}
+  @Override
+  public void matchBelow(int bin, Slots in, Slots out) {
+    if (bin < cuts().size()) {
+      and(bin, -1, in, out);
+    } else {
+      out.set(in);
+    }
+  }
 
-private void and(int bin, long flip, Slots in, Slots out) {
- Fetch.ifWide(atLeast + bin * bitmapBytes, in);
- out.setAnd(in, atLeast + bin * bitmapBytes, flip);
-}
+  private void and(int bin, long flip, Slots in, Slots out) {
+    Fetch.ifWide(atLeast + bin * bitmapBytes, in);
+    out.setAnd(in, atLeast + bin * bitmapBytes, flip);
+  }
 
-@Override public void expect(int bin, Slots in, Lines lines) { lines.addBitmap(atLeast + bin * bitmapBytes, in); }
+  @Override
+  public void expect(int bin, Slots in, Lines lines) {
+    lines.addBitmap(atLeast + bin * bitmapBytes, in);
+  }
 
-@Override public void values(int[] slots, int count, long missing, long[] out) {
- Fetch.entries(values, Long.BYTES, slots, 0, count);
- for (int i = 0; i < count; i++) {
-  long present = full ? -1 : -((Memory.i64(atLeast + 8L * (slots[i] >>> 6)) >>> slots[i]) & 1);
-  out[i] = (Memory.i64(values + 8L * slots[i]) & present) | (missing & ~present);
- }
-}
+  @Override
+  public void values(int[] slots, int count, long missing, long[] out) {
+    Fetch.entries(values, Long.BYTES, slots, 0, count);
+    for (int i = 0; i < count; i++) {
+      long present = full ? -1 : -((Memory.i64(atLeast + 8L * (slots[i] >>> 6)) >>> slots[i]) & 1);
+      out[i] = (Memory.i64(values + 8L * slots[i]) & present) | (missing & ~present);
+    }
+  }
 
   @Override
   public void fineBins(int[] slots, int from, int to, int[] out) {

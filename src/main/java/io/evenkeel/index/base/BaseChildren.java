@@ -1,6 +1,7 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Children;
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Segment;
 import java.util.function.IntConsumer;
 

@@ -1,6 +1,7 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.ImpactOrder;
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 
@@ -43,7 +44,8 @@ final class BaseImpacts implements ImpactOrder {
 
   @Override
   public void match(int length, Slots in, Slots out) {
-    Fetch.ifWide(lengths + length * bitmapBytes, in); out.setAnd(in, lengths + length * bitmapBytes, 0);
+    Fetch.ifWide(lengths + length * bitmapBytes, in);
+    out.setAnd(in, lengths + length * bitmapBytes, 0);
   }
 
   @Override

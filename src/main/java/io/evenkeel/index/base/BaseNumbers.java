@@ -2,6 +2,7 @@ package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Boxes;
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.NumberField;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,10 @@ final class BaseNumbers extends NumberField {
 
   @Override
   public boolean soleValues(int[] slots, int count, long[] out) {
-    if (full) { Fetch.entries(values, Long.BYTES, slots, 0, count); } for (int i = 0; full && i < count; i++) {
+    if (full) {
+      Fetch.entries(values, Long.BYTES, slots, 0, count);
+    }
+    for (int i = 0; full && i < count; i++) {
       out[i] = value(slots[i]);
     }
     return full;

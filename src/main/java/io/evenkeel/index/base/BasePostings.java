@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.Vectors;

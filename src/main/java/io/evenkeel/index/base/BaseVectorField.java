@@ -1,6 +1,7 @@
 package io.evenkeel.index.base;
 
 import com.carrotsearch.hppc.LongArrayList;
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Quantized;
 import io.evenkeel.index.segment.VectorField;
 import java.io.IOException;

@@ -1,7 +1,8 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.BoundVectors;
+import io.evenkeel.index.segment.Lines;
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Slots;
 
 /** An {@link Entry} in the form of a bitmap. */
@@ -19,10 +20,14 @@ final class BitmapPostings extends BasePostings {
     details = marks + 4L * wordCount;
   }
 
-  @Override public void expect(Slots in, Lines lines){lines.addBitmap(words,in);}
+  @Override
+  public void expect(Slots in, Lines lines) {
+    lines.addBitmap(words, in);
+  }
 
-@Override
-  public void match(Slots in, Slots out) { Fetch.ifWide(words, in);
+  @Override
+  public void match(Slots in, Slots out) {
+    Fetch.ifWide(words, in);
     out.setAnd(in, words, 0);
   }
 
@@ -66,6 +71,7 @@ final class BitmapPostings extends BasePostings {
 
   @Override
   public void addTo(long[] bitmap, Slots in) {
-    Fetch.ifWide(words, in); in.addTo(bitmap, words);
+    Fetch.ifWide(words, in);
+    in.addTo(bitmap, words);
   }
 }

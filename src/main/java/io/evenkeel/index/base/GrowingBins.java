@@ -2,6 +2,7 @@ package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Cuts;
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.NumberField;
 import java.util.Arrays;
 

@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.wire.Hashes;
 import java.lang.invoke.VarHandle;
 import org.apache.lucene.util.BytesRef;

@@ -1,6 +1,7 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.KeywordNotes;
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TermLetters;

@@ -1,5 +1,7 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Memory;
+
 /**
  * Each slot's terms in a delta's field, as in {@link Contents.Texts}. Keywords are a column until
  * some slot has several.

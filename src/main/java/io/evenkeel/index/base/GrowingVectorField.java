@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Quantized;
 import io.evenkeel.index.segment.VectorField;
 import java.lang.foreign.MemorySegment;

@@ -1,7 +1,8 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.BoundVectors;
+import io.evenkeel.index.segment.Lines;
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Slots;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -47,10 +48,19 @@ final class ListPostings extends BasePostings {
   }
 
   /** Runs with none of its other postings between them are fetched as one. */
-@Override public void expect(Slots in, Lines lines){ for(long left=in.runs&runs;left!=0;){ long first = Long.lowestOneBit(left); long later=(left|(~runs&-first))+first;
- int from=Memory.u16(startOf(Slots.lowest(left))); int to=Memory.u16(starts+2L*Long.bitCount(runs&(Long.lowestOneBit(later)-1))); lines.add(posting(from),posting(to)); left&=later; } }
+  @Override
+  public void expect(Slots in, Lines lines) {
+    for (long left = in.runs & runs; left != 0; ) {
+      long first = Long.lowestOneBit(left);
+      long later = (left | (~runs & -first)) + first;
+      int from = Memory.u16(startOf(Slots.lowest(left)));
+      int to = Memory.u16(starts + 2L * Long.bitCount(runs & (Long.lowestOneBit(later) - 1)));
+      lines.add(posting(from), posting(to));
+      left &= later;
+    }
+  }
 
-@Override
+  @Override
   public void match(Slots in, Slots out) {
     long shared = in.runs & runs;
     long[] bitmap = buffer.emptyBitmap(shared);
@@ -59,7 +69,11 @@ final class ListPostings extends BasePostings {
   }
 
   @Override
-  public void addTo(long[] bitmap, Slots in) { if (in.isWide()) {expect(in,buffer.lines);buffer.lines.fetch();}
+  public void addTo(long[] bitmap, Slots in) {
+    if (in.isWide()) {
+      expect(in, buffer.lines);
+      buffer.lines.fetch();
+    }
 
     for (long left = in.runs & runs; left != 0; left &= left - 1) {
       int run = Slots.lowest(left);

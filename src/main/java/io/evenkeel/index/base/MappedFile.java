@@ -2,6 +2,7 @@ package io.evenkeel.index.base;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.evenkeel.index.segment.Memory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

@@ -1,7 +1,8 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.index.segment.Prefetch;
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.PhraseIndex;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Slots;
 
 /**

@@ -4,6 +4,7 @@ import static io.evenkeel.index.base.PairLists.BYTES_EACH;
 import static io.evenkeel.index.base.PairLists.TAG_BITS;
 import static io.evenkeel.index.base.Sightings.KEYS_IN_PILE;
 
+import io.evenkeel.index.segment.Memory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class PhraseCounter implements PhraseIndex.Counter {
 
   static final int TOUCHED_AHEAD = Slots.WORDS;
-private static final int BYTES_NEAR_HINT = 40;
+  private static final int BYTES_NEAR_HINT = 40;
 
   private final BaseTerms field;
   private final @Nullable IntPredicate next;
@@ -112,10 +113,13 @@ private static final int BYTES_NEAR_HINT = 40;
   static void touch(
       BaseTerms field, BasePostings anchor, int[] slots, int[] details, int from, int to) {
     for (int i = from; i < to; i++) {
- long end = field.unitsOf(slots[i] + 1);
- long hinted = hinted(field.unitsOf(slots[i]), end, details[i]);
- anchor.buffer.lines.add(hinted, Detail.mostTimes(details[i]) > 1 ? end : hinted + BYTES_NEAR_HINT); } anchor.buffer.lines.fetch();
-}
+      long end = field.unitsOf(slots[i] + 1);
+      long hinted = hinted(field.unitsOf(slots[i]), end, details[i]);
+      anchor.buffer.lines.add(
+          hinted, Detail.mostTimes(details[i]) > 1 ? end : hinted + BYTES_NEAR_HINT);
+    }
+    anchor.buffer.lines.fetch();
+  }
 
   static long hinted(long start, long end, int detail) {
     return start + ((((end - start) * Detail.hint(detail)) >>> Detail.HINT_BITS) & -2L);

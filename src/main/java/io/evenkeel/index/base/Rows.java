@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
 import java.io.IOException;

@@ -1,7 +1,8 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.index.segment.Prefetch;
 import com.carrotsearch.hppc.IntArrayList;
+import io.evenkeel.index.segment.Memory;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.Segment;
 import java.io.IOException;
 import java.lang.foreign.Arena;

@@ -3,6 +3,7 @@ package io.evenkeel.index.base;
 import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 
 import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Slots;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;

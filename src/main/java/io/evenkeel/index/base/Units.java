@@ -1,6 +1,7 @@
 package io.evenkeel.index.base;
 
 import com.carrotsearch.hppc.IntArrayList;
+import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.Vectors;
 

@@ -1,9 +1,9 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.index.segment.Prefetch;
 import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.MergedTerms;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TokenBuffer;
 import java.io.IOException;

@@ -364,6 +364,11 @@ public final class Delta implements AutoCloseable {
     }
 
     @Override
+    public boolean isGrowing() {
+      return true;
+    }
+
+    @Override
     public long bytes() {
       return bytes;
     }

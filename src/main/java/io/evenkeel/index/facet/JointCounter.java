@@ -54,7 +54,9 @@ final class JointCounter {
         return new Counts(columns[i].facets()[facet], counted.byFacet[facet]);
       }
     }
-    if (part.size() >= Long.SIZE && SmallFacet.suits(segment, field, ranges.size())) {
+    if (part.size() >= Long.SIZE
+        && !segment.isGrowing()
+        && SmallFacet.suits(segment, field, ranges.size())) {
       segment.jointColumns().noteCounted(new SmallFacet.Key(field, ranges), part.size(), segment);
     }
     return null;

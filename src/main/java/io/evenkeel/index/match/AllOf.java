@@ -1,7 +1,7 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Bins;
+import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import org.jspecify.annotations.Nullable;
@@ -69,11 +69,20 @@ final class AllOf extends Clause {
     byCost[at] = clause;
   }
 
-  @Override void expect(Slots in, Lines lines){for(Clause clause:required){clause.expect(in, lines);}}
+  @Override
+  void expect(Slots in, Lines lines) {
+    for (Clause clause : required) {
+      clause.expect(in, lines);
+    }
+  }
 
-@Override
+  @Override
   public void match(Slots in, Slots out) {
-    required[0].match(in, out); if (required[0] instanceof AreaClause.Near near && !out.isWide()) { expect(out, near.lines); near.lines.fetch(); }
+    required[0].match(in, out);
+    if (required[0] instanceof AreaClause.Near near && !out.isWide()) {
+      expect(out, near.lines);
+      near.lines.fetch();
+    }
 
     for (int i = 1; i < required.length && !out.isEmpty(); i++) {
       required[i].match(out, out);

@@ -46,9 +46,14 @@ final class AnyOf extends Clause {
     return sets;
   }
 
-  @Override void expect(Slots in, Lines lines){for(Clause choice:choices){choice.matcher.expect(in, lines);}}
+  @Override
+  void expect(Slots in, Lines lines) {
+    for (Clause choice : choices) {
+      choice.matcher.expect(in, lines);
+    }
+  }
 
-@Override
+  @Override
   public void match(Slots in, Slots out) {
     if (minimum <= 1 && matched.length > 0) {
       matchRemembered(in, out);

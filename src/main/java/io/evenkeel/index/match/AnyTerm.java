@@ -23,9 +23,14 @@ final class AnyTerm extends Clause {
     return new AnyTerm(terms, Math.min(READS_SOME_VALUES, postings / (slots + 1)), scratch);
   }
 
-  @Override void expect(Slots in, Lines lines){for(Postings term:terms){term.expect(in, lines);}}
+  @Override
+  void expect(Slots in, Lines lines) {
+    for (Postings term : terms) {
+      term.expect(in, lines);
+    }
+  }
 
-@Override
+  @Override
   public void match(Slots in, Slots out) {
     long runs = 0;
     for (Postings term : terms) {

@@ -1,7 +1,7 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Boxes;
+import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
 
@@ -32,8 +32,8 @@ public final class AreaClause extends Clause {
     return AllOf.of(exact.new Near(), exact);
   }
 
-  final class Near extends Clause { final Lines lines = scratch.buffer.lines;
-
+  final class Near extends Clause {
+    final Lines lines = scratch.buffer.lines;
 
     Near() {
       super(FIRST, 0);

@@ -35,7 +35,7 @@ final class Best extends Scoring {
     }
     float allCeilings = 0;
     for (Clause choice : choices) {
-      allCeilings += choice.ceiling * Sum.SLACK;
+      allCeilings += Slack.above(choice.ceiling);
     }
     return new Best(AnyOf.of(choices, minimum, true, scratch), part, allCeilings, scratch);
   }
@@ -44,7 +44,7 @@ final class Best extends Scoring {
     float highest = any.choices[0].ceiling;
     return part == 0 || Float.isInfinite(highest)
         ? highest
-        : highest * (1 - part) * Sum.SLACK + part * allCeilings;
+        : Slack.above(highest) * (1 - part) + part * allCeilings;
   }
 
   @Override

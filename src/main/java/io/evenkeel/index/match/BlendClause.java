@@ -62,7 +62,7 @@ final class BlendClause extends Scoring {
         new Collector(collector.wanted, scratch) {
           @Override
           protected float bar() {
-            float own = (collector.bar() / Sum.SLACK - Float.MIN_NORMAL) / node.weight();
+            float own = Slack.below(collector.bar()) / node.weight();
             return own > 0 ? own : 0;
           }
 

@@ -69,7 +69,7 @@ final class BlockMaxima {
 
   /** A word with a lower bound has no slot that scores that much. */
   int needed(float score) {
-    float saturation = Bm25Clause.saturation(score / Sum.SLACK, weight, stretch);
+    float saturation = Bm25Clause.saturation(Slack.below(score), weight, stretch);
     return (int) (Math.clamp(saturation, 0, 2) * (WHOLE_WEIGHT * Postings.PEAK_STEPS));
   }
 

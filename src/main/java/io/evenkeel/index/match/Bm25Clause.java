@@ -79,7 +79,7 @@ final class Bm25Clause extends Scoring {
 
   /** No score is higher where the saturation, at the segment's average length, is at most that. */
   static float ceiling(float weight, float saturation, float stretch) {
-    return weight * (Math.min(1, saturation * stretch) + ROUNDING);
+    return Slack.above((double) weight * (Math.min(1, saturation * stretch) + ROUNDING));
   }
 
   /** The inverse: the least such saturation that may give a score. */

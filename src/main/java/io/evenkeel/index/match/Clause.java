@@ -1,7 +1,7 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Bins;
+import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Slots;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -65,9 +65,9 @@ public abstract class Clause {
   public abstract void match(Slots in, Slots out);
 
   /** May list what it will read to match some of a set. */
-void expect(Slots in, Lines lines){}
+  void expect(Slots in, Lines lines) {}
 
-/** Writes the scores of a batch of the slots that it matched. */
+  /** Writes the scores of a batch of the slots that it matched. */
   public void score(int[] slots, int count, float[] out) {
     Arrays.fill(out, 0, count, 0);
   }

@@ -48,7 +48,7 @@ public abstract class Collector {
     return new Collector(wanted, scratch) {
       @Override
       protected float bar() {
-        float own = whole.bar() / Sum.SLACK - most * Sum.SLACK;
+        float own = Slack.below(whole.bar()) - Slack.above(most);
         return own > 0 ? own : 0;
       }
 

@@ -69,7 +69,7 @@ final class FunctionBounds {
           };
     }
     // A listing that no function applies to gets 1.
-    return Math.min(someApplies ? most : Math.max(1, most), rescoring.maxBoost()) * Sum.SLACK;
+    return Math.min(someApplies ? most : Math.max(1, most), rescoring.maxBoost()) * Slack.FACTOR;
   }
 
   private static double most(Formula.FieldValue formula, Segment segment) {

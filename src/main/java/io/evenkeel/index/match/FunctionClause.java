@@ -41,7 +41,7 @@ final class FunctionClause extends Scoring {
 
   static float ceiling(Rescoring rescoring, Clause query, double mostFactor) {
     return Double.isFinite(mostFactor + query.ceiling)
-        ? (float) rescoring.boostMode().join(query.ceiling, mostFactor) * Sum.SLACK
+        ? Slack.above(rescoring.boostMode().join(query.ceiling, mostFactor))
         : Float.POSITIVE_INFINITY;
   }
 
@@ -49,8 +49,7 @@ final class FunctionClause extends Scoring {
    * The least score of the query that can give the target, where the functions give at most that.
    */
   static float needed(Rescoring rescoring, float target, double mostFactor) {
-    // So near to 0, rounding can raise a score by any part of itself.
-    double least = target / Sum.SLACK - Float.MIN_NORMAL;
+    double least = Slack.below(target);
     double own =
         switch (rescoring.boostMode()) {
           case MULTIPLY -> least / mostFactor;

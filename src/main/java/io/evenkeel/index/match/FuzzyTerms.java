@@ -3,6 +3,7 @@ package io.evenkeel.index.match;
 import com.carrotsearch.hppc.FloatArrayList;
 import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TermLetters;
 import io.evenkeel.query.plan.Node;
@@ -30,10 +31,16 @@ final class FuzzyTerms implements TermLetters.Visitor {
     distance = new EditDistance(text, node.prefixLength(), node.transpositions());
   }
 
-  /** Null if the text, the field or the terms found are too large, and Lucene must run it. */
-  static @Nullable Clause of(Node.Fuzzy node, TermField field, boolean scored, Scratch scratch) {
+  /**
+   * Null if the text, the field or the terms found are too large, or the field's letters are not
+   * ready, and Lucene must run it.
+   */
+  static @Nullable Clause of(
+      Node.Fuzzy node, TermField field, Segment in, boolean scored, Scratch scratch) {
     int[] text = node.text().codePoints().toArray();
-    if (text.length > EditDistance.LONGEST || field.size() > TermLetters.MOST_TERMS) {
+    if (text.length > EditDistance.LONGEST
+        || field.size() > TermLetters.MOST_TERMS
+        || !field.letters().prepare(field, in)) {
       return null;
     }
     var near = new FuzzyTerms(node, text, scratch);

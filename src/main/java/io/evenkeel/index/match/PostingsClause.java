@@ -13,9 +13,12 @@ final class PostingsClause extends Clause implements Occurrences {
     this.postings = postings;
   }
 
-  @Override void expect(Slots in, Lines lines){postings.expect(in, lines);}
+  @Override
+  void expect(Slots in, Lines lines) {
+    postings.expect(in, lines);
+  }
 
-@Override
+  @Override
   public void match(Slots in, Slots out) {
     postings.match(in, out);
   }

@@ -1,7 +1,7 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Bins;
+import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +38,12 @@ final class RangeClause extends Clause {
         bins.cuts().high(to - 1) > max ? new Edge(bins, to - 1, min, max, scratch) : ALL);
   }
 
-  @Override void expect(Slots in, Lines lines){bins.expect(from, in, lines);}
+  @Override
+  void expect(Slots in, Lines lines) {
+    bins.expect(from, in, lines);
+  }
 
-@Override
+  @Override
   public void match(Slots in, Slots out) {
     bins.match(from, to, in, out);
   }
@@ -69,7 +72,11 @@ final class RangeClause extends Clause {
     @Override
     void doubt(Slots candidates, Slots doubtful) {
       // The candidates are in the range's bins already, so one side of this bin is settled.
-if (bins.cuts().low(bin) < min) { bins.matchBelow(bin + 1, candidates, doubtful); } else { bins.match(bin, bins.cuts().size(), candidates, doubtful); }
+      if (bins.cuts().low(bin) < min) {
+        bins.matchBelow(bin + 1, candidates, doubtful);
+      } else {
+        bins.match(bin, bins.cuts().size(), candidates, doubtful);
+      }
     }
 
     @Override

@@ -5,9 +5,6 @@ import io.evenkeel.index.segment.Slots;
 /** The sum of the scores of clauses that all match. As in Lucene, it is added up in doubles. */
 @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 final class Sum extends Scoring {
-  /** Keeps a ceiling above a sum that is rounded upwards. */
-  static final float SLACK = 1.00001f;
-
   private static final int FEW_IN_BOTH = 64;
 
   private final Clause[] parts;
@@ -23,7 +20,7 @@ final class Sum extends Scoring {
   static Clause of(Clause matcher, Clause[] parts, Scratch scratch) {
     float ceiling = 0;
     for (Clause part : parts) {
-      ceiling += part.ceiling * SLACK;
+      ceiling += Slack.above(part.ceiling);
     }
     return matcher == NONE ? NONE : new Sum(matcher, parts, ceiling, scratch);
   }

@@ -50,7 +50,7 @@ final class TermScores extends Scoring {
     float[] each = new float[terms.length];
     float sum = 0;
     for (int term = 0; term < terms.length; term++) {
-      each[term] = Bm25Clause.ceiling(weights[term], terms[term].peak(), most) * Sum.SLACK;
+      each[term] = Bm25Clause.ceiling(weights[term], terms[term].peak(), most);
       sum += each[term];
     }
     super(matcher, sum);
@@ -109,7 +109,7 @@ final class TermScores extends Scoring {
           weights[0], scratch.presences, count, scratch.lengthFactors(averageLength), out);
       return;
     }
-     double[] sums = scratch.termSums;
+    double[] sums = scratch.termSums;
     for (long left = addRare(everyTerm(), slots, count); left != 0; left &= left - 1) {
       add(Slots.lowest(left), slots, count, left == everyTerm() ? Scratch.ZEROS : sums, sums);
     }
@@ -160,10 +160,10 @@ final class TermScores extends Scoring {
     double[] sums = scratch.termSums;
     long others = addRare(chosen, slots, count);
     int kept =
-        others == chosen ? count : keep(target / Sum.SLACK - ceiling(others), sums, slots, count);
+        others == chosen ? count : keep(Slack.below(target) - ceiling(others), sums, slots, count);
     for (long left = others; left != 0 && kept > FEW; left &= left - 1) {
       add(Slots.lowest(left), slots, kept, left == chosen ? Scratch.ZEROS : sums, sums);
-      kept = keep(target / Sum.SLACK - ceiling(left & (left - 1)), sums, slots, kept);
+      kept = keep(Slack.below(target) - ceiling(left & (left - 1)), sums, slots, kept);
     }
     return kept;
   }

@@ -33,12 +33,12 @@ public abstract class Bins {
   public abstract void match(int fromBin, int toBin, Slots in, Slots out);
 
   /** The same for the slots that are below a bin, or have no value. */
-public abstract void matchBelow(int bin, Slots in, Slots out);
+  public abstract void matchBelow(int bin, Slots in, Slots out);
 
-/** Lists what tells whether a set's slots are below a bin. */
-public abstract void expect(int bin, Slots in, Lines lines);
+  /** Lists what tells whether a set's slots are below a bin. */
+  public abstract void expect(int bin, Slots in, Lines lines);
 
-/** Writes the value of each slot, or {@code missing}. */
+  /** Writes the value of each slot, or {@code missing}. */
   public abstract void values(int[] slots, int count, long missing, long[] out);
 
   /** Writes the fine bin of each slot from one index up to another, from the start of the array. */

@@ -26,6 +26,7 @@ public final class JointColumns {
 
   private static final JointColumn[] NONE = {};
 
+  private final SideWork building = new SideWork();
   private final ReentrantLock lock = new ReentrantLock();
   private final Map<SmallFacet.Key, Long> countedMatches = new HashMap<>();
 
@@ -51,9 +52,18 @@ public final class JointColumns {
         countedMatches.values().removeIf(counted -> Math.abs(counted) == least);
       }
       if (countedMatches.merge(key, (long) matches, Long::sum) > segment.size()) {
-        countedMatches.remove(key);
-        add(key, segment);
+        building.start(segment, () -> join(key, segment));
       }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void join(SmallFacet.Key key, Segment segment) {
+    lock.lock();
+    try {
+      countedMatches.remove(key);
+      add(key, segment);
     } finally {
       lock.unlock();
     }

@@ -19,7 +19,7 @@ public abstract class Postings {
     public final TokenBuffer tokens = new TokenBuffer();
 
     public final Lines lines = new Lines();
-public final int[] peaks = new int[Segment.MAX_SLOTS / Long.SIZE];
+    public final int[] peaks = new int[Segment.MAX_SLOTS / Long.SIZE];
     private final long[] bitmap = new long[Segment.MAX_SLOTS / Long.SIZE];
 
     /** A word for each 64 slots, of which those runs are 0. It is valid until the next call. */
@@ -54,9 +54,9 @@ public final int[] peaks = new int[Segment.MAX_SLOTS / Long.SIZE];
   public abstract void match(Slots in, Slots out);
 
   /** Lists what {@link #match} will read for a set. */
-public void expect(Slots in, Lines lines){}
+  public void expect(Slots in, Lines lines) {}
 
-/** Writes the 64 words of one of its runs, and returns their summary. */
+  /** Writes the 64 words of one of its runs, and returns their summary. */
   public abstract long read(int run, long[] words);
 
   /** Writes the presences of some slots, which are in order. The frequency is 0 where it is not. */

@@ -1,11 +1,10 @@
 package io.evenkeel.index.segment;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.ADDRESS;
-import io.evenkeel.runtime.Libc;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.evenkeel.runtime.Libc;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -17,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The processor's prefetch instruction, which Java has no way to ask for. Unlike a read, it does
  * not hold up the instructions after it, and it cannot fault, whatever the address.
- * journal/cache-misses.md has what that gains. Where it cannot be had, the lines are read instead, so every address must be one that may be read.
+ * journal/cache-misses.md has what that gains. Where it cannot be had, the lines are read instead,
+ * so every address must be one that may be read.
  */
 public final class Prefetch {
   public static final int LINE = 64;
@@ -41,11 +41,10 @@ public final class Prefetch {
   private static final int READ_EXECUTE = 5;
   private static final int PRIVATE_ANONYMOUS = 0x22;
 
-  private static final @Nullable MethodHandle RANGE = link(RANGE_CODE, FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
-  private static final @Nullable MethodHandle EACH = link(EACH_CODE, FunctionDescriptor.ofVoid(ADDRESS, JAVA_INT));
-
-  @SuppressWarnings("restricted")
-  private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  private static final @Nullable MethodHandle RANGE =
+      link(RANGE_CODE, FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
+  private static final @Nullable MethodHandle EACH =
+      link(EACH_CODE, FunctionDescriptor.ofVoid(ADDRESS, JAVA_INT));
 
   @SuppressWarnings("UnusedVariable")
   private static volatile int sink;
@@ -56,22 +55,35 @@ public final class Prefetch {
   public static void range(long from, long to) {
     if (RANGE == null) {
       int sum = 0;
-      for (long at = from & -LINE; at < to; at += LINE) { sum += MEMORY.get(JAVA_BYTE, at); }
+      long first = from & -LINE;
+      for (int line = 0, lines = (int) ((to - first + LINE - 1) / LINE); line < lines; line++) {
+        sum += Memory.u8(first + (long) LINE * line);
+      }
       keep(sum);
       return;
     }
-    try { RANGE.invokeExact(from & -LINE, to); } catch (Throwable e) { throw failure(e); }
+    try {
+      RANGE.invokeExact(from & -LINE, to);
+    } catch (Throwable e) {
+      throw Memory.unreadable(e);
+    }
   }
 
   /** Fetches the lines at the first addresses of an array, which is given in both forms. */
   static void each(long[] addresses, MemorySegment same, int count) {
     if (EACH == null) {
       int sum = 0;
-      for (int i = 0; i < count; i++) { sum += MEMORY.get(JAVA_BYTE, addresses[i] & (-1L >>> 2)); }
+      for (int i = 0; i < count; i++) {
+        sum += Memory.u8(addresses[i]);
+      }
       keep(sum);
       return;
     }
-    try { EACH.invokeExact(same, count); } catch (Throwable e) { throw failure(e); }
+    try {
+      EACH.invokeExact(same, count);
+    } catch (Throwable e) {
+      throw Memory.unreadable(e);
+    }
   }
 
   /**
@@ -79,21 +91,23 @@ public final class Prefetch {
    * threads do not fight over the field.
    */
   public static void keep(int sum) {
-    if (sum == Integer.MIN_VALUE) { sink = sum; }
+    if (sum == Integer.MIN_VALUE) {
+      sink = sum;
+    }
   }
-
-  private static Error failure(Throwable cause) { return cause instanceof Error error ? error : new InternalError(cause); }
 
   /** Null on other processors, or where the system does not let a process make code. */
   @SuppressWarnings("restricted")
   private static @Nullable MethodHandle link(String hex, FunctionDescriptor signature) {
-  
+
     if (!Constants.LINUX || !Constants.OS_ARCH.equals("amd64")) {
       return null;
     }
     MethodHandle mmap =
         Libc.function(
-            "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+            "mmap",
+            FunctionDescriptor.of(
+                JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
     long bytes = hex.length() / 2;
     long page = (long) Libc.call(mmap, 0L, bytes, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
     if (page == -1) {
@@ -101,12 +115,11 @@ public final class Prefetch {
     }
     MemorySegment code = MemorySegment.ofAddress(page).reinterpret(bytes);
     code.copyFrom(MemorySegment.ofArray(HexFormat.of().parseHex(hex)));
-    MethodHandle mprotect = Libc.function("mprotect", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    MethodHandle mprotect =
+        Libc.function("mprotect", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     if ((int) Libc.call(mprotect, page, bytes, READ_EXECUTE) != 0) {
       return null;
     }
-    return Linker.nativeLinker()
-        .downcallHandle(
-            code, signature, Linker.Option.critical(true));
+    return Linker.nativeLinker().downcallHandle(code, signature, Linker.Option.critical(true));
   }
 }

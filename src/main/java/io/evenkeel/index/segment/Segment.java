@@ -39,9 +39,9 @@ public abstract class Segment {
   public abstract long tieBreak(int slot);
 
   /** May list what a hit shows of a listing, and its tie-break. */
-public void expectRow(int slot, Lines lines) {}
+  public void expectRow(int slot, Lines lines) {}
 
-public TieLeaders tieLeaders() {
+  public TieLeaders tieLeaders() {
     return TieLeaders.NONE;
   }
 
@@ -63,6 +63,11 @@ public TieLeaders tieLeaders() {
 
   /** See {@link Identity#digest}. */
   public abstract long digest(int slot);
+
+  /** Whether the next write replaces it with a later view. */
+  public boolean isGrowing() {
+    return false;
+  }
 
   /** About how much memory it takes. */
   public abstract long bytes();

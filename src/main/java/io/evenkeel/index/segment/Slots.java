@@ -64,9 +64,11 @@ public final class Slots {
   }
 
   /** Whether it is spread over more runs than most radii leave. */
-public boolean isWide() { return Long.bitCount(runs) > 4; }
+  public boolean isWide() {
+    return Long.bitCount(runs) > 4;
+  }
 
-public void clear() {
+  public void clear() {
     runs = 0;
   }
 

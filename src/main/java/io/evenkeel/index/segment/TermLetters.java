@@ -8,12 +8,15 @@ import org.apache.lucene.util.IntsRefBuilder;
 
 /**
  * Eight bytes for each term of a field, which rule most terms out of a fuzzy search unread. They
- * are worked out at the field's first such search, and all views of a delta share them.
+ * are worked out after the field's first such search, and all views of a delta share them.
  * Thread-safe.
  */
 public final class TermLetters {
   /** A larger vocabulary would take too much of the heap. */
   public static final int MOST_TERMS = 1 << 21;
+
+  /** A search notes so many new terms itself, in a tenth of a millisecond. */
+  private static final int FEW_TERMS = 1024;
 
   private static final int AT_ONCE = Batch.CAPACITY / 2 & -Long.SIZE;
 
@@ -33,17 +36,27 @@ public final class TermLetters {
 
   /** For each term, its {@linkplain LetterVectors letters} and its head. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Table(int[] letters, int[] heads) {}
+  private record Table(int[] letters, int[] heads, int known) {}
 
   private final boolean byRank;
 
-  // Guarded by this. An entry never changes once it is known.
-  private Table table = new Table(new int[0], new int[0]);
-  private int known;
+  private final SideWork building = new SideWork();
+
+  // Written under this lock. An entry never changes once it is known.
+  private volatile Table table = new Table(new int[0], new int[0], 0);
 
   /** Terms go by number, or in byte order if the field never grows, which is quicker to read. */
   public TermLetters(boolean byRank) {
     this.byRank = byRank;
+  }
+
+  /** Whether {@link #find} is quick for a field of a segment. If not, it soon will be. */
+  public boolean prepare(TermField field, Segment segment) {
+    if (field.size() - table.known <= FEW_TERMS) {
+      return true;
+    }
+    building.start(segment, () -> extend(field));
+    return false;
   }
 
   /**
@@ -52,7 +65,10 @@ public final class TermLetters {
    */
   public void find(
       TermField field, int[] sought, int edits, Visitor visitor, IntConsumer numbers, int[] near) {
-    Table all = of(field);
+    if (table.known < field.size()) {
+      extend(field);
+    }
+    Table all = table;
     int[] strangers = strangers(sought, edits);
     int own = LetterVectors.letters(sought, sought.length);
 
@@ -114,20 +130,17 @@ public final class TermLetters {
     return head;
   }
 
-  private synchronized Table of(TermField field) {
-    if (known < field.size()) {
-      table =
-          new Table(
-              ArrayUtil.grow(table.letters, field.size()),
-              ArrayUtil.grow(table.heads, field.size()));
-      var bytes = new BytesRefBuilder();
-      var codePoints = new IntsRefBuilder();
-      for (; known < field.size(); known++) {
-        codePoints.copyUTF8Bytes(term(field, known, bytes));
-        table.letters[known] = LetterVectors.letters(codePoints.ints(), codePoints.length());
-        table.heads[known] = head(codePoints.ints(), codePoints.length());
-      }
+  private synchronized void extend(TermField field) {
+    int[] letters = ArrayUtil.grow(table.letters, field.size());
+    int[] heads = ArrayUtil.grow(table.heads, field.size());
+    var bytes = new BytesRefBuilder();
+    var codePoints = new IntsRefBuilder();
+    int known = table.known;
+    for (; known < field.size(); known++) {
+      codePoints.copyUTF8Bytes(term(field, known, bytes));
+      letters[known] = LetterVectors.letters(codePoints.ints(), codePoints.length());
+      heads[known] = head(codePoints.ints(), codePoints.length());
     }
-    return table;
+    table = new Table(letters, heads, known);
   }
 }

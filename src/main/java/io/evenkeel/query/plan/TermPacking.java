@@ -1,9 +1,9 @@
 package io.evenkeel.query.plan;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Rewrites a query so that its plain terms are {@link Node.Words}. No match or score changes. */

@@ -3,6 +3,7 @@ package io.evenkeel.index.base;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.segment.Memory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;

@@ -2,6 +2,7 @@ package io.evenkeel.index.base;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.segment.Memory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;

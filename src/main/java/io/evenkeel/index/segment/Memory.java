@@ -1,4 +1,4 @@
-package io.evenkeel.index.base;
+package io.evenkeel.index.segment;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -12,14 +12,14 @@ import org.apache.lucene.util.BytesRefBuilder;
 /**
  * Reads and writes mapped memory by address, in the machine's byte order, with no checks. Two rules
  * stand in for them: a file is read only after its checksum has passed, and only by a thread that
- * holds its {@link Base}.
+ * holds its {@link Segment}.
  *
  * <p>It calls {@code sun.misc.Unsafe}. A read from a {@code MemorySegment} is ten calls deep, which
  * the compiler does not always flatten, and that made a search a fifth dearer: see
  * journal/reading-mapped-memory.md. When Java drops {@code Unsafe}, only this class must change.
  */
 public final class Memory {
-  static final boolean LITTLE_ENDIAN = ByteOrder.nativeOrder() == ByteOrder.LITTLE_ENDIAN;
+  public static final boolean LITTLE_ENDIAN = ByteOrder.nativeOrder() == ByteOrder.LITTLE_ENDIAN;
 
   private static final MethodHandle GET_BYTE = unsafe("getByte", byte.class);
   private static final MethodHandle GET_CHAR = unsafe("getChar", char.class);
@@ -45,7 +45,7 @@ public final class Memory {
   }
 
   /** The number in the first bytes of an int that was read, whose last bits are unused. */
-  static int first(int read, int unusedBits) {
+  public static int first(int read, int unusedBits) {
     return LITTLE_ENDIAN ? read & (-1 >>> unusedBits) : read >>> unusedBits;
   }
 
@@ -57,7 +57,7 @@ public final class Memory {
     }
   }
 
-  static int u16(long address) {
+  public static int u16(long address) {
     try {
       return (char) GET_CHAR.invokeExact(address);
     } catch (Throwable e) {
@@ -81,11 +81,11 @@ public final class Memory {
     }
   }
 
-  static long u32(long address) {
+  public static long u32(long address) {
     return Integer.toUnsignedLong(i32(address));
   }
 
-  static float f32(long address) {
+  public static float f32(long address) {
     return Float.intBitsToFloat(i32(address));
   }
 
@@ -97,7 +97,7 @@ public final class Memory {
     }
   }
 
-  static void put16(long address, int value) {
+  public static void put16(long address, int value) {
     try {
       PUT_CHAR.invokeExact(address, (char) value);
     } catch (Throwable e) {
@@ -122,7 +122,7 @@ public final class Memory {
   }
 
   /** Copies some bytes eight at a time, so it may read up to seven more. */
-  static BytesRef read(long address, int length, BytesRefBuilder buffer) {
+  public static BytesRef read(long address, int length, BytesRefBuilder buffer) {
     buffer.growNoCopy(length + Long.BYTES);
     buffer.setLength(length);
     for (int at = 0; at < length; at += Long.BYTES) {
