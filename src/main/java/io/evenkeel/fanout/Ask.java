@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.fanout.FanOutTimes.Event;
 import io.evenkeel.fanout.Protocol.AskShares;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.index.Share;
@@ -75,6 +76,7 @@ final class Ask {
     long ageNanos = exchange.ageNanos();
     if (!settled && open && ageNanos >= Lateness.GRACE_NANOS) {
       double allowances = gather.allowancesTaken(ageNanos, 1, peers.lateness.isLate(address));
+
       if (allowances >= 1 || ageNanos >= 3 * Lateness.GRACE_NANOS) {
         peers.lateness.doubt(address);
       }
@@ -92,6 +94,7 @@ final class Ask {
   private void hedge(long ageNanos, double allowancesTaken) {
     if (!overdue) {
       overdue = true;
+      peers.times.count(Event.OVERDUE, 1);
       peers.get(server).overdue++;
       peers.get(server).overdueAtNanos = peers.loop.nowNanos();
       exchange.holdAgainstReceiver();
@@ -101,9 +104,10 @@ final class Ask {
     boolean stuck = attempt.parent() == null && gather.isStuck(haste * ageNanos);
     if (second == null && isAffordable(weight, stuck, allowancesTaken)) {
       HEDGED.inc();
+      peers.times.count(Event.HEDGED, 1);
       second = new Attempt(gather, this);
       // About half of a request's cost is fixed, and half follows its shares.
-      double cost = weight * (1 + second.start(shares)) / 2.0;
+      double cost = weight * (1 + second.start(shares)) / 2.0 / gather.relief.hedgeDiscount();
       if (stuck) {
         peers.budget.spendOnStuck(cost);
       } else {
@@ -127,11 +131,14 @@ final class Ask {
 
   /** A request that lost its race was cancelled, and its refusal shows how slow its server is. */
   private void ended(@Nullable Reply got) {
+    if (got != null) {
+      peers.get(server).heard(got.load(), peers.loop.nowNanos());
+    }
     if (got != null && (!got.isRefusal() || (overdue && gather.done))) {
       peers
           .get(server)
           .answered(exchange.ageNanos(), gather.medianNanos(), exchange.isHeldAgainstReceiver());
-      gather.answered(exchange.ageNanos());
+      gather.answered(exchange, exchange.ageNanos());
     }
     if (open && matters()) {
       if (got == null || got.isRefusal()) {

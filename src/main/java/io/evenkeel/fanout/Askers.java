@@ -39,10 +39,14 @@ final class Askers {
   /** Counts the frame's sender until its reply, which gets the load with the others' demand. */
   CompletableFuture<Reply> serve(
       Frame frame, Function<Deadline, CompletableFuture<Reply>> answer, Supplier<Load> load) {
+    Deadline deadline = arrived(frame);
     return answer
-        .apply(arrived(frame))
+        .apply(deadline)
         .whenComplete((_, _) -> ended(frame))
-        .thenApply(reply -> reply.with(load.get().plus(besides(frame))));
+        .thenApply(
+            reply ->
+                reply.with(
+                    load.get().plus(besides(frame)), clock.nowNanos() - deadline.arrivedNanos));
   }
 
   /** Tells whether the request was still here. */
@@ -61,8 +65,9 @@ final class Askers {
       asker.demand = frame.demand();
     }
     asker.frames++;
+    long now = clock.nowNanos();
     return deadlines.computeIfAbsent(
-        frame.request(), _ -> new Deadline(clock.nowNanos() + frame.waitNanos()));
+        frame.request(), _ -> new Deadline(now, now + frame.waitNanos()));
   }
 
   private synchronized void ended(Frame frame) {

@@ -152,7 +152,8 @@ final class Attempt {
 
   /**
    * Prefers a server that is not late, then one that should be able to answer, and then the
-   * quickest. So a slow machine's work goes to those with time to spare.
+   * quickest. So a slow machine's work goes to those with time to spare. A relieved owner comes
+   * last, as one share costs it nearly as much as all.
    */
   private int choose(Share share, ClusterMap map, Comparator<Integer> quickest) {
     int best = NOBODY;
@@ -160,8 +161,9 @@ final class Attempt {
     Group group = map.group(share.group());
     for (int server : candidates(group)) {
       Address address = peers.address(server);
+      boolean unfit = isRelieved(server) || peers.lateness.isSilent(address);
       int rank =
-          (peers.lateness.isLate(address) || isRelieved(server) ? 2 : 0)
+          (unfit ? 4 : peers.lateness.isLate(address) ? 2 : 0)
               + (map.serves(server, group) ? 0 : 1);
       boolean better = rank < bestRank || (rank == bestRank && quickest.compare(server, best) < 0);
       if (better && mayAsk(server, share) && !peers.lateness.isLost(address)) {
@@ -179,9 +181,15 @@ final class Attempt {
     return servers;
   }
 
-  /** The owner first. Among equals, neighbours in one zone need the fewest covers between them. */
+  /**
+   * The owner first. If the group reaches outside the range, other relays ask its members too, and
+   * they draw lots by how busy they are. Among equals, neighbours in one zone need the fewest
+   * covers between them.
+   */
   private Comparator<Integer> quickest(Share share, Set<Integer> asked, Set<Integer> covering) {
+    boolean inRange = gather.cut.hasAll(peers.map().group(share.group()).members());
     return comparing((Integer server) -> server != share.owner())
+        .thenComparingDouble(server -> inRange ? 0 : gather.relief.draw(server))
         .thenComparingInt(
             server ->
                 peers.get(server).usualMillis(asked.contains(server), covering.contains(server)))

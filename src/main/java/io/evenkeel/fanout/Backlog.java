@@ -109,6 +109,10 @@ final class Backlog {
       return distinct.size();
     }
 
+    long arrivedNanos() {
+      return tickets.getFirst().deadline.arrivedNanos;
+    }
+
     /** Until the last of its deadlines. */
     long waitNanos() {
       return waitNanos;
@@ -118,6 +122,12 @@ final class Backlog {
       var out = new ByteWriter(256 * size());
       distinct.forEach(job -> job.writeTo(out));
       return out.toByteArray();
+    }
+
+    /** The cluster's capacity as its asker stated it, or that if it has none. */
+    float capacityOr(float own) {
+      Frame relayed = tickets.getFirst().relayed;
+      return relayed == null ? own : relayed.capacity();
     }
 
     boolean isRelayed() {

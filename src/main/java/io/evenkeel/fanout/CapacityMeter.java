@@ -11,7 +11,7 @@ import io.evenkeel.runtime.Rate;
  */
 final class CapacityMeter {
   private final Clock clock;
-  private final int threads;
+  final int threads;
   private final Rate answered;
   private final Rate busySeconds;
   private final Rate latelyBusySeconds;
@@ -34,7 +34,7 @@ final class CapacityMeter {
   }
 
   /** Notes the end of a frame that was queued. One that was dropped has answered no searches. */
-  synchronized void ended(int searches) {
+  synchronized void ended(double searches) {
     changeFrames(-1);
     answered.add(changedAtNanos, searches);
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,11 @@ final class Cuts {
 
   /** The owners in a scope, and either their shares or their ranges. */
   record Cut(List<Integer> owners, List<Share> shares, List<Range> ranges) {
+
+    boolean hasAll(List<Integer> servers) {
+      return servers.stream().allMatch(server -> Collections.binarySearch(owners, server) >= 0);
+    }
+
     /** How many roots and relays a frame passes on its way to a server. */
     int tiers() {
       return ranges.isEmpty() ? 0 : ranges.getFirst().duty.number() == Duty.ROOT ? 2 : 1;

@@ -2,10 +2,12 @@ package io.evenkeel.fanout;
 
 /** Until when somebody waits for some work. Thread-safe. */
 final class Deadline {
+  final long arrivedNanos;
   private final long atNanos;
   private volatile boolean cancelled;
 
-  Deadline(long atNanos) {
+  Deadline(long arrivedNanos, long atNanos) {
+    this.arrivedNanos = arrivedNanos;
     this.atNanos = atNanos;
   }
 

@@ -2,6 +2,8 @@ package io.evenkeel.fanout;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.fanout.FanOutTimes.Event;
+import io.evenkeel.fanout.FanOutTimes.Stage;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.query.result.AnswerMerger;
 import io.evenkeel.query.result.Glossary;
@@ -18,12 +20,19 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
   final Address to;
 
+  /** As {@link Stage#TRAVEL}, once there is a reply. */
+  long travelNanos;
+
   private final Gather gather;
   private final Peers peers;
   private final Peers.Link link;
   private final long number;
   private final long sentAtNanos;
-  private PeerGlossary glossary;
+
+  /** By the real clock, which goes on while this node pauses. */
+  private final long leftAtNanos;
+
+  private @Nullable PeerGlossary glossary;
   private Lateness.@Nullable Debt debt;
   private @Nullable Reply reply;
   private boolean ended;
@@ -36,6 +45,7 @@ final class Exchange {
     number = peers.newNumber();
     glossary = peers.glossaries.of(to);
     sentAtNanos = gather.ageNanos();
+    leftAtNanos = peers.loop.nowNanos();
   }
 
   /**
@@ -51,18 +61,40 @@ final class Exchange {
       BiFunction<Frame, Glossary.Known, Protocol.AskFrame> request,
       Consumer<@Nullable Reply> whenEnded) {
     gather.sent.add(this);
+    peers.times.count(Event.REQUESTS, 1);
     Frame own = frame.asRequest(number, gather.leftNanos(), regular ? frame.demand() : Demand.NONE);
+    Glossary.Known known = glossary == null ? Glossary.Known.NO_COPY : glossary.known();
     var _ =
         peers
             .calls
-            .call(to, request.apply(own, glossary.known()), FanOut.LONGEST_WAIT)
+            .call(to, request.apply(own, known), FanOut.LONGEST_WAIT)
             .whenComplete(
                 (got, failure) ->
-                    peers.loop.execute(
+                    queue(
+                        got,
                         () -> {
                           ended(got, failure, regular);
                           whenEnded.accept(got);
                         }));
+  }
+
+  /** A reply takes room while it waits for the loop. If there is none, its frame is refused. */
+  private void queue(@Nullable Reply got, Runnable taking) {
+    // A reply that is too large by itself is for the loop to judge.
+    long bytes = got == null ? 0 : Math.min(got.bytes(), peers.inbox.mostBytes());
+    if (peers.inbox.tryTake(bytes)) {
+      peers.loop.execute(
+          () -> {
+            peers.inbox.giveBack(bytes);
+            taking.run();
+          });
+    } else {
+      peers.loop.execute(
+          () -> {
+            ended(null, null, false);
+            gather.refuse(peers.inbox.full());
+          });
+    }
   }
 
   private void ended(@Nullable Reply got, @Nullable Throwable failure, boolean regular) {
@@ -72,8 +104,11 @@ final class Exchange {
     }
     if (got != null) {
       peers.maps.heard(to, got.newestMap());
+      travelNanos = peers.loop.nowNanos() - leftAtNanos - got.heldNanos();
+      peers.times.took(Stage.TRAVEL, travelNanos);
       peers.heard(link, regular ? got.load() : Load.UNKNOWN);
-    } else if (Futures.cause(requireNonNull(failure)) instanceof CallException call
+    } else if (failure != null
+        && Futures.cause(failure) instanceof CallException call
         && call.kind() == CallException.Kind.UNREACHABLE) {
       peers.lateness.unreachable(to);
     }
@@ -106,6 +141,7 @@ final class Exchange {
   /** Takes the reply for the merge. */
   void accept(Reply got) {
     reply = got;
+    gather.lastPeer = to;
     learnGlossary(got);
     if (got.coverage().slowest() >= 0) { // A relay may have heard from nobody.
       gather.slowest = got.coverage().slowest();
@@ -118,6 +154,7 @@ final class Exchange {
 
   /** One unanswered request keeps a finished frame in memory until its call times out. */
   void dropReply() {
+    glossary = null;
     reply = null;
   }
 
@@ -131,7 +168,7 @@ final class Exchange {
   }
 
   AnswerMerger.Input answers() {
-    return new AnswerMerger.Input(requireNonNull(reply).answers(), glossary);
+    return new AnswerMerger.Input(requireNonNull(reply).answers(), requireNonNull(glossary));
   }
 
   Coverage coverage() {

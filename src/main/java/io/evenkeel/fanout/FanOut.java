@@ -3,7 +3,6 @@ package io.evenkeel.fanout;
 import io.evenkeel.fanout.Backlog.Merged;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.ApiException;
@@ -12,6 +11,7 @@ import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +29,12 @@ public final class FanOut {
   private static final int LARGE_ANSWER_BYTES = 64 << 10;
   private static final Duration CHECK_PERIOD = Duration.ofMillis(5);
 
+  enum Role {
+    ROUTER,
+    ROOT,
+    RELAY
+  }
+
   private final Loop loop;
   private final Lane lane;
   private final Peers peers;
@@ -36,6 +42,7 @@ public final class FanOut {
   private final Topology topology;
   private final boolean isRelay;
   private final Pace pace;
+  private final FanOutLog log;
   private final Backlog backlog = new Backlog();
   private final List<Gather> out = new ArrayList<>();
   private volatile int lastOwners = 1;
@@ -45,19 +52,20 @@ public final class FanOut {
   /** That of a router's own searches. */
   public FanOut(Loop loop, Calls calls, MapSource maps, Lane lane, Topology topology) {
     this(
-        new Peers(loop, calls, maps, lane, AnswerRoom.ofHeap(), new Glossaries()),
+        new Peers(loop, calls, maps, lane, new AnswerMemory(loop)),
         lane,
         topology,
         new Cuts(new Ownership(), owners -> topology.belowRouter(calls.self(), owners)),
-        false);
+        Role.ROUTER);
   }
 
-  FanOut(Peers peers, Lane lane, Topology topology, Cuts cuts, boolean isRelay) {
+  FanOut(Peers peers, Lane lane, Topology topology, Cuts cuts, Role role) {
     this.peers = peers;
     this.lane = lane;
     this.topology = topology;
     this.cuts = cuts;
-    this.isRelay = isRelay;
+    isRelay = role != Role.ROUTER;
+    log = new FanOutLog(role.name().toLowerCase(Locale.ROOT), peers);
     loop = peers.loop;
     pace = new Pace(lane, loop.nowNanos());
   }
@@ -75,6 +83,11 @@ public final class FanOut {
   /** This node's part of the servers' time. */
   public Credit credit() {
     return peers.credit;
+  }
+
+  /** Since it started. */
+  public FanOutTimes times() {
+    return peers.times;
   }
 
   /** How each server has done for this node. */
@@ -101,7 +114,7 @@ public final class FanOut {
             List.of(PackedJob.of(job)),
             null,
             asOf,
-            new Deadline(deadlineNanos),
+            new Deadline(loop.nowNanos(), deadlineNanos),
             (merged, places) -> unpack(job, merged, places[0], pay, answer),
             () -> answer.complete(unanswered(owners(asOf, scope)))));
     return answer;
@@ -126,6 +139,10 @@ public final class FanOut {
 
   private static Answer unanswered(List<Integer> owners) {
     return new Answer(Partial.EMPTY, false, owners.size(), new Coverage(owners, false, 0, -1));
+  }
+
+  long lagNanos() {
+    return peers.lag.nanos();
   }
 
   long waitingBytes() {
@@ -211,6 +228,7 @@ public final class FanOut {
     List.copyOf(out).forEach(Gather::check);
     peers.updateCredit(lastTiers > 0, lastTiers > 0 ? topology.routers() - 1 : Integer.MAX_VALUE);
     sendSoon();
+    out.stream().filter(gather -> gather.done).forEach(log::ended);
     out.removeIf(gather -> gather.done);
     if (!out.isEmpty()) {
       loop.schedule(CHECK_PERIOD, this::check);

@@ -14,6 +14,7 @@ import java.util.List;
  * @param waitNanos for how long after its arrival somebody may still be waiting for the answers
  * @param searches how many searches the jobs stand for, since equal ones travel once
  * @param demand the sender's, or that of the routers that it relays for
+ * @param capacity the whole cluster's, as its first asker knows it
  * @param jobIds one for each job if the frame passes a relay, and otherwise none. Every search that
  *     an id stands for began before the id was made, so any answer to it is new enough
  * @param repeat whether some of its jobs have also been sent by way of another relay
@@ -27,6 +28,7 @@ record Frame(
     long waitNanos,
     int searches,
     Demand demand,
+    float capacity,
     Jobs content,
     long[] jobIds,
     boolean repeat) {
@@ -40,6 +42,7 @@ record Frame(
         leftNanos,
         searches,
         stated,
+        capacity,
         content,
         jobIds,
         repeat);
@@ -55,6 +58,7 @@ record Frame(
         waitNanos,
         countedSearches,
         demand,
+        capacity,
         content,
         jobIds,
         true);

@@ -1,6 +1,7 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.fanout.RecentAnswers.Answered;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,18 +29,19 @@ final class FrameQueue {
     return bytes.get() >= MOST_BYTES;
   }
 
-  /** A null answer is a refusal. */
-  CompletableFuture<@Nullable Answered> add(Frame frame, Supplier<@Nullable Answered> answer) {
+  /** A null answer is a refusal. Each search counts as that {@code work}. */
+  CompletableFuture<@Nullable Answered> add(
+      Frame frame, double work, Supplier<@Nullable Answered> answer) {
     long size = FRAME_BYTES + (long) frame.content().length();
     bytes.addAndGet(size);
     meter.queued();
     return CompletableFuture.supplyAsync(
         () -> {
           bytes.addAndGet(-size);
-          int answered = 0;
+          double answered = 0;
           try {
             Answered result = answer.get();
-            answered = result == null ? 0 : frame.searches();
+            answered = result == null ? 0 : work * frame.searches();
             return result;
           } finally {
             meter.ended(answered);
@@ -66,6 +68,6 @@ final class FrameQueue {
   }
 
   Load load() {
-    return new Load(meter.capacity(), meter.busyThreads(), Demand.NONE);
+    return new Load(meter.capacity(), meter.busyThreads(), meter.threads, Demand.NONE, List.of());
   }
 }

@@ -1,6 +1,8 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.fanout.Backlog.Merged;
+import io.evenkeel.fanout.FanOutTimes.Event;
+import io.evenkeel.fanout.FanOutTimes.Stage;
 import io.evenkeel.index.Share;
 import io.evenkeel.query.result.AnswerMerger;
 import io.evenkeel.query.result.AnswerRoom;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** One frame on its way: what its requests are measured against, its deadline, and the merge. */
 final class Gather {
@@ -36,6 +39,7 @@ final class Gather {
   final Peers peers;
   final Frame frame;
   final Cuts.Cut cut;
+  final Relief relief;
   final Set<Address> relieved;
   final List<Exchange> sent = new ArrayList<>();
 
@@ -48,18 +52,20 @@ final class Gather {
   private final Attempt root;
   private final List<RangeAsk> ranges;
   private final long startNanos;
-  private final long deadlineNanos;
+  private final long leftAtNanos;
 
   /** Who has refused or failed each share, since it last had no candidate left. */
   private final Map<Share, Set<Integer>> failures = new HashMap<>();
 
   int slowest = -1;
+  @Nullable Address lastPeer;
   boolean outdated;
   boolean done;
   private long heldBytes;
   private int firstRequests;
   private int firstAnswers;
   private long medianNanos = -1;
+  private long medianTravelNanos;
 
   /** {@code whenRoom} runs once the frame no longer holds the next ones back. */
   Gather(
@@ -87,13 +93,15 @@ final class Gather {
             batch.isRelayed()
                 ? peers.credit.relayed.total()
                 : peers.credit.demand(peers.loop.nowNanos()),
+            batch.capacityOr(peers.credit.load().capacity()),
             relayed ? Jobs.compressed(batch.packedJobs()) : Jobs.plain(batch.packedJobs()),
             relayed ? batch.jobIds(peers::newNumber) : new long[0],
             batch.repeat);
     startNanos = peers.watched.nowNanos();
-    deadlineNanos = peers.loop.nowNanos() + batch.waitNanos();
+    leftAtNanos = peers.loop.nowNanos();
     weight = weightOf(batch.searches / peers.credit.load().capacity(), lane);
-    relieved = peers.toRelieve(cut, batch.isRelayed());
+    relief = new Relief(peers, frame, batch.isRelayed());
+    relieved = relief.toRelieve(cut);
     root = new Attempt(this, null);
     ranges = cut.ranges().stream().map(range -> new RangeAsk(this, range)).toList();
   }
@@ -108,6 +116,10 @@ final class Gather {
   }
 
   void start() {
+    peers.times.took(Stage.WAIT, leftAtNanos - batch.arrivedNanos());
+    peers.times.count(Event.FRAMES, 1);
+    peers.times.count(Event.SEARCHES, batch.searches);
+    peers.times.count(Event.RELIEVED, relieved.size());
     root.await(ranges.size());
     ranges.forEach(RangeAsk::askNext);
     firstRequests = ranges.size() + root.start(cut.shares());
@@ -131,7 +143,7 @@ final class Gather {
   }
 
   long leftNanos() {
-    return deadlineNanos - peers.loop.nowNanos();
+    return leftAtNanos + batch.waitNanos() - peers.loop.nowNanos();
   }
 
   /** Call it every few milliseconds. */
@@ -170,8 +182,9 @@ final class Gather {
   }
 
   /** Notes an answer, whether or not it will count. */
-  void answered(long tookNanos) {
+  void answered(Exchange exchange, long tookNanos) {
     if (++firstAnswers == Math.ceilDiv(firstRequests, 2)) {
+      medianTravelNanos = exchange.travelNanos;
       reachMedian(tookNanos);
     }
   }
@@ -179,6 +192,7 @@ final class Gather {
   private void reachMedian(long nanos) {
     if (medianNanos < 0) {
       medianNanos = nanos;
+      peers.times.took(Stage.MEDIAN, peers.loop.nowNanos() - leftAtNanos);
       flight.mostAnswered();
       peers.credit.answered(frame.demand());
       peers.loop.execute(whenRoom);
@@ -207,17 +221,24 @@ final class Gather {
       heldBytes += bytes;
       return true;
     }
-    ApiException refusal =
+    refuse(
         batch.size() == 1 && heldBytes + bytes > peers.room.mostBytes()
             ? AnswerRoom.tooLarge("a search's answer from all servers", peers.room.mostBytes())
-            : peers.room.full();
+            : peers.room.full());
+    return false;
+  }
+
+  /** Fails every job of the frame, unless it has ended. */
+  void refuse(ApiException refusal) {
+    if (done) {
+      return;
+    }
     end();
     var writer = new AnswerWriter(new Glossary());
     for (int job = 0; job < batch.size(); job++) {
       writer.fail(refusal);
     }
     answer(writer.finish(), List.of(), new Coverage(List.of(), false, 0, slowest));
-    return false;
   }
 
   private void end() {
@@ -232,6 +253,8 @@ final class Gather {
 
   /** Merges what counts so far, and names the owners of the rest. */
   void finish() {
+    long endedNanos = peers.loop.nowNanos();
+    peers.times.took(Stage.LAST, endedNanos - leftAtNanos);
     end();
     List<Exchange> counted = new ArrayList<>();
     List<Share> leftOut = new ArrayList<>();
@@ -250,6 +273,11 @@ final class Gather {
     }
     PackedAnswers merged = peers.glossaries.merger.merge(inputs, batch.mostHits());
     answer(merged, leftOut, new Coverage(List.copyOf(missing), outdated, redefinedBy, slowest));
+    long mergeNanos = peers.loop.nowNanos() - endedNanos;
+    peers.times.took(Stage.MERGE, mergeNanos);
+    // Covers make a merge longer on any machine.
+    double regular = Math.min(1, (double) cut.owners().size() / Math.max(1, inputs.size()));
+    peers.lag.add(medianTravelNanos + (long) (regular * mergeNanos));
   }
 
   private void answer(PackedAnswers merged, List<Share> leftOut, Coverage coverage) {

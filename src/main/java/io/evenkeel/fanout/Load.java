@@ -3,6 +3,7 @@ package io.evenkeel.fanout;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -11,15 +12,19 @@ import java.util.List;
  *
  * @param capacity how many it could answer if its threads were never idle
  * @param busyThreads how many of its threads have had a frame of late, on average
+ * @param threads how many it has
  * @param others the demand of all routers but the asker, or those that it relays for
+ * @param range from a relay, the capacity of each of its servers, and otherwise none
  */
-record Load(float capacity, float busyThreads, Demand others) {
+record Load(float capacity, float busyThreads, int threads, Demand others, List<Float> range) {
   static final Load UNKNOWN = new Load(Float.POSITIVE_INFINITY, 0, Demand.NONE);
 
-  private static final int RELAYS_PER_STALLED = 12;
+  Load(float capacity, float busyThreads, Demand others) {
+    this(capacity, busyThreads, 1, others, List.of());
+  }
 
   Load plus(Demand demand) {
-    return new Load(capacity, busyThreads, others.plus(demand));
+    return new Load(capacity, busyThreads, threads, others.plus(demand), range);
   }
 
   /**
@@ -32,7 +37,14 @@ record Load(float capacity, float busyThreads, Demand others) {
         : new Load(
             capacity,
             busyThreads,
-            new Demand(others.perSecond() * otherRouters / others.routers(), otherRouters));
+            threads,
+            new Demand(others.perSecond() * otherRouters / others.routers(), otherRouters),
+            range);
+  }
+
+  /** The part of its time that the server has had work. */
+  double busy() {
+    return busyThreads / threads;
   }
 
   boolean isKnown() {
@@ -40,22 +52,30 @@ record Load(float capacity, float busyThreads, Demand others) {
   }
 
   /**
-   * The load of the slowest server that has to answer for itself. The few that are slower still can
-   * be covered, so one server's stall costs no credit. Relays have allowed for that, but among
-   * many, some range has always just stalled.
+   * The load of the slowest server that gets no {@link Relief}. A range may have many slow servers
+   * or none, so whoever asks the relays picks that server from among them all.
    */
-  static Load ofBottleneck(List<Load> servers, boolean fromRelays) {
-    int count = servers.size();
-    if (count == 0) {
+  static Load ofBottleneck(List<Load> peers, boolean fromRelays) {
+    if (peers.isEmpty()) {
       return UNKNOWN;
     }
-    List<Load> slowestFirst = servers.stream().sorted(comparingDouble(Load::capacity)).toList();
+    List<Load> slowestFirst = peers.stream().sorted(comparingDouble(Load::capacity)).toList();
     List<Demand> demands =
-        servers.stream().map(Load::others).sorted(comparingLong(Demand::perSecond)).toList();
-    int median = (count - 1) / 2;
-    Load slowest =
-        slowestFirst.get(
-            Math.min(median, fromRelays ? count / RELAYS_PER_STALLED : Peers.mostRelieved(count)));
-    return new Load(slowest.capacity, slowest.busyThreads, demands.get(median));
+        peers.stream().map(Load::others).sorted(comparingLong(Demand::perSecond)).toList();
+    List<Float> servers = new ArrayList<>();
+    slowestFirst.forEach(
+        each -> servers.addAll(each.range.isEmpty() ? List.of(each.capacity) : each.range));
+    servers.sort(null);
+    return new Load(
+        unrelieved(servers),
+        unrelieved(slowestFirst).busyThreads,
+        unrelieved(slowestFirst).threads,
+        demands.get((peers.size() - 1) / 2),
+        fromRelays ? List.of() : servers);
+  }
+
+  private static <T> T unrelieved(List<T> slowestFirst) {
+    int count = slowestFirst.size();
+    return slowestFirst.get(Math.min((count - 1) / 2, Relief.few(count)));
   }
 }

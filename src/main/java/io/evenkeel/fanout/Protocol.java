@@ -20,7 +20,19 @@ final class Protocol {
   }
 
   /** Asks a server for one answer over all the shares, whether it owns them or covers them. */
-  record AskShares(Frame frame, Glossary.Known known, List<Share> shares) implements AskFrame {}
+  record AskShares(Frame frame, Glossary.Known known, List<Share> shares) implements AskFrame {
+    /** About what covering costs, against a search of the server's own shares. */
+    private static final double COVER_WORK = 0.5;
+
+    /** What each of its searches costs that server, against one of its own shares alone. */
+    double workFor(int server) {
+      int own = 0;
+      for (Share share : shares) {
+        own += share.owner() == server ? 1 : 0;
+      }
+      return (own > 0 ? 1 : 0) + (own < shares.size() ? COVER_WORK : 0);
+    }
+  }
 
   /** Asks a router, under that {@link Duty}, for the owners from {@code first} to {@code last}. */
   record AskRange(Frame frame, Glossary.Known known, int duty, int first, int last)
@@ -41,6 +53,7 @@ final class Protocol {
    * @param leftOut the shares that the answers leave out, which the asker may get elsewhere
    * @param newestMap the answering node's map version, from which the asker may catch up
    * @param load how busy the server is in the frame's lane, or the relay's range
+   * @param heldNanos for how long the answering node had the request
    */
   record Reply(
       byte[] answers,
@@ -48,7 +61,19 @@ final class Protocol {
       List<Share> leftOut,
       Coverage coverage,
       long newestMap,
-      Load load) {
+      Load load,
+      long heldNanos) {
+    /** One that {@link #with} has yet to complete. */
+    Reply(
+        byte[] answers,
+        Glossary.Supplement glossary,
+        List<Share> leftOut,
+        Coverage coverage,
+        long newestMap,
+        Load load) {
+      this(answers, glossary, leftOut, coverage, newestMap, load, 0);
+    }
+
     static Reply refusal(boolean outdated, long newestMap) {
       return new Reply(
           new byte[0],
@@ -59,8 +84,12 @@ final class Protocol {
           Load.UNKNOWN);
     }
 
-    Reply with(Load newest) {
-      return new Reply(answers, glossary, leftOut, coverage, newestMap, newest);
+    Reply with(Load newest, long nanos) {
+      return new Reply(answers, glossary, leftOut, coverage, newestMap, newest, nanos);
+    }
+
+    long bytes() {
+      return (long) answers.length + glossary.values().length;
     }
 
     boolean isRefusal() {

@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.fanout.FanOutTimes.Event;
 import io.evenkeel.fanout.Protocol.AskRange;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.index.Share;
@@ -41,6 +42,7 @@ final class RangeAsk {
             .findFirst()
             .orElse(peers.calls.self());
     boolean first = tried.isEmpty();
+    peers.times.count(Event.SPARES, relay.equals(range.duty().routers().getFirst()) ? 0 : 1);
     var exchange = new Exchange(gather, relay);
     tried.add(exchange);
     exchange.send(
@@ -150,7 +152,7 @@ final class RangeAsk {
     } else if (gather.hold(got)) {
       answered = exchange;
       exchange.accept(got);
-      gather.answered(gather.ageNanos());
+      gather.answered(exchange, gather.ageNanos());
       blameIfBeaten(tried.getFirst());
       settle(got.leftOut());
     }

@@ -10,6 +10,7 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.wire.ByteWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
@@ -123,12 +124,6 @@ final class RecentAnswers {
               });
     }
 
-    private boolean mayShareJobsWith(Entry other) {
-      return (repeat || other.repeat)
-          && mapVersion == other.mapVersion
-          && asked.equals(other.asked);
-    }
-
     private void addTo(Known known, LongIntHashMap places) {
       if (answered != null) {
         int[] offsets = answered.answers.offsets(jobIds.length);
@@ -162,7 +157,7 @@ final class RecentAnswers {
   private final Clock clock;
   private final Set<Entry> entries = new LinkedHashSet<>();
   private final Deque<Kept> ended = new ArrayDeque<>();
-  private int repeats;
+  private final Set<Entry> repeats = new LinkedHashSet<>();
   private long bytes;
 
   RecentAnswers(Clock clock) {
@@ -173,12 +168,18 @@ final class RecentAnswers {
     return new Entry(ask);
   }
 
-  /** Returns the earlier frames to look in. While no relay is being replaced there are none. */
+  /** Returns the earlier frames to look in. Two share jobs only if one is a repeat. */
   private synchronized List<Entry> register(Entry entry) {
-    repeats += entry.repeat ? 1 : 0;
-    List<Entry> earlier =
-        repeats == 0 ? List.of() : entries.stream().filter(entry::mayShareJobsWith).toList();
+    List<Entry> earlier = new ArrayList<>();
+    for (Entry other : entry.repeat ? entries : repeats) {
+      if (entry.mapVersion == other.mapVersion && entry.asked.equals(other.asked)) {
+        earlier.add(other);
+      }
+    }
     entries.add(entry);
+    if (entry.repeat) {
+      repeats.add(entry);
+    }
     return earlier;
   }
 
@@ -190,7 +191,7 @@ final class RecentAnswers {
         && (bytes > MOST_BYTES || now - ended.getFirst().sinceNanos > KEPT_NANOS)) {
       Kept oldest = ended.remove();
       entries.remove(oldest.entry);
-      repeats -= oldest.entry.repeat ? 1 : 0;
+      repeats.remove(oldest.entry);
       bytes -= oldest.bytes;
     }
   }

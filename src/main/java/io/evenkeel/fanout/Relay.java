@@ -5,7 +5,6 @@ import io.evenkeel.fanout.Protocol.AskRange;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
@@ -24,20 +23,9 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Relay {
   /** What the duties of one lane share. */
   private record Desk(
-      Lane lane,
-      Loop loop,
-      Ownership ownership,
-      AnswerRoom room,
-      Glossaries glossaries,
-      Map<Integer, FanOut> byDuty) {
+      Lane lane, Loop loop, Ownership ownership, AnswerMemory memory, Map<Integer, FanOut> byDuty) {
     Desk(Lane lane, Loop loop) {
-      this(
-          lane,
-          loop,
-          new Ownership(),
-          AnswerRoom.ofHeap(),
-          new Glossaries(),
-          new ConcurrentHashMap<>());
+      this(lane, loop, new Ownership(), new AnswerMemory(loop), new ConcurrentHashMap<>());
     }
   }
 
@@ -70,6 +58,19 @@ public final class Relay {
     return cheap.byDuty.values().stream().flatMap(each -> each.figures().stream()).toList();
   }
 
+  /** Its worst {@link Lag} in any duty. */
+  public long lagNanos() {
+    return cheap.byDuty.values().stream().mapToLong(FanOut::lagNanos).max().orElse(0);
+  }
+
+  /** Those of its cheap frames as a root, or else as the relay of any range. */
+  public List<FanOutTimes> times(boolean asRoot) {
+    return cheap.byDuty.entrySet().stream()
+        .filter(each -> (each.getKey() == Duty.ROOT) == asRoot)
+        .map(each -> each.getValue().times())
+        .toList();
+  }
+
   private CompletableFuture<Reply> answer(AskRange ask) {
     Frame frame = ask.frame();
     Desk desk = frame.costly() ? costly : cheap;
@@ -82,9 +83,10 @@ public final class Relay {
   }
 
   private FanOut fanOutFor(Desk desk, int duty) {
-    var peers = new Peers(desk.loop, calls, mapWait.maps(), desk.lane, desk.room, desk.glossaries);
+    var peers = new Peers(desk.loop, calls, mapWait.maps(), desk.lane, desk.memory);
     var cuts = new Cuts(desk.ownership, duty == Duty.ROOT ? topology::belowRoot : _ -> List.of());
-    return new FanOut(peers, desk.lane, topology, cuts, true);
+    return new FanOut(
+        peers, desk.lane, topology, cuts, duty == Duty.ROOT ? FanOut.Role.ROOT : FanOut.Role.RELAY);
   }
 
   private CompletableFuture<Boolean> cancel(Protocol.Cancel cancel) {

@@ -184,7 +184,7 @@ public final class ShareServer {
           return answered;
         };
     return desk.queue
-        .add(visit.ask.frame(), answering)
+        .add(visit.ask.frame(), visit.ask.workFor(self), answering)
         .thenCompose(
             answered ->
                 Verdicts.remaining(confirmed, holds)

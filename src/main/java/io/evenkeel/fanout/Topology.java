@@ -1,6 +1,5 @@
 package io.evenkeel.fanout;
 
-import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
 import io.evenkeel.map.RouterRoster;
@@ -9,6 +8,7 @@ import io.evenkeel.runtime.Clock;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +34,9 @@ public final class Topology {
   private static final int DIRECT_ROUTERS = 4;
 
   /** A relay judges a server by its range's median, so a range should span several machines. */
-  private static final int LEAST_RANGE = 16;
+  private static final int LEAST_RANGE = 12;
 
-  private static final int ROUTERS_PER_ROOT = 16;
+  private static final int ROUTERS_PER_ROOT = 8;
 
   /**
    * Roots cost a hop, so there are none until routers would send the relays this many frames a
@@ -111,18 +111,20 @@ public final class Topology {
             : Math.ceilDiv(count, ROUTERS_PER_ROOT);
 
     Set<Address> busy = new HashSet<>();
+    Comparator<Address> fittest =
+        Comparator.<Address, Boolean>comparing(routers.cold()::contains)
+            .thenComparing(busy::contains)
+            .thenComparing(routers.slow()::contains);
     List<List<Address>> choices = new ArrayList<>();
     for (int duty = -roots; duty < ranges; duty++) {
       List<Address> choice = inOrderOfChoice(routers, duty);
-      choice.sort(comparing(routers.cold()::contains).thenComparing(busy::contains));
+      choice.sort(fittest);
       busy.add(choice.getFirst());
       choices.add(choice);
     }
     List<Duty> duties = new ArrayList<>();
     for (List<Address> choice : choices) {
-      choice
-          .subList(1, count)
-          .sort(comparing(routers.cold()::contains).thenComparing(busy::contains));
+      choice.subList(1, count).sort(fittest);
       int number = Math.max(Duty.ROOT, duties.size() - roots);
       duties.add(new Duty(number, choice.stream().limit(1 + SPARES).toList()));
     }

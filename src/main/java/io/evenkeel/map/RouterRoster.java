@@ -17,6 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The running routers, as one of them knows them, and a clock that they share. Each router reports
@@ -25,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
  * time. Thread-safe.
  */
 public final class RouterRoster {
+  private static final Logger LOG = LoggerFactory.getLogger(RouterRoster.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final long LISTED_NANOS = 2 * PERIOD.toNanos();
 
@@ -33,14 +38,29 @@ public final class RouterRoster {
 
   private static final long WARM_SECONDS = 30;
 
+  // A router is slow if it lags by this many times the median, and this much more.
+  private static final double SLOW_TIMES = 1.5;
+  private static final long SLOW_MARGIN_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** Moving a duty disturbs searches, so it is long before a slow router is tried again. */
+  private static final long SLOW_FOR_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private static final int ROUTERS_PER_SLOW = 4;
+
   /**
    * Routers in no particular order.
    *
    * @param cold those that started well after the rest, and whose code may not be compiled yet
+   * @param slow those that have done much worse at relaying than the rest
    */
-  public record Routers(Set<Address> all, Set<Address> cold) {}
+  public record Routers(Set<Address> all, Set<Address> cold, Set<Address> slow) {
+    public Routers(Set<Address> all, Set<Address> cold) {
+      this(all, cold, Set.of());
+    }
+  }
 
-  record Report(Address router, long upSeconds) implements Request<Reports> {}
+  record Report(Address router, long upSeconds, long lagNanos, boolean slow)
+      implements Request<Reports> {}
 
   record Reports(List<Report> all, long nowNanos) {}
 
@@ -52,6 +72,8 @@ public final class RouterRoster {
   private final long startNanos;
   private final Map<Address, Heard> heardInRound = new HashMap<>();
   private long answeredRounds;
+  private long slowUntilNanos;
+  private volatile LongSupplier lagNanos = () -> 0;
   private long bestRoundTripNanos = PERIOD.toNanos();
   private volatile long clockOffsetNanos;
   private volatile Routers routers;
@@ -61,6 +83,7 @@ public final class RouterRoster {
     this.loop = loop;
     this.calls = calls;
     startNanos = loop.nowNanos();
+    slowUntilNanos = startNanos;
     routers = new Routers(Set.of(calls.self()), Set.of());
   }
 
@@ -91,6 +114,13 @@ public final class RouterRoster {
     return roster;
   }
 
+  /**
+   * Reports from now on what this router adds to a frame that it relays, or 0 if that is unknown.
+   */
+  public void reportLag(LongSupplier nanos) {
+    lagNanos = nanos;
+  }
+
   /** The same object for as long as nothing changes. */
   public Routers routers() {
     return routers;
@@ -105,7 +135,11 @@ public final class RouterRoster {
 
   private void report() {
     var report =
-        new Report(calls.self(), Duration.ofNanos(loop.nowNanos() - startNanos).toSeconds());
+        new Report(
+            calls.self(),
+            Duration.ofNanos(loop.nowNanos() - startNanos).toSeconds(),
+            lagNanos.getAsLong(),
+            slowUntilNanos - loop.nowNanos() > 0);
     var _ =
         Futures.all(coordinators.stream().map(each -> tell(each, report)).toList())
             .thenAcceptAsync(all -> take(all.stream().flatMap(List::stream).toList()), loop);
@@ -137,15 +171,36 @@ public final class RouterRoster {
             .sorted(comparingLong(Report::upSeconds))
             .toList();
     long warm = Math.min(WARM_SECONDS, youngestFirst.get(youngestFirst.size() / 2).upSeconds / 2);
+    judgeSelf(youngestFirst);
     var newest =
         new Routers(
             Set.copyOf(heardInRound.keySet()),
-            youngestFirst.stream()
-                .filter(each -> each.upSeconds < warm)
-                .map(Report::router)
-                .collect(toSet()));
+            those(youngestFirst, each -> each.upSeconds < warm),
+            those(youngestFirst, Report::slow));
     if (!newest.equals(routers)) {
       routers = newest;
+    }
+  }
+
+  private static Set<Address> those(List<Report> all, Predicate<Report> test) {
+    return all.stream().filter(test).map(Report::router).collect(toSet());
+  }
+
+  /** Each router judges only itself, so all agree on who is slow. */
+  private void judgeSelf(List<Report> all) {
+    long[] lags =
+        all.stream().mapToLong(Report::lagNanos).filter(lag -> lag > 0).sorted().toArray();
+    Heard own = heardInRound.get(calls.self());
+    if (own != null
+        && !own.report.slow
+        && lags.length > 0
+        && own.report.lagNanos > SLOW_TIMES * lags[lags.length / 2] + SLOW_MARGIN_NANOS
+        && those(all, Report::slow).size() < all.size() / ROUTERS_PER_SLOW) {
+      slowUntilNanos = loop.nowNanos() + SLOW_FOR_NANOS;
+      LOG.info(
+          "This router adds {} ms to a frame, and the median one {}, so others get its duties",
+          own.report.lagNanos / 1_000_000,
+          lags[lags.length / 2] / 1_000_000);
     }
   }
 

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /** One TCP connection, dialled or accepted. Messages wait in it while it is being dialled. */
 final class Connection extends ByteToMessageDecoder {
-  /** The largest message, and the most that may wait for a peer before more is dropped. */
+  /** The largest message, and the most that may wait for all peers before more is dropped. */
   static final int MAX_BYTES = 128 << 20;
 
   private static final int JOINED_BYTES = 64 << 10;
@@ -41,10 +41,10 @@ final class Connection extends ByteToMessageDecoder {
   private volatile long usedNanos = createdNanos;
   private @Nullable Lane lane;
 
-  // Guarded by this. While frames wait and the connection is open, a flush is on its way.
+  // Changed under this lock. While frames wait and the connection is open, a flush is on its way.
   private List<byte[]> waiting = new ArrayList<>();
-  private long waitingBytes;
-  private @Nullable ChannelHandlerContext open;
+  private volatile long waitingBytes;
+  private volatile @Nullable ChannelHandlerContext open;
 
   /** The lane is null for an accepted connection, until its hello arrives. */
   Connection(NettyNetwork network, @Nullable Lane lane) {
@@ -78,12 +78,20 @@ final class Connection extends ByteToMessageDecoder {
 
   /** Returns the context to flush, unless a flush is on its way or there is none yet. */
   private synchronized @Nullable ChannelHandlerContext queue(byte[] frame) {
-    if (waitingBytes >= MAX_BYTES || (open != null && !open.channel().isWritable())) {
+    if (!network.unsent.admits(unsentBytes(), frame.length)) {
       return null;
     }
     waitingBytes += Integer.BYTES + frame.length;
     waiting.add(frame);
     return waiting.size() == 1 ? open : null;
+  }
+
+  /** What waits here and in the channel, which counts up to {@link #MAX_BYTES}. */
+  long unsentBytes() {
+    ChannelHandlerContext context = open;
+    return context == null || !context.channel().isActive()
+        ? waitingBytes
+        : waitingBytes + MAX_BYTES - context.channel().bytesBeforeUnwritable();
   }
 
   /** What was sent together shares a buffer, a TLS record and a system call. */
@@ -95,7 +103,6 @@ final class Connection extends ByteToMessageDecoder {
       frames = waiting;
       bytes = waitingBytes;
       waiting = new ArrayList<>();
-      waitingBytes = 0;
     }
     if (bytes > JOINED_BYTES) {
       for (byte[] frame : frames) {
@@ -106,6 +113,9 @@ final class Connection extends ByteToMessageDecoder {
       ByteBuf joined = context.alloc().directBuffer((int) bytes);
       frames.forEach(frame -> joined.writeInt(frame.length).writeBytes(frame));
       context.write(joined, context.voidPromise());
+    }
+    synchronized (this) {
+      waitingBytes -= bytes; // The channel counts them now.
     }
     context.flush();
   }

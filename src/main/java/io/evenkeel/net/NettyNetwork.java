@@ -44,6 +44,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   private final List<EventLoop> threadsInOrder;
   private final EventLoopGroup liveness = Sockets.threads("liveness", 1);
   private final Map<Lane, Connection> connections = new ConcurrentHashMap<>();
+  final Unsent unsent = new Unsent(connections.values());
   private final Map<Address, Long> failedAtNanos = new ConcurrentHashMap<>();
 
   private NettyNetwork(String clusterId, NodeConfig node, Duration idlePeriod, int threadCount)

@@ -56,8 +56,14 @@ public record RouterWiring(
     var documents = new RemoteDocuments(loops, network, calls, maps, memory);
     Loop costly = threads.loop("costly-search");
     RouterRoster roster = RELAYS ? RouterRoster.join(cluster.coordinators(), loop, calls) : null;
-    Topology topology = roster == null ? Topology.DIRECT : joinOtherRouters(roster);
+    Topology topology =
+        roster == null
+            ? Topology.DIRECT
+            : new Topology(roster::routers, roster::sharedNanos, Topology.DIRECT_OWNERS);
     var relay = Relay.serve(threads.loop("relay"), costly, calls, maps, topology);
+    if (roster != null) {
+      roster.reportLag(relay::lagNanos);
+    }
     var searches =
         new SearchService(
             search,
@@ -76,15 +82,11 @@ public record RouterWiring(
         () -> roster == null ? Set.of(calls.self()) : roster.routers().all());
   }
 
-  /** In a very wide cluster, one thread cannot carry a root's or a relay's traffic. */
+  /** In a wide cluster, one thread cannot carry a root's or a relay's traffic. */
   public static int networkThreads(ClusterConfig cluster, int cores) {
     return Integer.getInteger(
         "evenkeel.networkThreads",
-        Math.max(1, Math.min(cores / 2, cluster.initialServers() / 500)));
-  }
-
-  private static Topology joinOtherRouters(RouterRoster roster) {
-    return new Topology(roster::routers, roster::sharedNanos, Topology.DIRECT_OWNERS);
+        Math.max(1, Math.min(cores / 2, cluster.initialServers() / 100)));
   }
 
   /** How the servers have done that this router asks, for itself or as a relay. */

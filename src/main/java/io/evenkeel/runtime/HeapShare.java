@@ -25,6 +25,8 @@ public enum HeapShare {
 
   // A router's, which fit beside its analyzers and answers whatever they hold.
   REQUESTS(4),
+  /** For each of its four loops that merge answers. */
+  GLOSSARY_COPIES(40),
   CACHED_LISTINGS(4);
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();

@@ -2,6 +2,7 @@ package io.evenkeel.search;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.fanout.FanOutTimes.Stage;
 import io.evenkeel.query.Extras;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.render.SourceFilter;
@@ -55,9 +56,14 @@ final class Fetch {
   /** Aggregations are walked on the worker, because that takes too long for a loop. */
   CompletableFuture<Void> run(SearchRequest request, Found found, Executor worker) {
     boolean whole = request.needsWholeListings() || request.source().equals(SourceFilter.ALL);
+    long startNanos = parts.loop().nowNanos();
     CompletableFuture<Void> fetched =
         fetch(found.page(), whole ? Excerpt.WHOLE : request.source())
-            .thenAccept(shown -> page = shown);
+            .thenAccept(
+                shown -> {
+                  page = shown;
+                  parts.fanOut().times().took(Stage.FETCH, parts.loop().nowNanos() - startNanos);
+                });
     Extras extras = request.extras();
     return extras == null || !extras.needsPreview()
         ? fetched

@@ -3,6 +3,7 @@ package io.evenkeel.search;
 import static java.util.Objects.requireNonNullElse;
 
 import io.evenkeel.fanout.FanOut;
+import io.evenkeel.fanout.FanOutTimes;
 import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.PeerFigures;
 import io.evenkeel.fanout.Topology;
@@ -89,6 +90,11 @@ public final class SearchService {
     statistics = new StatisticsClients(costlyLoop, calls, maps, unpacking);
     pins = new Pins(statistics);
     absences = new Absences(costlyLoop, maps);
+  }
+
+  /** Where the time of its cheap searches has gone. */
+  public FanOutTimes times() {
+    return cheap.parts.fanOut.times();
   }
 
   /** How each server that this router asks has done with cheap searches. */

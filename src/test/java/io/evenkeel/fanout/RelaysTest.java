@@ -12,7 +12,6 @@ import io.evenkeel.map.RouterRoster;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.MessageTypes;
 import io.evenkeel.sim.SimNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -142,32 +141,26 @@ class RelaysTest {
   }
 
   @Test
-  void aRelayLetsASlowServerSitOutOnlyWhileTheOthersHaveTimeToSpare() {
-    assertThat(framesOfASlowServerIfOthersTake(Duration.ofMillis(2))).as("of 300").isLessThan(150);
-    assertThat(framesOfASlowServerIfOthersTake(Duration.ofMillis(9)))
-        .as("of 300")
-        .isGreaterThan(270);
-  }
-
-  private static int framesOfASlowServerIfOthersTake(Duration usual) {
+  void slowServersOfABusyRangeSitOutWhatTheyHaveNoTimeForAndCostNoCredit() {
     var rig = new FanOutRig(1, 36, RELAYED);
-    IntStream.range(0, 36).forEach(id -> rig.searchTimes.put(id, usual));
-    rig.searchTimes.put(3, Duration.ofMillis(80));
-    int[] frames = {0};
-    rig.world.filter(
-        (_, to, message) -> {
-          frames[0] +=
-              to.equals(rig.servers.get(3).self()) && MessageTypes.of(message).endsWith("AskShares")
-                  ? 1
-                  : 0;
-          return false;
-        });
+    IntStream.range(0, 36).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(8)));
+    rig.queueFrames(2, Duration.ofMillis(16));
+    rig.queueFrames(3, Duration.ofMillis(16));
+    List<CompletableFuture<Answer>> answers = new ArrayList<>();
+
     for (int search = 0; search < 1500; search++) {
       rig.cheap.credit().offered(rig.router.nowNanos(), 1);
-      var _ = rig.begin(search % 5);
+      answers.add(rig.begin(search % 5));
       rig.world.runFor(Duration.ofMillis(2));
+      assertThat(search < 130 || answers.get(search - 30).isDone())
+          .as("within 60 ms, once they are known to be slow")
+          .isTrue();
     }
-    return frames[0];
+
+    assertThat(rig.framesQueued).as("of 600, with time for 375").isBetween(200, 375);
+    assertThat(rig.cheap.credit().load().capacity()).as("theirs is 312").isGreaterThan(550);
+    assertThat(answers.subList(0, 1450))
+        .allMatch(each -> each.join().partial().total() == rig.shares());
   }
 
   @Test
@@ -244,11 +237,12 @@ class RelaysTest {
             1,
             jobs.size(),
             Demand.NONE,
+            1,
             Jobs.plain(new byte[0]),
             ids,
             true);
     return new Backlog.Ticket(
-        jobs, frame, ClusterMap.EMPTY, new Deadline(1), (_, _) -> {}, () -> {});
+        jobs, frame, ClusterMap.EMPTY, new Deadline(0, 1), (_, _) -> {}, () -> {});
   }
 
   @Test
@@ -274,7 +268,7 @@ class RelaysTest {
   }
 
   @Test
-  void aRouterThatGoesMovesFewDutiesAndAColdOneGetsNone() {
+  void aRouterThatGoesMovesFewDutiesAndAColdOrSlowOneGetsNone() {
     Set<Address> all =
         IntStream.range(0, 50).mapToObj(i -> new Address("router", i)).collect(toSet());
     List<Address> before = relaysOf(all, Set.of());
@@ -283,14 +277,18 @@ class RelaysTest {
     rest.remove(gone);
     List<Address> after = relaysOf(rest, Set.of());
 
-    assertThat(before).hasSize(18).doesNotHaveDuplicates();
-    assertThat(IntStream.range(0, 18).filter(i -> !before.get(i).equals(after.get(i))).count())
+    assertThat(before).hasSize(24).doesNotHaveDuplicates();
+    assertThat(IntStream.range(0, 24).filter(i -> !before.get(i).equals(after.get(i))).count())
         .isBetween(1L, 4L);
     assertThat(relaysOf(all, Set.of(gone))).isEqualTo(after);
+    assertThat(relaysOf(new RouterRoster.Routers(all, Set.of(), Set.of(gone)))).isEqualTo(after);
   }
 
   private static List<Address> relaysOf(Set<Address> all, Set<Address> cold) {
-    var routers = new RouterRoster.Routers(all, cold);
+    return relaysOf(new RouterRoster.Routers(all, cold));
+  }
+
+  private static List<Address> relaysOf(RouterRoster.Routers routers) {
     return new Topology(() -> routers, () -> 0, 64)
         .belowRoot(288).stream().map(duty -> duty.routers().getFirst()).toList();
   }

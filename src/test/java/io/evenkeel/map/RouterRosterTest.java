@@ -61,6 +61,22 @@ class RouterRosterTest {
         .forEach(i -> assertThat(rosters.get(i).routers()).isSameAs(before.get(i)));
   }
 
+  @Test
+  void allAgreeThatARouterWhichLagsIsSlowUntilItIsTriedAgain() {
+    rosters.forEach(roster -> roster.reportLag(() -> 5_000_000));
+    rosters.get(1).reportLag(() -> 9_000_000);
+    rosters.get(2).reportLag(() -> 12_000_000);
+    world.runFor(Duration.ofSeconds(5));
+    rosters.get(2).reportLag(() -> 0);
+    world.runFor(Duration.ofMinutes(5));
+    assertThat(rosters)
+        .allSatisfy(
+            roster -> assertThat(roster.routers().slow()).containsExactly(routers.get(2).self()));
+
+    world.runFor(Duration.ofMinutes(6));
+    assertThat(rosters.getFirst().routers().slow()).isEmpty();
+  }
+
   private void startKeepers() {
     for (Address address : coordinators) {
       keepers.add(world.boot(address));

@@ -90,6 +90,29 @@ class NettyNetworkTest {
   }
 
   @Test
+  void peersThatStopReadingShareOneLimitAndCostTheOthersNothing() throws IOException {
+    Calls asker = start("c", freeAddress());
+    NettyNetwork network = networks.getFirst();
+    Address healthy = start("c", freeAddress()).self();
+    var message = new Echo(new byte[1 << 20], true);
+    InetAddress here = InetAddress.getLoopbackAddress();
+    try (var one = new ServerSocket(0, 1, here);
+        var two = new ServerSocket(0, 1, here);
+        var three = new ServerSocket(0, 1, here)) {
+      for (int i = 0; i < 100; i++) {
+        Stream.of(one, two, three)
+            .forEach(deaf -> network.send(new Address("127.0.0.1", deaf.getLocalPort()), message));
+      }
+
+      assertThat(network.unsent.recount()).isBetween(64L << 20, 140L << 20);
+      Stream.generate(() -> asker.call(healthy, message, PATIENT))
+          .limit(5)
+          .toList()
+          .forEach(reply -> assertThat(reply.join().bytes).hasSameSizeAs(message.bytes));
+    }
+  }
+
+  @Test
   void aHandlersErrorReachesTheCaller() throws IOException {
     Address self = freeAddress();
     assertThatThrownBy(start("c", self).call(self, new Echo(new byte[0], false), PATIENT)::join)

@@ -16,7 +16,7 @@ import java.util.function.IntConsumer;
  * asker, and a lost reply loses nothing. Thread-safe.
  */
 public final class Glossary {
-  // Each asker holds a copy, and a router may ask 256 servers.
+  // Askers hold copies of dozens.
   private static final int FULL_VALUES = 65_536;
   private static final int FULL_BYTES = 1 << 20;
 
@@ -28,6 +28,9 @@ public final class Glossary {
   /** The first {@code count} values of the glossary with that id. */
   public record Known(long id, int count) {
     public static final Known NOTHING = new Known(0, 0);
+
+    /** That of an asker that keeps no copy, and so wants only the values that a reply uses. */
+    public static final Known NO_COPY = new Known(0, -1);
   }
 
   /** Values in order, each as its number, its length and its UTF-8 bytes. */
@@ -66,7 +69,7 @@ public final class Glossary {
     int size = size();
     var out = new ByteWriter(0);
     int next = known.id == id ? known.count : 0;
-    while (next < size && out.size() < INSTALMENT_BYTES) {
+    while (!known.equals(Known.NO_COPY) && next < size && out.size() < INSTALMENT_BYTES) {
       write(next++, out);
     }
     if (next < size) {

@@ -16,8 +16,12 @@ import org.jspecify.annotations.Nullable;
  * read. Confined to one thread.
  */
 public final class PeerGlossary {
+  /** About what an early value takes besides its text. */
+  private static final int EARLY_BYTES = 40;
+
   private final long id;
-  private final BytesRefArray values = new BytesRefArray(Counter.newCounter());
+  private final Counter textBytes = Counter.newCounter();
+  private final BytesRefArray values = new BytesRefArray(textBytes);
 
   /** Values that an answer needed before all the earlier ones had come. */
   private final IntObjectHashMap<byte[]> early = new IntObjectHashMap<>();
@@ -57,13 +61,36 @@ public final class PeerGlossary {
       int start = in.skipBytes();
       if (number == copy.values.size()) {
         copy.values.append(new BytesRef(supplement.values(), start, in.position() - start));
-        copy.early.remove(number);
+        copy.textBytes.addAndGet(-bytesOf(copy.early.remove(number)));
       } else if (number > copy.values.size()) {
-        copy.early.put(number, Arrays.copyOfRange(supplement.values(), start, in.position()));
+        byte[] value = Arrays.copyOfRange(supplement.values(), start, in.position());
+        copy.textBytes.addAndGet(bytesOf(value) - bytesOf(copy.early.put(number, value)));
       }
     }
     copy.translated = ArrayUtil.grow(copy.translated, copy.values.size());
     return copy;
+  }
+
+  private static long bytesOf(byte @Nullable [] earlyValue) {
+    return earlyValue == null ? 0 : EARLY_BYTES + earlyValue.length;
+  }
+
+  /** About what it takes of the heap. */
+  public long heapBytes() {
+    return textBytes.get() + (long) Integer.BYTES * translated.length;
+  }
+
+  /** Translates that many numbers in place, and returns the greatest result. */
+  int translate(int[] numbers, int count, Glossary into) {
+    int[] known = own == into ? translated : new int[0];
+    int greatest = 0;
+    for (int i = 0; i < count; i++) {
+      int number = numbers[i];
+      int found = number < known.length ? known[number] - 1 : -1;
+      numbers[i] = found >= 0 ? found : translate(number, into);
+      greatest = Math.max(greatest, numbers[i]);
+    }
+    return greatest;
   }
 
   int translate(int number, Glossary into) {

@@ -22,6 +22,11 @@ final class ResultMerger {
   private int[] filled = new int[64];
 
   private int filledCount;
+
+  /** One input's buckets. */
+  private int[] slotsRead = new int[64];
+
+  private long[] countsRead = new long[64];
   private Cursor[] active = new Cursor[0];
 
   /** Merges the results within buckets, while this one still holds the buckets' counts. */
@@ -77,7 +82,12 @@ final class ResultMerger {
       if (Packing.isNested(own) && nested == null) {
         nested = new HashMap<>();
       }
-      addBuckets(active[i], own, buckets, glossary, Packing.isNested(own) ? nested : null);
+      filled = ArrayUtil.grow(filled, filledCount + buckets);
+      if (own == Packing.TERMS) {
+        addPlainTerms(active[i], buckets, glossary);
+      } else {
+        addBuckets(active[i], own, buckets, glossary, Packing.isNested(own) ? nested : null);
+      }
     }
     boolean keyed = Packing.hasKeys(tag);
     buckets = keyed ? filledCount : buckets;
@@ -97,6 +107,26 @@ final class ResultMerger {
     filledCount = 0;
   }
 
+  /** Most of a relay's work. In separate loops, the buckets' cache misses overlap. */
+  private void addPlainTerms(Cursor from, int buckets, Glossary glossary) {
+    slotsRead = ArrayUtil.grow(slotsRead, buckets);
+    countsRead = ArrayUtil.grow(countsRead, buckets);
+    from.readBuckets(buckets, slotsRead, countsRead);
+    counts = ArrayUtil.grow(counts, from.glossary.translate(slotsRead, buckets, glossary) + 1);
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      add(slotsRead[bucket], countsRead[bucket]);
+    }
+  }
+
+  private void add(int slot, long count) {
+    long before = counts[slot];
+    long after = before + count;
+    counts[slot] = after;
+    // Without a branch, which would be a toss-up: 1 if the count has just left zero.
+    filled[filledCount] = slot;
+    filledCount += (int) (((before - 1) & -after) >>> 63);
+  }
+
   private void addBuckets(
       Cursor from,
       byte tag,
@@ -105,18 +135,12 @@ final class ResultMerger {
       @Nullable Map<Integer, List<Cursor>> nested) {
     ByteReader in = from.in;
     boolean keyed = Packing.hasKeys(tag);
-    filled = ArrayUtil.grow(filled, filledCount + buckets);
     for (int bucket = 0; bucket < buckets; bucket++) {
       int slot = keyed ? from.glossary.translate((int) in.readUnsigned(), glossary) : bucket;
       if (slot >= counts.length) {
         counts = ArrayUtil.grow(counts, slot + 1);
       }
-      long before = counts[slot];
-      long after = before + in.readUnsigned();
-      counts[slot] = after;
-      // Without a branch, which would be a toss-up: 1 if the count has just left zero.
-      filled[filledCount] = slot;
-      filledCount += (int) (((before - 1) & -after) >>> 63);
+      add(slot, in.readUnsigned());
       if (nested != null) {
         nested.computeIfAbsent(slot, _ -> new ArrayList<>()).add(from.fork());
         Packing.skipResults(in);

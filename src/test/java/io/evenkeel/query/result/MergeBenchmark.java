@@ -3,6 +3,7 @@ package io.evenkeel.query.result;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.corpus.Corpus;
+import io.evenkeel.corpus.Keyword;
 import io.evenkeel.corpus.Searches;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.AggPlan;
@@ -14,6 +15,7 @@ import io.evenkeel.wire.Codec;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -70,7 +72,9 @@ public final class MergeBenchmark {
           writer.end();
         }
         PackedAnswers answers = writer.finish();
-        copy = copy.with(answers.supplement(copy.known()));
+        while (answers.supplement(copy.known()).values().length > 0) {
+          copy = copy.with(answers.supplement(copy.known()));
+        }
         frames.get(frame).add(new AnswerMerger.Input(answers.bytes(), copy));
       }
     }
@@ -132,13 +136,13 @@ public final class MergeBenchmark {
           random.longs(ranges.ranges().size(), 0, 200).toArray(), List.of());
     }
     String field = ((AggPlan.Terms) plan).field();
-    boolean many = field.equals("employer");
+    int values = Keyword.valueOf(field.toUpperCase(Locale.ROOT)).names().size();
     List<String> keys =
-        IntStream.generate(() -> (int) Math.pow(many ? 20_000 : 16, random.nextDouble()))
+        IntStream.generate(() -> (int) Math.pow(values + 1, random.nextDouble()))
             .distinct()
-            .limit(many ? 100 : 10)
+            .limit(Math.min(values, 100))
             .mapToObj(value -> field + " " + value)
             .toList();
-    return new AggPartial.Terms(keys, random.longs(keys.size(), 1, 100).toArray(), List.of(), 0, 0);
+    return new AggPartial.Terms(keys, random.longs(keys.size(), 1, 200).toArray(), List.of(), 0, 0);
   }
 }

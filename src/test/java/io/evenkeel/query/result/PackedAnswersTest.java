@@ -221,7 +221,11 @@ class PackedAnswersTest {
         byPlace.add(count == 0 ? List.of() : results(random, depth - 1));
       }
     }
-    long[] keyCounts = random.longs(keys.size(), 1, 500).toArray();
+    long[] keyCounts =
+        random
+            .longs(keys.size(), 0, 1L << 50)
+            .map(count -> 1 + (count >> random.nextInt(51)))
+            .toArray();
     return List.of(
         new AggPartial.Terms(keys, keyCounts, byKey, random.nextInt(9), random.nextInt(9)),
         new AggPartial.Stats(1, 2, 2, random.nextInt(9)),

@@ -4,14 +4,17 @@ package io.evenkeel.sim.scale;
  * Every cost and delay that the scale simulator assumes, in microseconds. "The run" is that of 288
  * servers on virtual machines, and "the profile" that of writes on six servers. Both are in
  * journal/scale-simulator.md. A fitted figure was chosen to match them, and not measured by itself.
+ *
+ * <p>A second figure is for {@code --uneven}, and is fitted to the second run on 288 servers: see
+ * journal/uneven-machines.md.
  */
 public enum Cost {
   /** A thousand of the product's {@link Steps}, with garbage collection. Fitted to the profile. */
   THOUSAND_STEPS(0.5),
   /** Waking an idle thread. Fitted: a lone message cost a router 120 µs in the run. */
-  WAKE_UP(25),
+  WAKE_UP(25, 60),
   /** The network thread's write or read of what travels together, with TLS. Fitted likewise. */
-  PACKET(20),
+  PACKET(20, 30),
   /** The same, for each kB. The profile: 131 µs for the 50 kB that a loaded listing moves. */
   NETWORK_KB(2),
   /** The machine's tunnel, at each end. The run: 0.55 cores more for three relays' messages. */
@@ -22,9 +25,9 @@ public enum Cost {
   WIRE(1_400),
 
   /** One plan on a server's own 50,000 listings. The run: 60 µs, with decoding and sending. */
-  SEARCH(48),
+  SEARCH(48, 20),
   /** Opening a view for a frame, with cold caches. Fitted: framing took 0.17 cores in the run. */
-  FRAME(400),
+  FRAME(400, 300),
   /** What covering adds to a plan, in hundredths of {@link #SEARCH}. From journal/forecast.md. */
   COVER_PERCENT(25),
   /** What each covered share adds to that. From journal/forecast.md. */
@@ -63,11 +66,26 @@ public enum Cost {
   /** Not CPU: the mean time between those stops. From journal/forecast.md. */
   STALL_GAP(2_000_000),
   /** The deviation of machines' speeds, in hundredths. Fitted to the run. */
-  SPEED_SPREAD_PERCENT(14);
+  SPEED_SPREAD_PERCENT(14),
+
+  /** One machine in this many is slow, or none if it is 0. */
+  MACHINES_PER_SLOW(0, 31),
+
+  /** How many times as long a slow machine takes over everything. */
+  SLOW_MACHINE_TIMES(2),
+
+  /** How many times as often it stalls. */
+  SLOW_MACHINE_STALLS(10);
 
   final double usual;
+  final double uneven;
 
   Cost(double usual) {
+    this(usual, usual);
+  }
+
+  Cost(double usual, double uneven) {
     this.usual = usual;
+    this.uneven = uneven;
   }
 }

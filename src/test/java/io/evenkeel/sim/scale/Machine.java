@@ -27,8 +27,19 @@ final class Machine {
   private long busyNanos;
   private long stalledUntilNanos;
   private long fairNanos;
+  private final double stallsPerGap;
 
   Machine(Scheduler scheduler, String name, String zone, int cores, RandomGenerator random) {
+    this(scheduler, name, zone, cores, false, random);
+  }
+
+  Machine(
+      Scheduler scheduler,
+      String name,
+      String zone,
+      int cores,
+      boolean slow,
+      RandomGenerator random) {
     this.scheduler = scheduler;
     this.name = name;
     this.zone = zone;
@@ -43,7 +54,9 @@ final class Machine {
         });
     slowness =
         StrictMath.exp(scheduler.value(Cost.SPEED_SPREAD_PERCENT) / 100 * random.nextGaussian())
+            * (slow ? scheduler.value(Cost.SLOW_MACHINE_TIMES) : 1)
             / (1 - scheduler.nanos(Cost.STOLEN) / 1e9);
+    stallsPerGap = slow ? scheduler.value(Cost.SLOW_MACHINE_STALLS) : 1;
     tunnel = new Pool(this, 1, Pool.USUAL);
     stallLater();
   }
@@ -67,7 +80,7 @@ final class Machine {
 
   private void stallLater() {
     scheduler.after(
-        (long) (random.nextExponential() * scheduler.nanos(Cost.STALL_GAP)),
+        (long) (random.nextExponential() * scheduler.nanos(Cost.STALL_GAP) / stallsPerGap),
         () -> {
           long nanos = (long) (random.nextExponential() * scheduler.nanos(Cost.STALL));
           stalledUntilNanos = scheduler.nowNanos() + nanos;

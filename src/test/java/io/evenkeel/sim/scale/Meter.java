@@ -1,9 +1,12 @@
 package io.evenkeel.sim.scale;
 
+import io.evenkeel.fanout.FanOutTimes;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.Health;
+import io.evenkeel.router.RouterWiring;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +20,14 @@ final class Meter {
 
   private final ScaleCluster cluster;
   private final Set<Integer> evicted = new HashSet<>();
+  private final List<RouterWiring> routers;
+  private final Map<String, FanOutTimes> timesSeen = new HashMap<>();
   private ClusterMap seen;
   private long firstVersion;
 
   Meter(ScaleCluster cluster) {
     this.cluster = cluster;
+    routers = cluster.routers.stream().map(ScaleCluster.Router::wiring).toList();
     seen = cluster.map();
     restart();
     watchMap();
@@ -63,13 +69,36 @@ final class Meter {
       nodes.add("kB/s", port -> port.traffic, traffic -> traffic.bytes / 1e3);
       nodes.add("cpu-ms/s", port -> port.node.pools, pool -> pool.busyNanos / 1e6);
     }
+    addTimes("asking", figures, seconds, each -> List.of(each.searches().times()));
+    addTimes("root", figures, seconds, each -> each.relay().times(true));
+    addTimes("relay", figures, seconds, each -> each.relay().times(false));
     var tunnels =
         cluster.serverMachines.stream()
             .mapToDouble(machine -> machine.tunnel.busyNanos / 1e6 / seconds)
             .summaryStatistics();
     figures.put("tunnel cpu-ms/s", tunnels.getAverage());
     figures.put("tunnel most-cpu-ms/s", tunnels.getMax());
+    for (Port port : cluster.routers.stream().map(ScaleCluster.Router::port).toList()) {
+      var threads = new TreeMap<>(port.node.pools);
+      threads.put("tunnel", port.node.machine.tunnel);
+      threads.forEach(
+          (name, pool) ->
+              figures.merge(
+                  "busiest-router-thread-ms/s " + name, pool.busyNanos / 1e6 / seconds, Math::max));
+    }
     restart();
+  }
+
+  private void addTimes(
+      String role,
+      Map<String, Double> figures,
+      double seconds,
+      Function<RouterWiring, List<FanOutTimes>> times) {
+    var all = new FanOutTimes();
+    routers.forEach(router -> times.apply(router).forEach(each -> each.addTo(all)));
+    all.since(timesSeen.computeIfAbsent(role, _ -> new FanOutTimes()))
+        .figures(seconds)
+        .forEach((name, value) -> figures.put(role + " " + name, value));
   }
 
   private void restart() {

@@ -79,6 +79,7 @@ final class ScaleCluster {
   private final Port.Switch network = new Port.Switch();
   private final List<Coordinator> coordinators = new ArrayList<>();
   private final ServedListings forStatistics = new ServedListings(SmallIndex.ofTitles("nurse"), 0);
+  private int machines;
 
   /** Returns once the cluster has settled. */
   ScaleCluster(Settings settings, Scheduler scheduler) {
@@ -151,8 +152,13 @@ final class ScaleCluster {
   }
 
   private Booted bootAlone(Address address, int cores, String mainLoop) {
-    var machine = new Machine(scheduler, address.host(), "", cores, random.split());
-    return boot(address, machine, cores, mainLoop);
+    return boot(address, newMachine(address.host(), "", cores), cores, mainLoop);
+  }
+
+  private Machine newMachine(String name, String zone, int cores) {
+    int perSlow = (int) scheduler.value(Cost.MACHINES_PER_SLOW);
+    boolean slow = perSlow > 0 && machines++ % perSlow == perSlow / 4;
+    return new Machine(scheduler, name, zone, cores, slow, random.split());
   }
 
   private void startCoordinator(int number) {
@@ -190,8 +196,7 @@ final class ScaleCluster {
     if (number % settings.perMachine == 0) {
       int next = serverMachines.size();
       int cores = settings.perMachine * settings.cores;
-      serverMachines.add(
-          new Machine(scheduler, "machine-" + next, "zone-" + next % ZONES, cores, random.split()));
+      serverMachines.add(newMachine("machine-" + next, "zone-" + next % ZONES, cores));
     }
     Machine machine = serverMachines.getLast();
     var address = new Address("server-" + number, 1);
@@ -232,7 +237,12 @@ final class ScaleCluster {
             new ServerWiring.Index(
                 index,
                 index,
-                new StandInKernel(run.server(), scheduler, preload, random.split()),
+                new StandInKernel(
+                    run.server(),
+                    scheduler,
+                    preload,
+                    new StandInFacets(settings.facetValues),
+                    random.split()),
                 index,
                 this::readServed,
                 (_, group) -> index.searchablePosition(group)))

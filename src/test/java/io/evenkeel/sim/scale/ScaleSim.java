@@ -71,7 +71,7 @@ public final class ScaleSim {
    */
   public static void play(String[] args, Consumer<Map<String, Double>> report) {
     Settings settings = parse(args);
-    var scheduler = new Scheduler(new SimWorld(settings.seed), settings.costs);
+    var scheduler = new Scheduler(new SimWorld(settings.seed), settings.allCosts());
     var platform = new SeededPlatform(scheduler, new SplittableRandom(~settings.seed));
     ScopedValue.where(Platform.SIMULATED, platform)
         .run(() -> playSteps(settings, scheduler, report));

@@ -88,6 +88,12 @@ final class Settings {
   @Option(names = "--cost", paramLabel = "NAME=MICROS", description = "Changes an entry of Cost.")
   Map<Cost, Double> costs = new EnumMap<>(Cost.class);
 
+  @Option(names = "--uneven", description = "Slow machines, and the costs of the second run.")
+  boolean uneven;
+
+  @Option(names = "--facet-values", description = "The most values that a facet's field has.")
+  int facetValues;
+
   @Option(names = "--seed")
   long seed = 1;
 
@@ -96,6 +102,14 @@ final class Settings {
 
   @Option(names = "--help", usageHelp = true)
   boolean help;
+
+  Map<Cost, Double> allCosts() {
+    var all = new EnumMap<Cost, Double>(Cost.class);
+    for (Cost cost : Cost.values()) {
+      all.put(cost, costs.getOrDefault(cost, uneven ? cost.uneven : cost.usual));
+    }
+    return all;
+  }
 
   int steps() {
     return Stream.of(seconds, searches, writes, loaders, lost, lostRouter)

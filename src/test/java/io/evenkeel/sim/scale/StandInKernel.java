@@ -14,9 +14,10 @@ import java.util.random.RandomGenerator;
 
 /**
  * Charges for searching, and answers with random preloaded listings of the shares that were asked
- * for. It finds none that has been written to since, and leaves facets empty.
+ * for. It finds none that has been written to since.
  */
-record StandInKernel(int self, Scheduler scheduler, Preload preload, RandomGenerator random)
+record StandInKernel(
+    int self, Scheduler scheduler, Preload preload, StandInFacets facets, RandomGenerator random)
     implements ShareIndex {
   /** The deviation of the logarithm of a frame's speed. */
   private static final double FRAME_SPREAD = 0.3;
@@ -66,6 +67,7 @@ record StandInKernel(int self, Scheduler scheduler, Preload preload, RandomGener
     public void search(Plan plan, AnswerWriter answer) {
       kernel.scheduler.charge(Cost.SEARCH, searches);
       kernel.writeHits(plan, shares, answer);
+      kernel.facets.write(plan, shares.size(), kernel.random, answer);
     }
 
     @Override

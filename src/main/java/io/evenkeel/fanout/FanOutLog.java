@@ -1,0 +1,80 @@
+package io.evenkeel.fanout;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.joining;
+
+import io.evenkeel.fanout.FanOutTimes.Stage;
+import io.evenkeel.runtime.Address;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs where a fan-out's time went and what limits its credit, while its frames are slow. */
+final class FanOutLog {
+  private static final Logger LOG = LoggerFactory.getLogger(FanOutLog.class);
+  private static final long PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int SLOW_MILLIS = 25;
+  private static final int NAMED = 3;
+
+  private final String role;
+  private final Peers peers;
+  private final FanOutTimes logged = new FanOutTimes();
+  private final Map<Address, Integer> timesLast = new LinkedHashMap<>();
+  private long loggedAtNanos;
+
+  FanOutLog(String role, Peers peers) {
+    this.role = role;
+    this.peers = peers;
+    loggedAtNanos = peers.loop.nowNanos();
+  }
+
+  void ended(Gather frame) {
+    if (frame.frame.costly() || frame.lastPeer == null) {
+      return;
+    }
+    timesLast.merge(frame.lastPeer, 1, Integer::sum);
+    long nanos = peers.loop.nowNanos() - loggedAtNanos;
+    if (nanos >= PERIOD_NANOS) {
+      FanOutTimes times = peers.times.since(logged);
+      if (times.millis(Stage.LAST, 99) >= SLOW_MILLIS && LOG.isInfoEnabled()) {
+        LOG.info(
+            "As a {}: {}. Most often last: {}. {}",
+            role,
+            describe(times, nanos),
+            mostOftenLast(),
+            credit());
+      }
+      loggedAtNanos += nanos;
+      timesLast.clear();
+    }
+  }
+
+  private static String describe(FanOutTimes times, long nanos) {
+    return times.figures(nanos / 1e9).entrySet().stream()
+        .map(each -> String.format(Locale.ROOT, "%s %.1f", each.getKey(), each.getValue()))
+        .collect(joining(", "));
+  }
+
+  private List<Map.Entry<Address, Integer>> mostOftenLast() {
+    return timesLast.entrySet().stream()
+        .sorted(comparingInt(each -> -each.getValue()))
+        .limit(NAMED)
+        .toList();
+  }
+
+  private String credit() {
+    Load load = peers.credit.load();
+    Demand all = load.others().plus(peers.credit.demand(peers.loop.nowNanos()));
+    return "Searches a second: demand %d, capacity %d%s"
+        .formatted(
+            all.perSecond(),
+            (int) load.capacity(),
+            load.range().isEmpty()
+                ? ""
+                : ", by server " + load.range().stream().map(Float::intValue).toList());
+  }
+}

@@ -1,0 +1,102 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.runtime.Address;
+import java.util.Set;
+
+/**
+ * Decides which owners sit one frame out, and how much time their neighbours have to cover them.
+ * See journal/uneven-machines.md.
+ *
+ * <p>The cluster's capacity is that of the server which only a few others are slower than. Each of
+ * those few sits out as many frames as leave it no busier than that server. Covers count as work
+ * done and lower no capacity, so relief never calls for more relief.
+ */
+final class Relief {
+  /** A cover costs several times its owner's work, so few servers can be relieved. */
+  private static final int SERVERS_PER_SLOW = 8;
+
+  /** A server still gets some frames, which show when it has recovered. */
+  static final double MOST_REST = 0.9;
+
+  /** A smaller difference between two capacities may be noise. */
+  private static final double LEAST_REST = 0.1;
+
+  /** A server that is less busy than this has no queue to speak of. */
+  private static final double BUSY = 0.7;
+
+  /** A server that is busier by this part of its time gets 1/e as many covers. */
+  private static final double BUSIER = 0.07;
+
+  // A relay spends its servers' time on latency freely while the median one is less busy than the
+  // first of these, and not at all from the second on.
+  private static final double EASY = 0.6;
+  private static final double FULL = 0.8;
+
+  /** With it, half-idle servers may spend about a tenth more on asking twice. */
+  private static final double DISCOUNT_PER_SPARE = 12;
+
+  private final Peers peers;
+  private final boolean asRelay;
+  private final long nowNanos;
+  private final double capacity;
+  private final double rate;
+
+  Relief(Peers peers, Frame frame, boolean asRelay) {
+    this.asRelay = asRelay;
+    this.peers = peers;
+    nowNanos = peers.loop.nowNanos();
+    capacity = frame.capacity();
+    rate =
+        Math.min(capacity, (double) frame.demand().plus(peers.credit.load().others()).perSecond());
+  }
+
+  /** How many of that many servers may be relieved. A range may have more than its part of them. */
+  static int few(int servers) {
+    return Math.max(1, servers / SERVERS_PER_SLOW);
+  }
+
+  /** Whose work goes to others: the late, those that are often late, and those that lack time. */
+  Set<Address> toRelieve(Cuts.Cut cut) {
+    if (cut.tiers() > 0) {
+      return Set.of();
+    }
+    // A relay's covers are mostly outside its range, where each takes a request of its own.
+    double affordable = asRelay ? Math.clamp((FULL - peers.medianBusy) / (FULL - EASY), 0, 1) : 1;
+    int few = few(cut.owners().size());
+    Set<Address> relieved =
+        peers.lateness.toRelieve(
+            cut.owners().stream().map(peers::address), affordable < 1 ? 0 : few);
+    for (int owner : cut.owners()) {
+      Peer peer = peers.get(owner);
+      boolean slow = peer.load(nowNanos).capacity() < capacity;
+      double rest = Math.max(affordable * peer.restForLateness(nowNanos), restForLoad(peer));
+      if (peer.sitsOut(slow && (asRelay || relieved.size() < few) ? rest : 0)) {
+        relieved.add(peers.address(owner));
+      }
+    }
+    return relieved;
+  }
+
+  /** By how many times spare time makes asking twice cheaper. */
+  double hedgeDiscount() {
+    return 1 + (asRelay ? DISCOUNT_PER_SPARE * Math.max(0, FULL - peers.medianBusy) : 0);
+  }
+
+  /** A capacity takes seconds to recover, so the server must still be busy and behind as well. */
+  private double restForLoad(Peer peer) {
+    Load load = peer.load(nowNanos);
+    double rest = 1 - load.capacity() / Math.min(capacity, rate / BUSY);
+    return rest >= LEAST_REST && load.busy() > BUSY / 2 && peer.isMostlyBehind()
+        ? Math.min(rest, MOST_REST)
+        : 0;
+  }
+
+  /**
+   * A random number. Of several servers, one with more time to spare is likelier to have the least.
+   */
+  double draw(int server) {
+    Load load = peers.get(server).load(nowNanos);
+    double busy = load.isKnown() ? load.busyThreads() / load.threads() : BUSY * rate / capacity;
+    return peers.loop.random().nextExponential() * StrictMath.exp(busy / BUSIER);
+  }
+}
