@@ -16,6 +16,7 @@ import java.security.SignatureException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
@@ -56,8 +57,12 @@ public final class Authority {
   public record Identity(X509CertificateHolder certificate, PrivateKey key) {
     /** Writes both as PEM, the key as PKCS#8 that only its owner can read. */
     public void write(Path certificateFile, Path keyFile) throws IOException {
-      Secrets.write(keyFile, pem(new JcaPKCS8Generator(key, null).generate()));
+      writeKey(keyFile);
       DurableFiles.replace(certificateFile, pem(certificate));
+    }
+
+    public void writeKey(Path file) throws IOException {
+      Secrets.write(file, pem(new JcaPKCS8Generator(key, null).generate()));
     }
 
     @Override
@@ -68,7 +73,7 @@ public final class Authority {
 
   public static Authority create(String clusterId) throws IOException, GeneralSecurityException {
     KeyPair keys = newKeys();
-    var name = new X500Name("CN=Evenkeel authority " + clusterId);
+    var name = new X500Name("CN=Evenkeel authority " + clusterId + " " + Secrets.randomHex(4));
     X509v3CertificateBuilder draft =
         draft(name, name, keys)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -77,21 +82,65 @@ public final class Authority {
     return new Authority(new Identity(sign(draft, keys.getPrivate()), keys.getPrivate()));
   }
 
-  public static Authority read(Path certificateFile, Path keyFile) throws IOException {
-    PrivateKey key = new JcaPEMKeyConverter().getPrivateKey(parse(keyFile, PrivateKeyInfo.class));
-    return new Authority(new Identity(parse(certificateFile, X509CertificateHolder.class), key));
+  /** The one of a file's authorities that has that key. */
+  public static Authority read(Path certificateFile, Path keyFile)
+      throws IOException, GeneralSecurityException {
+    PrivateKey key =
+        new JcaPEMKeyConverter().getPrivateKey(parse(keyFile, PrivateKeyInfo.class).getFirst());
+    for (X509CertificateHolder each : certificates(certificateFile)) {
+      var candidate = new Authority(new Identity(each, key));
+      if (hasSigned(each, candidate.issueForNodes().certificate())) {
+        return candidate;
+      }
+    }
+    throw new IOException(keyFile + " is not the key of any authority in " + certificateFile + ".");
+  }
+
+  public static List<X509CertificateHolder> certificates(Path file) throws IOException {
+    return parse(file, X509CertificateHolder.class);
+  }
+
+  /** Writes the file that nodes and clients trust. */
+  public static void writeTrusted(Path file, List<Authority> all) throws IOException {
+    var text = new StringBuilder();
+    for (Authority each : all) {
+      text.append(pem(each.self.certificate()));
+    }
+    DurableFiles.replace(file, text.toString());
+  }
+
+  /** The host names and IP addresses of the first certificate in a PEM file. */
+  public static List<String> hostsOf(Path file) throws IOException, GeneralSecurityException {
+    return new JcaX509CertificateConverter()
+        .getCertificate(certificates(file).getFirst()).getSubjectAlternativeNames().stream()
+            .map(name -> String.valueOf(name.get(1)))
+            .toList();
   }
 
   public Identity identity() {
     return self;
   }
 
-  /** Whether this authority signed the first certificate in a PEM file. */
-  public boolean hasSigned(Path certificateFile) throws IOException, GeneralSecurityException {
+  /** Whether any authority in one PEM file signed the first certificate in another. */
+  public static boolean anyHasSigned(Path authorities, Path file)
+      throws IOException, GeneralSecurityException {
+    boolean any = false;
+    for (X509CertificateHolder each : certificates(authorities)) {
+      any |= hasSigned(each, certificates(file).getFirst());
+    }
+    return any;
+  }
+
+  public boolean hasSigned(Path file) throws IOException, GeneralSecurityException {
+    return hasSigned(self.certificate(), certificates(file).getFirst());
+  }
+
+  private static boolean hasSigned(
+      X509CertificateHolder authority, X509CertificateHolder certificate)
+      throws GeneralSecurityException {
     var converter = new JcaX509CertificateConverter();
-    PublicKey key = converter.getCertificate(self.certificate()).getPublicKey();
-    X509Certificate issued =
-        converter.getCertificate(parse(certificateFile, X509CertificateHolder.class));
+    PublicKey key = converter.getCertificate(authority).getPublicKey();
+    X509Certificate issued = converter.getCertificate(certificate);
     try {
       issued.verify(key);
       return true;
@@ -181,13 +230,19 @@ public final class Authority {
     return text.toString();
   }
 
-  private static <T> T parse(Path file, Class<T> type) throws IOException {
+  /** The file's values, for as long as they are of that type. There is one at least. */
+  private static <T> List<T> parse(Path file, Class<T> type) throws IOException {
+    var values = new ArrayList<T>();
     try (var parser = new PEMParser(Files.newBufferedReader(file))) {
-      Object value = parser.readObject();
-      if (!type.isInstance(value)) {
-        throw new IOException(file + " is not the PEM file that 'evenkeel init' wrote.");
+      for (Object value = parser.readObject();
+          type.isInstance(value);
+          value = parser.readObject()) {
+        values.add(type.cast(value));
       }
-      return type.cast(value);
     }
+    if (values.isEmpty()) {
+      throw new IOException(file + " is not the PEM file that 'evenkeel init' wrote.");
+    }
+    return values;
   }
 }

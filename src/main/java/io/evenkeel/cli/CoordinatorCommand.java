@@ -39,6 +39,8 @@ final class CoordinatorCommand extends NodeCommand {
     if (newCluster) {
       FirstStart.prepare(cluster, number, node.data());
     }
-    return CoordinatorNode.start(cluster, node);
+    CoordinatorNode coordinator = CoordinatorNode.start(cluster, node);
+    metrics.readyWhen(coordinator::isReady);
+    return coordinator;
   }
 }

@@ -46,6 +46,7 @@ public final class Main {
           AcceptRollbackCommand.class,
           InitCommand.class,
           CertifyCommand.class,
+          UserCommand.class,
           StartCommand.class,
           CoordinatorCommand.class,
           ServerCommand.class,

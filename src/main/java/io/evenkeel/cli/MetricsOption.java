@@ -9,17 +9,27 @@ import io.evenkeel.rest.cluster.Monitoring;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
 import java.io.IOException;
-import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Prometheus metrics from a node that otherwise serves no HTTP: a picocli mixin. */
+/**
+ * Prometheus metrics and health checks from a node that otherwise serves no HTTP: a picocli mixin.
+ */
 final class MetricsOption {
   @Option(
       names = "--metrics-port",
       paramLabel = "PORT",
-      description = "Serve /metrics there, with the routers' certificate and credentials.")
+      description =
+          "Serve /metrics and health checks there, with the routers' certificate and credentials.")
   private @Nullable Integer port;
+
+  private volatile BooleanSupplier ready = () -> false;
+
+  void readyWhen(BooleanSupplier test) {
+    ready = test;
+  }
 
   /** Serves until the process ends. */
   void serve(NodeConfig node, SettingsFolder settings) throws IOException {
@@ -28,7 +38,10 @@ final class MetricsOption {
       var http = new HttpSettings(node.bindHost(), port, settings.httpSecurity());
       HttpServer.start(
           http,
-          List.of(Monitoring.metricsRoute()),
+          Stream.concat(
+                  Stream.of(Monitoring.metricsRoute()),
+                  Monitoring.probes(() -> ready.getAsBoolean()).stream())
+              .toList(),
           Thread::startVirtualThread,
           MemoryBudget.ofHeap(),
           new Departure(Clock.SYSTEM));

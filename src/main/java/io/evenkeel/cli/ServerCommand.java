@@ -30,6 +30,7 @@ final class ServerCommand extends NodeCommand {
     NodeConfig node = node(address.get(), location.machine(), location.zone());
     metrics.serve(node, settings());
     Server server = Server.start(cluster, node);
+    metrics.readyWhen(server::isReady);
     server.joined().thenAccept(version -> LOG.info("{}{}{}", name(), NodeLog.JOINED, version));
     return server;
   }

@@ -7,11 +7,13 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.ThreadLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /** A coordinator on a real thread, socket and folder. */
 public final class CoordinatorNode implements AutoCloseable {
   private final NettyNetwork network;
   private final ThreadLoop loop = new ThreadLoop("coordinator");
+  private volatile boolean ready;
 
   private CoordinatorNode(NettyNetwork network) {
     this.network = network;
@@ -30,13 +32,26 @@ public final class CoordinatorNode implements AutoCloseable {
     var started = new CoordinatorNode(NettyNetwork.open(cluster.clusterId(), node));
     try {
       var calls = new Calls(started.network, started.loop);
-      Coordinator.start(
-          cluster, Tuning.DEFAULT, new FileDisk(node.data()), started.loop, started.network, calls);
+      Coordinator coordinator =
+          Coordinator.start(
+              cluster,
+              Tuning.DEFAULT,
+              new FileDisk(node.data()),
+              started.loop,
+              started.network,
+              calls);
+      started.loop.every(
+          Duration.ofMillis(500), () -> started.ready = coordinator.standing().working());
       return started;
     } catch (RuntimeException failure) {
       started.close();
       throw failure;
     }
+  }
+
+  /** Whether it votes, and is in touch with a leader. */
+  public boolean isReady() {
+    return ready;
   }
 
   @Override

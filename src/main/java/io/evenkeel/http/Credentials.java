@@ -11,10 +11,13 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +31,21 @@ public final class Credentials {
   private static final int PASSWORD_BYTES = 24;
   private static final String SCHEME = "Basic ";
 
-  /** A user name and its password in the clear, which exists only when the file is created. */
-  public record Login(String user, String password, Role role) {}
+  /** A user name and its password in the clear, which no node has. */
+  public record Login(String user, String password, Role role) {
+    public static Login random(String user, Role role) {
+      byte[] secret = new byte[PASSWORD_BYTES];
+      new SecureRandom().nextBytes(secret);
+      return new Login(user, HexFormat.of().formatHex(secret), role);
+    }
+  }
 
-  private record User(String name, Role role, String sha256) {}
+  /** A user with two passwords is listed twice, the newer last. */
+  private record User(String name, Role role, String sha256) {
+    User {
+      Stream.of(name, role, sha256).forEach(Objects::requireNonNull);
+    }
+  }
 
   private record UserFile(int format, List<User> users) {}
 
@@ -45,28 +59,60 @@ public final class Credentials {
    * Writes a new file, readable by its owner alone, with one user for each role, named after it.
    */
   public static List<Login> create(Path file) throws IOException {
-    var random = new SecureRandom();
-    var logins = new ArrayList<Login>();
-    var users = new ArrayList<User>();
-    for (Role role : Role.values()) {
-      byte[] secret = new byte[PASSWORD_BYTES];
-      random.nextBytes(secret);
-      String password = HexFormat.of().formatHex(secret);
-      logins.add(new Login(role.label(), password, role));
-      users.add(
-          new User(role.label(), role, sha256((role.label() + ":" + password).getBytes(UTF_8))));
+    var users = new Credentials(List.of());
+    List<Login> logins =
+        Stream.of(Role.values()).map(role -> Login.random(role.label(), role)).toList();
+    for (Login login : logins) {
+      users = users.with(login);
     }
+    users.write(file, /* replace= */ false);
+    return logins;
+  }
+
+  /** Each user's role, in order of name. */
+  public SortedMap<String, Role> roles() {
+    var roles = new TreeMap<String, Role>();
+    users.forEach(user -> roles.put(user.name, user.role));
+    return roles;
+  }
+
+  public long passwords(String name) {
+    return users.stream().filter(user -> user.name.equals(name)).count();
+  }
+
+  /** These, and a new user or one more password for a user. */
+  public Credentials with(Login login) {
+    var added =
+        new User(
+            login.user, login.role, sha256((login.user + ":" + login.password).getBytes(UTF_8)));
+    return new Credentials(Stream.concat(users.stream(), Stream.of(added)).toList());
+  }
+
+  public Credentials without(String name) {
+    return new Credentials(users.stream().filter(user -> !user.name.equals(name)).toList());
+  }
+
+  public Credentials withNewestPasswordOf(String name) {
+    Stream<User> newest = users.reversed().stream().filter(user -> user.name.equals(name)).limit(1);
+    return new Credentials(Stream.concat(without(name).users.stream(), newest).toList());
+  }
+
+  /** Replaces the file in one step. */
+  public void write(Path file) throws IOException {
+    write(file, /* replace= */ true);
+  }
+
+  private void write(Path file, boolean replace) throws IOException {
     byte[] json =
         Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(new UserFile(FORMAT, users));
     DurableFiles.write(
         file,
         out -> out.write(json),
-        /* replace= */ false,
+        replace,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    return logins;
   }
 
-  static Credentials read(Path file) throws IOException {
+  public static Credentials read(Path file) throws IOException {
     JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(file));
     if (json.path("format").asInt() != FORMAT) {
       throw new IOException(file + " is not a credentials file of format " + FORMAT);

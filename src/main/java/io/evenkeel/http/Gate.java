@@ -3,6 +3,7 @@ package io.evenkeel.http;
 import io.evenkeel.runtime.ApiException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -18,21 +19,25 @@ final class Gate {
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1]|\\[(0:){7}1])(:\\d{1,5})?");
 
-  private final @Nullable Credentials credentials;
+  private final @Nullable Supplier<Credentials> credentials;
+  private @Nullable Credentials admittedBy;
   private @Nullable String admittedHeader;
   private Role admittedRole = Role.READ;
 
-  Gate(@Nullable Credentials credentials) {
+  Gate(@Nullable Supplier<Credentials> credentials) {
     this.credentials = credentials;
   }
 
   /** Returns the sender's role, or throws a 401 or 403. */
+  @SuppressWarnings("ReferenceEquality") // Each reading of the file is a new object.
   Role admit(HttpHeaders headers) {
     String host = headers.get(HttpHeaderNames.HOST, "localhost");
     refuseOtherOrigins(headers.get(HttpHeaderNames.ORIGIN), host);
     String proof = credentials == null ? host : headers.get(HttpHeaderNames.AUTHORIZATION, "");
-    if (!proof.equals(admittedHeader)) {
-      admittedRole = credentials == null ? loopbackRole(proof) : provenRole(credentials, proof);
+    Credentials users = credentials == null ? null : credentials.get();
+    if (!proof.equals(admittedHeader) || users != admittedBy) {
+      admittedRole = users == null ? loopbackRole(proof) : provenRole(users, proof);
+      admittedBy = users;
       admittedHeader = proof;
     }
     return admittedRole;

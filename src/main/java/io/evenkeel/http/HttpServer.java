@@ -25,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,9 +88,9 @@ public final class HttpServer implements AutoCloseable {
               + settings.host()
               + ") only with a certificate and credentials; create them with `evenkeel init`.");
     }
-    Credentials credentials = security == null ? null : Credentials.read(security.credentials());
+
     var address = new InetSocketAddress(host, settings.port());
-    return start(address, security, credentials, routes, workers, limits, departure);
+    return start(address, security, /* needsLogin= */ true, routes, workers, limits, departure);
   }
 
   /** For a {@link Rehearsal}: on a free port of loopback, and without credentials. */
@@ -99,7 +100,7 @@ public final class HttpServer implements AutoCloseable {
     return start(
         address,
         security,
-        null,
+        /* needsLogin= */ false,
         List.of(route),
         Thread::startVirtualThread,
         limits,
@@ -109,14 +110,15 @@ public final class HttpServer implements AutoCloseable {
   private static HttpServer start(
       InetSocketAddress address,
       @Nullable HttpSecurity security,
-      @Nullable Credentials credentials,
+      boolean needsLogin,
       List<Route> routes,
       Executor workers,
       HttpLimits limits,
       Departure departure)
       throws IOException {
     var table = new RouteTable(routes);
-    SslContext tls = security == null ? null : Https.load(security);
+    Https https = security == null ? null : Https.read(security);
+    Supplier<Credentials> credentials = https != null && needsLogin ? https.users() : null;
     var ioThreads = new IoThreads(limits.ioThreads());
     List<RenderThread> renderThreads =
         IntStream.range(0, Math.ceilDiv(limits.ioThreads(), IO_THREADS_PER_RENDER_THREAD))
@@ -137,7 +139,7 @@ public final class HttpServer implements AutoCloseable {
             ioThreads,
             renderThreads,
             pipeline(
-                tls,
+                https == null ? null : https.tls(),
                 new Semaphore(limits.connections()),
                 clients.open(),
                 channel -> {
@@ -151,11 +153,15 @@ public final class HttpServer implements AutoCloseable {
                       teams.get(ioThreads.placeOf((IoThread) channel.eventLoop())),
                       () -> teams.get(ioThreads.placeFor(seat)));
                 }));
+    if (https != null) {
+      https.watch();
+      listener.closeFuture().addListener(_ -> https.close());
+    }
     return new HttpServer(ioThreads, renderThreads, listener, clients);
   }
 
   private static ChannelInitializer<Channel> pipeline(
-      @Nullable SslContext tls,
+      @Nullable Supplier<SslContext> tls,
       Semaphore places,
       Map<Channel, Connection> open,
       Function<Channel, Connection> connections) {
@@ -168,7 +174,7 @@ public final class HttpServer implements AutoCloseable {
         }
         channel.closeFuture().addListener(_ -> places.release());
         if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+          channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
         }
         Connection connection = connections.apply(channel);
         open.put(channel, connection);

@@ -1,19 +1,36 @@
 package io.evenkeel.http;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.embedded.EmbeddedChannel;
+import io.evenkeel.net.Handshake;
+import io.evenkeel.runtime.Reloaded;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
+import java.util.List;
 
-/** Loads a router's certificate and key. */
-final class Https {
-  private Https() {}
+/** A router's certificate, key and users, which may change while it runs. */
+record Https(HttpSecurity files, Reloaded<SslContext> tls, Reloaded<Credentials> users)
+    implements AutoCloseable {
+  static Https read(HttpSecurity files) throws IOException {
+    var users =
+        new Reloaded<>(List.of(files.credentials()), () -> Credentials.read(files.credentials()));
+    return new Https(
+        files, new Reloaded<>(List.of(files.certificate(), files.key()), () -> load(files)), users);
+  }
 
-  static SslContext load(HttpSecurity security) throws IOException {
+  void watch() {
+    tls.watch(() -> load(files), _ -> {});
+    users.watch(() -> Credentials.read(files.credentials()), _ -> {});
+  }
+
+  @Override
+  public void close() {
+    tls.close();
+    users.close();
+  }
+
+  private static SslContext load(HttpSecurity security) throws IOException {
     SslContext context;
     try {
       context =
@@ -41,23 +58,6 @@ final class Https {
             .trustManager(InsecureTrustManagerFactory.INSTANCE)
             .endpointIdentificationAlgorithm(null)
             .build();
-    var server = new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT));
-    var client = new EmbeddedChannel(trusting.newHandler(ByteBufAllocator.DEFAULT));
-    try {
-      while (carry(client, server)) {
-        carry(server, client);
-      }
-    } finally {
-      client.finishAndReleaseAll();
-      server.finishAndReleaseAll();
-    }
-  }
-
-  private static boolean carry(EmbeddedChannel from, EmbeddedChannel to) {
-    boolean any = false;
-    for (ByteBuf bytes; (bytes = from.readOutbound()) != null; any = true) {
-      to.writeInbound(bytes);
-    }
-    return any;
+    Handshake.attempt(context, trusting);
   }
 }

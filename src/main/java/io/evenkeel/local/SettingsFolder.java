@@ -8,9 +8,13 @@ import io.evenkeel.config.TlsFiles;
 import io.evenkeel.http.Credentials;
 import io.evenkeel.http.HttpSecurity;
 import io.evenkeel.runtime.DurableFiles;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.Collection;
@@ -50,16 +54,77 @@ public record SettingsFolder(Path dir) {
     SettingsFile.write(clusterFile(), cluster);
   }
 
-  /** Replaces the node and HTTPS certificates. Nodes that have the old ones accept the new. */
+  /**
+   * Replaces the node and HTTPS certificates. Nodes that have the old ones accept the new.
+   *
+   * @param routerHosts none to keep the present ones, or a certificate from another authority
+   */
   public void issueCertificates(Collection<String> routerHosts)
       throws IOException, GeneralSecurityException {
     Authority authority = Authority.read(authority(), authorityKey());
     Path https = tlsFiles("https").certificate();
-    if (Files.exists(https) && Files.size(https) > 0 && !authority.hasSigned(https)) {
+    boolean present = Files.exists(https) && Files.size(https) > 0;
+    if (!present || Authority.anyHasSigned(authority(), https)) {
+      issue(authority, present && routerHosts.isEmpty() ? Authority.hostsOf(https) : routerHosts);
+    } else if (routerHosts.isEmpty()) {
+      issueForNodes(authority);
+    } else {
       throw new CommandException(
           https + " is from another authority; to replace it, first move it and its key away.");
     }
-    issue(authority, routerHosts);
+  }
+
+  /** The first step of replacing the authority: a new one is trusted beside it. */
+  public void addAuthority() throws IOException, GeneralSecurityException {
+    if (Authority.certificates(authority()).size() == 1) {
+      Authority next = Authority.create(cluster().clusterId());
+      next.identity().writeKey(nextAuthorityKey());
+      Authority.writeTrusted(
+          authority(), List.of(Authority.read(authority(), authorityKey()), next));
+    } else if (!Files.exists(nextAuthorityKey())) {
+      throw new CommandException("The last change is unfinished; end it with --authority drop.");
+    }
+  }
+
+  /** The second: the new one issues the certificates. */
+  public void switchAuthority(Collection<String> routerHosts)
+      throws IOException, GeneralSecurityException {
+    requireTwoAuthorities();
+    if (Files.exists(nextAuthorityKey())) {
+      Files.move(nextAuthorityKey(), authorityKey(), StandardCopyOption.ATOMIC_MOVE);
+    }
+    issueCertificates(routerHosts);
+  }
+
+  /** The third: the old one is trusted no more. */
+  public void dropAuthority() throws IOException, GeneralSecurityException {
+    requireTwoAuthorities();
+    Authority kept = Authority.read(authority(), authorityKey());
+    if (Files.exists(nextAuthorityKey()) || !kept.hasSigned(tlsFiles("node").certificate())) {
+      throw new CommandException(
+          "The old authority is still in use; first run --authority switch.");
+    }
+    Authority.writeTrusted(authority(), List.of(kept));
+  }
+
+  private void requireTwoAuthorities() throws IOException {
+    if (Authority.certificates(authority()).size() < 2) {
+      throw new CommandException(
+          "There is only one authority; a change begins with --authority add.");
+    }
+  }
+
+  /** Keeps other commands from changing the keys or the users until it is closed. */
+  public Closeable lock() throws IOException {
+    if (!Files.isDirectory(privateFolder())) {
+      throw new CommandException(
+          dir + " has no private/; use the folder that 'init' or 'up --secure' made.");
+    }
+    var file =
+        FileChannel.open(
+            privateFolder().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    file.lock();
+    return file;
   }
 
   private void issue(Authority authority, Collection<String> routerHosts)
@@ -68,6 +133,10 @@ public record SettingsFolder(Path dir) {
     hosts.addAll(List.of("localhost", "127.0.0.1"));
     TlsFiles https = tlsFiles("https");
     authority.issueForHttps(hosts).write(https.certificate(), https.key());
+    issueForNodes(authority);
+  }
+
+  private void issueForNodes(Authority authority) throws IOException, GeneralSecurityException {
     TlsFiles node = tlsFiles("node");
     authority.issueForNodes().write(node.certificate(), node.key());
   }
@@ -98,13 +167,13 @@ public record SettingsFolder(Path dir) {
   }
 
   /** The routers' list of users, with their passwords' hashes. */
-  private Path users() {
+  public Path users() {
     return dir.resolve("users");
   }
 
-  /** The file with {@code user:password} for the role read, write or admin. */
-  public Path credentials(String role) {
-    return privateFolder().resolve(role + ".credentials");
+  /** The file with {@code user:password} for a user. */
+  public Path credentials(String user) {
+    return privateFolder().resolve(user + ".credentials");
   }
 
   private void createFolder() throws IOException {
@@ -117,8 +186,12 @@ public record SettingsFolder(Path dir) {
   private void createCredentials() throws IOException {
     Files.deleteIfExists(users()); // Left by an attempt that failed.
     for (Credentials.Login login : Credentials.create(users())) {
-      Secrets.write(credentials(login.user()), login.user() + ":" + login.password() + "\n");
+      keep(login);
     }
+  }
+
+  public void keep(Credentials.Login login) throws IOException {
+    Secrets.write(credentials(login.user()), login.user() + ":" + login.password() + "\n");
   }
 
   private TlsFiles tlsFiles(String name) {
@@ -131,6 +204,10 @@ public record SettingsFolder(Path dir) {
 
   private Path privateFolder() {
     return dir.resolve("private");
+  }
+
+  private Path nextAuthorityKey() {
+    return privateFolder().resolve("next-ca.key");
   }
 
   private Path authorityKey() {

@@ -1,22 +1,86 @@
 package io.evenkeel.net;
 
 import io.evenkeel.config.TlsFiles;
+import io.evenkeel.runtime.Reloaded;
+import io.netty.channel.Channel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.File;
 import java.io.IOException;
+import java.util.List;
 
 /**
- * Both ends of TLS 1.3 between nodes. Trust rests on the cluster's own authority and not on host
- * names, so that a node can move to another address.
+ * Both ends of TLS 1.3 between nodes, by files that may change while it runs. Trust rests on the
+ * cluster's own authority and not on host names, so that a node can move to another address.
  */
-record MutualTls(SslContext accepting, SslContext dialling) {
-  static MutualTls load(TlsFiles files) throws IOException {
+final class MutualTls implements AutoCloseable {
+  private record Ends(SslContext accepting, SslContext dialling, NodeTrust trust) {}
+
+  private final TlsFiles files;
+  private final Reloaded<Ends> ends;
+  private final ChannelGroup open = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+
+  MutualTls(TlsFiles files) throws IOException {
+    this.files = files;
+    ends =
+        new Reloaded<>(
+            List.of(files.authority(), files.certificate(), files.key()), () -> load(files));
+  }
+
+  /**
+   * After each change of the files, has the connections replaced, so that peers see the new
+   * certificate. Then closes those whose peers are no longer trusted.
+   */
+  void watch(Runnable replaceConnections) {
+    ends.watch(
+        () -> {
+          Ends next = load(files);
+          Handshake.attempt(next.accepting, next.dialling);
+          return next;
+        },
+        next -> {
+          replaceConnections.run();
+          open.forEach(channel -> closeUnlessTrusted(channel, next.trust));
+        });
+  }
+
+  void secure(Channel channel, boolean dialled) {
+    open.add(channel);
+    Ends now = ends.get();
+    channel
+        .pipeline()
+        .addLast((dialled ? now.dialling : now.accepting).newHandler(channel.alloc()));
+  }
+
+  /** One that is still shaking hands is judged when it has finished. */
+  private static void closeUnlessTrusted(Channel channel, NodeTrust trust) {
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              SslHandler tls = channel.pipeline().get(SslHandler.class);
+              if (tls != null) {
+                tls.handshakeFuture()
+                    .addListener(
+                        _ -> {
+                          if (!trust.accepts(tls.engine().getSession())) {
+                            channel.close();
+                          }
+                        });
+              }
+            });
+  }
+
+  private static Ends load(TlsFiles files) throws IOException {
     File certificate = files.certificate().toFile();
     File key = files.key().toFile();
     var nodes = NodeTrust.load(files.authority());
-    return new MutualTls(
+    return new Ends(
         SslContextBuilder.forServer(certificate, key)
             .trustManager(nodes)
             .clientAuth(ClientAuth.REQUIRE)
@@ -27,6 +91,12 @@ record MutualTls(SslContext accepting, SslContext dialling) {
             .trustManager(nodes)
             .endpointIdentificationAlgorithm(null)
             .protocols("TLSv1.3")
-            .build());
+            .build(),
+        nodes);
+  }
+
+  @Override
+  public void close() {
+    ends.close();
   }
 }

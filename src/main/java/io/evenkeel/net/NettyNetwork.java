@@ -15,7 +15,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     this.idlePeriod = idlePeriod;
     this.clusterId = clusterId;
     self = node.address();
-    tls = node.tls() == null ? null : MutualTls.load(node.tls());
+    tls = node.tls() == null ? null : new MutualTls(node.tls());
   }
 
   /** Starts listening. Beyond loopback that is refused without TLS. */
@@ -80,7 +80,18 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     }
     var network = new NettyNetwork(clusterId, node, idlePeriod, threadCount);
     network.bind(host);
+    if (network.tls != null) {
+      network.tls.watch(network::replaceConnections);
+    }
     return network;
+  }
+
+  /** A few at a time. Each still delivers what is under way, until it has been idle for long. */
+  private void replaceConnections() {
+    for (Connection each : List.copyOf(connections.values())) {
+      each.forget(false);
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
+    }
   }
 
   private void bind(InetAddress host) throws IOException {
@@ -89,8 +100,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
             .group(threads)
             .channel(Sockets.serverChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(
-                pipeline(tls == null ? null : tls.accepting(), () -> new Connection(this, null)))
+            .childHandler(pipeline(false, () -> new Connection(this, null)))
             .bind(host, self.port())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -139,7 +149,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
         .group(threadOf(lane))
         .channel(Sockets.clientChannel())
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-        .handler(pipeline(tls == null ? null : tls.dialling(), () -> connection))
+        .handler(pipeline(true, () -> connection))
         .connect(resolved)
         .addListener(
             attempt -> {
@@ -150,7 +160,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   }
 
   private ChannelInitializer<SocketChannel> pipeline(
-      @Nullable SslContext tls, Supplier<Connection> connection) {
+      boolean dialled, Supplier<Connection> connection) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(SocketChannel channel) {
@@ -168,7 +178,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
         channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_PERIOD_SECONDS);
         channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_PERIOD_SECONDS);
         if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+          tls.secure(channel, dialled);
         }
         channel.pipeline().addLast(connection.get());
       }
@@ -233,6 +243,9 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
 
   @Override
   public void close() {
+    if (tls != null) {
+      tls.close();
+    }
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     liveness.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }

@@ -10,6 +10,9 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
@@ -31,6 +34,20 @@ record NodeTrust(X509TrustManager authority) implements X509TrustManager {
       return new NodeTrust((X509TrustManager) factory.getTrustManagers()[0]);
     } catch (GeneralSecurityException e) {
       throw new IOException(authorityFile + " is not a certificate: " + e.getMessage(), e);
+    }
+  }
+
+  /** Whether the peer of an open connection would be let in now. */
+  boolean accepts(SSLSession session) {
+    try {
+      X509Certificate[] chain =
+          Stream.of(session.getPeerCertificates())
+              .map(X509Certificate.class::cast)
+              .toArray(X509Certificate[]::new);
+      checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+      return true;
+    } catch (SSLPeerUnverifiedException | CertificateException refused) {
+      return false;
     }
   }
 

@@ -126,11 +126,14 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
     loop.every(Contact.TICK, contact::tick);
     BooleanSupplier ready =
         () -> !departure.hasBegun() && maps.current().laidOut() && !contact.isLost();
+    var snapshots =
+        SnapshotApi.start(
+            new SnapshotApi.Host(host.threads, loop, calls, storage, wiring.routers(), time),
+            indexes,
+            refresher);
     List<Route> routes =
         Stream.of(
-                List.of(
-                    Route.probe("live", "/_evenkeel/live", () -> true),
-                    Route.probe("ready", "/_evenkeel/ready", ready)),
+                Monitoring.probes(ready),
                 Identity.routes(cluster, name),
                 new Admin(indexes, coordination, refresher).routes(),
                 new Redefine(indexes, coordination, tasks, time).routes(),
@@ -143,11 +146,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                 new Export(indexes, documents, coordination).routes(),
                 new Searches(searcher, log).routes(),
                 ByQuery.routes(searcher, refresher, tasks),
-                SnapshotApi.start(
-                    new SnapshotApi.Host(
-                        host.threads, loop, calls, storage, wiring.routers(), time),
-                    indexes,
-                    refresher),
+                snapshots.routes(),
                 new TaskEndpoints(tasks).routes(),
                 new Scrolls(searcher).routes(),
                 new Explanations(searcher).routes(),
@@ -159,7 +158,9 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                     .routes(),
                 new Balances(balance, indexes).routes(),
                 new Operations(coordination, coordinators).routes(),
-                Monitoring.routes(new ClusterMetrics(coordination, vitals)))
+                Monitoring.routes(
+                    new ClusterMetrics(
+                        coordination, vitals, coordinators, balance, snapshots.heldUp())))
             .flatMap(List::stream)
             .map(route -> route.within(age -> contact.permit(age).and(departure.permit())))
             .toList();

@@ -5,6 +5,7 @@ import io.evenkeel.config.NodeConfig;
 import io.evenkeel.store.StoreException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,7 +24,7 @@ public final class Server implements AutoCloseable {
   private final NodeConfig node;
   private final CompletableFuture<Long> joined = new CompletableFuture<>();
   private final Standby standby;
-  private @Nullable ServerNode run;
+  private volatile @Nullable ServerNode run;
   private volatile boolean closed;
 
   private Server(ClusterConfig cluster, NodeConfig node) {
@@ -55,6 +56,12 @@ public final class Server implements AutoCloseable {
    */
   public CompletableFuture<Long> joined() {
     return joined;
+  }
+
+  /** Whether it is in sync in all its groups, so that another server may be stopped. */
+  public boolean isReady() {
+    ServerNode now = run;
+    return !closed && now != null && now.isInSync();
   }
 
   private synchronized void startRun(Duration pauseAfterFailure) throws IOException {
@@ -113,6 +120,7 @@ public final class Server implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    Optional.ofNullable(run).ifPresent(ServerNode::handOverLeads);
     endRun();
     standby.freeAddress();
   }

@@ -32,9 +32,11 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +58,7 @@ public final class ServerNode implements AutoCloseable {
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
 
   private volatile Supplier<List<LogPosition>> commits = List::of;
+  private volatile @Nullable Replica serving;
   private boolean closed;
 
   private ServerNode(ClusterConfig cluster, NodeConfig node, Runnable freeAddress)
@@ -125,6 +128,20 @@ public final class ServerNode implements AutoCloseable {
     return failure;
   }
 
+  boolean isInSync() {
+    Replica self = serving;
+    ClusterMap map = maps.current();
+    return self != null
+        && map.laidOut()
+        && map.groupsOf(self.server()).stream()
+            .allMatch(
+                group -> group.inSync().contains(self) || !group.members().contains(self.server()));
+  }
+
+  void handOverLeads() {
+    Optional.ofNullable(serving).ifPresent(self -> Handover.run(self, maps, coordinators));
+  }
+
   private synchronized void join(Replica self) {
     if (closed) {
       return;
@@ -159,6 +176,7 @@ public final class ServerNode implements AutoCloseable {
     wiring.start();
     closers.push(() -> replication.stop().completeOnTimeout(null, 2, TimeUnit.SECONDS).join());
     LOG.info("{} has joined the cluster as server {}", node.name(), self.server());
+    serving = self;
     joined.complete(maps.current().version());
   }
 

@@ -9,11 +9,13 @@ import io.evenkeel.local.Layout;
 import io.evenkeel.local.NodeFolder;
 import io.evenkeel.local.PortBlock;
 import io.evenkeel.local.SettingsFolder;
+import io.evenkeel.local.Wait;
 import io.evenkeel.testing.Launcher;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -81,6 +83,19 @@ class MachinesIT {
       for (int port : List.of(metrics, metrics + 3)) { // The first coordinator's and the server's.
         try (var node = new ClusterClient(admin.only(URI.create("https://localhost:" + port)))) {
           assertThat(node.send(Request.get("/metrics")).orThrow().text()).contains("jvm_");
+        }
+        try (var anyone =
+            new ClusterClient(
+                Endpoint.of(
+                    List.of(URI.create("https://localhost:" + port)),
+                    null,
+                    settings.authority()))) {
+          assertThat(
+                  Wait.until(
+                      Duration.ofSeconds(10),
+                      () -> anyone.send(Request.get("/_evenkeel/ready")).ok()))
+              .isTrue();
+          assertThat(anyone.send(Request.get("/metrics")).status()).isEqualTo(401);
         }
       }
 

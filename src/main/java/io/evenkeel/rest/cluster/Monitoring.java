@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,6 +40,13 @@ public final class Monitoring {
                 Role.READ,
                 request -> file(request.params().get("file", "index.html")))
             .on("GET", "/_evenkeel", "/_evenkeel/{file}"));
+  }
+
+  /** The health checks of any node, which need no credentials. */
+  public static List<Route> probes(BooleanSupplier ready) {
+    return List.of(
+        Route.probe("live", "/_evenkeel/live", () -> true),
+        Route.probe("ready", "/_evenkeel/ready", ready));
   }
 
   /** {@code GET /metrics}, which servers and coordinators can serve too. */

@@ -16,11 +16,14 @@ import io.evenkeel.runtime.Request;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,6 +152,19 @@ final class Jobs {
   private @Nullable Job listed(Job job) {
     Job listed = registry.known().get(job.key());
     return listed != null && listed.id().equals(job.id()) ? listed : null;
+  }
+
+  Map<String, Long> heldUp() {
+    return Stream.of(Job.Kind.values())
+        .collect(
+            Collectors.toMap(
+                kind -> kind.name().toLowerCase(Locale.ROOT),
+                kind ->
+                    turns.values().stream()
+                        .filter(
+                            turn ->
+                                turn.job().kind() == kind && !turn.progress().trouble().isEmpty())
+                        .count()));
   }
 
   Turn.Progress progress(Job job) {

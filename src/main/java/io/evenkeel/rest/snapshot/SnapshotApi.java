@@ -35,8 +35,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Wires this package into a router. */
-public final class SnapshotApi {
+/**
+ * This package as a router has it.
+ *
+ * @param heldUp by kind, how many of this router's jobs cannot go on
+ */
+public record SnapshotApi(List<Route> routes, Supplier<Map<String, Long>> heldUp) {
   /**
    * What the router's process provides.
    *
@@ -50,9 +54,7 @@ public final class SnapshotApi {
       Supplier<Set<Address>> routers,
       InstantSource time) {}
 
-  private SnapshotApi() {}
-
-  public static List<Route> start(Host host, Indexes indexes, Refresher refresher) {
+  public static SnapshotApi start(Host host, Indexes indexes, Refresher refresher) {
     Coordination coordination = refresher.coordination();
     var workshop = new Workshop(host.loop, host.calls, host.storage);
     Executor threads = host.threads.pool("restore", SnapshotParts.BATCHES_PER_ROUTER);
@@ -84,13 +86,15 @@ public final class SnapshotApi {
         host.loop);
     var repositories = new Repositories(parts);
     var lists = new SnapshotLists(parts, repositories);
-    return Stream.of(
-            repositories.routes(),
-            lists.routes(),
-            new Snapshots(parts, repositories).routes(),
-            new Restores(parts, repositories).routes())
-        .flatMap(List::stream)
-        .toList();
+    return new SnapshotApi(
+        Stream.of(
+                repositories.routes(),
+                lists.routes(),
+                new Snapshots(parts, repositories).routes(),
+                new Restores(parts, repositories).routes())
+            .flatMap(List::stream)
+            .toList(),
+        jobs::heldUp);
   }
 
   static Route route(String name, Function<RestRequest, RestResponse> handler) {

@@ -1,0 +1,67 @@
+package io.evenkeel.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.certs.Authority;
+import io.evenkeel.config.NodeConfig;
+import io.evenkeel.config.TlsFiles;
+import io.evenkeel.local.Wait;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.ThreadLoop;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RotationTest {
+  private static final Duration PATIENT = Duration.ofSeconds(20);
+
+  record Ping() implements Request<Ping> {}
+
+  @TempDir Path dir;
+
+  @Test
+  void aPeerWhoseAuthorityIsDroppedLosesItsOpenConnection() throws Exception {
+    Authority old = Authority.create("c");
+    Authority next = Authority.create("c");
+    try (NettyNetwork renewed = open("renewed", next, List.of(old, next));
+        NettyNetwork stale = open("stale", old, List.of(old, next));
+        var loop = new ThreadLoop("calls")) {
+      new Calls(renewed, loop).serve(Ping.class, loop, CompletableFuture::completedFuture);
+      var calls = new Calls(stale, loop);
+      BooleanSupplier answered =
+          () ->
+              calls
+                  .call(renewed.self(), new Ping(), PATIENT)
+                  .handle((reply, _) -> reply != null)
+                  .join();
+      assertThat(answered.getAsBoolean()).isTrue();
+
+      Authority.writeTrusted(dir.resolve("renewed-ca.pem"), List.of(next));
+
+      assertThat(Wait.until(PATIENT, () -> !answered.getAsBoolean())).isTrue();
+    }
+  }
+
+  private NettyNetwork open(String name, Authority issuer, List<Authority> trusted)
+      throws Exception {
+    var files =
+        new TlsFiles(
+            dir.resolve(name + "-ca.pem"), dir.resolve(name + ".pem"), dir.resolve(name + ".key"));
+    Authority.writeTrusted(files.authority(), trusted);
+    issuer.issueForNodes().write(files.certificate(), files.key());
+    Address address;
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", socket.getLocalPort());
+    }
+    return NettyNetwork.open(
+        "c", new NodeConfig(name, dir, address, address.host(), name, "zone", files));
+  }
+}
