@@ -2,21 +2,20 @@ package io.evenkeel.server;
 
 import io.evenkeel.runtime.Background;
 import io.evenkeel.runtime.Loop;
-import java.lang.management.CompilationMXBean;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /**
- * Decides when compiling becomes background work. A cold server's searches wait for the compiler,
- * and a warm one's only compete with it. A server is warm once it has been searched a lot and the
- * compiler has then had little to do for a while.
+ * Decides when compiling becomes background work. A cold server's searches wait for the compiler.
+ * Once their own code is compiled, they only compete with it, though it has minutes of work left on
+ * code that runs less often. See journal/restarting.md.
  */
 final class CompilerPriority {
-  private static final long WARM_SEARCHES = 100_000;
-  private static final Duration PERIOD = Duration.ofSeconds(5);
-  private static final Duration LITTLE_WORK = PERIOD.dividedBy(10);
+  /** A router's rehearsal sends a few more than this. */
+  private static final long WARM_SEARCHES = 25_000;
+
+  private static final Duration PERIOD = Duration.ofMillis(500);
 
   /** A process has one compiler, however many runs of the server it sees. */
   private static final AtomicBoolean LOWERED = new AtomicBoolean();
@@ -27,7 +26,6 @@ final class CompilerPriority {
     lowerOnceWarm(
         loop,
         searches,
-        CompilerPriority::compiledMillis,
         () -> {
           if (!LOWERED.getAndSet(true)) {
             Background.addCompiler();
@@ -35,23 +33,11 @@ final class CompilerPriority {
         });
   }
 
-  static void lowerOnceWarm(
-      Loop loop, LongSupplier searches, LongSupplier compiledMillis, Runnable lower) {
-    boolean searched = searches.getAsLong() >= WARM_SEARCHES;
-    long before = searched ? compiledMillis.getAsLong() : 0;
-    loop.schedule(
-        PERIOD,
-        () -> {
-          if (searched && compiledMillis.getAsLong() - before <= LITTLE_WORK.toMillis()) {
-            lower.run();
-          } else {
-            lowerOnceWarm(loop, searches, compiledMillis, lower);
-          }
-        });
-  }
-
-  private static long compiledMillis() {
-    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-    return compiler == null ? 0 : compiler.getTotalCompilationTime();
+  static void lowerOnceWarm(Loop loop, LongSupplier searches, Runnable lower) {
+    if (searches.getAsLong() >= WARM_SEARCHES) {
+      lower.run();
+    } else {
+      loop.schedule(PERIOD, () -> lowerOnceWarm(loop, searches, lower));
+    }
   }
 }

@@ -10,30 +10,27 @@ import org.junit.jupiter.api.Test;
 class CompilerPriorityTest {
   private final SimWorld world = new SimWorld(1);
   private long searches;
-  private long compiledMillis;
   private int lowered;
 
-  private void run(int seconds, int searchesASecond, int compilingMillisASecond) {
+  private void run(int seconds, int searchesASecond) {
     for (int i = 0; i < seconds; i++) {
       searches += searchesASecond;
-      compiledMillis += compilingMillisASecond;
       world.runFor(Duration.ofSeconds(1));
     }
   }
 
   @Test
-  void theCompilerKeepsItsPriorityUntilItHasCaughtUpWithManySearches() {
+  void theCompilerGivesWayOnceAndByTheEndOfARehearsal() {
     CompilerPriority.lowerOnceWarm(
-        world.boot(new Address("server", 1)),
-        () -> searches,
-        () -> compiledMillis,
-        () -> lowered++);
+        world.boot(new Address("server", 1)), () -> searches, () -> lowered++);
 
-    run(600, 1, 0);
+    run(600, 1);
     assertThat(lowered).as("hardly searched").isZero();
-    run(120, 5_000, 400);
-    assertThat(lowered).as("still compiling").isZero();
-    run(60, 5_000, 20);
+    run(10, 1_500);
+    assertThat(lowered).as("half way").isZero();
+    run(10, 1_500);
+    assertThat(lowered).isOne();
+    run(60, 5_000);
     assertThat(lowered).isOne();
   }
 }
