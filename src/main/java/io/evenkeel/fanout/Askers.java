@@ -17,9 +17,13 @@ import java.util.function.Supplier;
  * stays right in an overload, when frames are few and far apart.
  */
 final class Askers {
+  /** A relay waits for no asker that has been silent for this long. */
+  private static final long EXPECTED_NANOS = Pace.TICK_NANOS * 7 / 2;
+
   private static final class Asker {
     Demand demand = Demand.NONE;
     int frames;
+    long statedAtNanos;
     long endedAtNanos;
   }
 
@@ -59,13 +63,14 @@ final class Askers {
   }
 
   private synchronized Deadline arrived(Frame frame) {
+    long now = clock.nowNanos();
     Asker asker = askerOf(frame);
     if (!frame.demand().equals(Demand.NONE)) {
       total = total.plus(frame.demand()).minus(asker.demand);
       asker.demand = frame.demand();
+      asker.statedAtNanos = now;
     }
     asker.frames++;
-    long now = clock.nowNanos();
     return deadlines.computeIfAbsent(
         frame.request(), _ -> new Deadline(now, now + frame.waitNanos()));
   }
@@ -91,9 +96,14 @@ final class Askers {
     return total;
   }
 
-  /** How many have stated a demand, as those do not who ask a spare. */
+  /** How many have stated a demand in the last few ticks, as those do not who ask a spare. */
   synchronized int count() {
-    return (int) askers.values().stream().filter(each -> !each.demand.equals(Demand.NONE)).count();
+    long since = clock.nowNanos() - EXPECTED_NANOS;
+    int count = 0;
+    for (Asker each : askers.values()) {
+      count += !each.demand.equals(Demand.NONE) && each.statedAtNanos - since > 0 ? 1 : 0;
+    }
+    return count;
   }
 
   private Asker askerOf(Frame frame) {

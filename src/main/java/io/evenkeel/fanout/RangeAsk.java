@@ -27,6 +27,7 @@ final class RangeAsk {
   private final Cuts.Range range;
   private final List<Exchange> tried = new ArrayList<>(1);
   private @Nullable Exchange answered;
+  private List<Share> leftOutOfAnswer = List.of();
   private boolean settled;
 
   RangeAsk(Gather gather, Cuts.Range range) {
@@ -102,7 +103,7 @@ final class RangeAsk {
     } else if (hasSpare() && (last.hasEnded() || shouldReplace(last))) {
       askNext();
     } else if (tried.stream().allMatch(each -> each.hasEnded() || peers.lateness.isLost(each.to))) {
-      settle(List.of());
+      settle();
     }
   }
 
@@ -114,6 +115,7 @@ final class RangeAsk {
   private boolean shouldReplace(Exchange exchange) {
     pingIfQuiet(exchange);
     if (peers.lateness.isSilent(exchange.to)) {
+      exchange.holdAgainstReceiver();
       return true;
     }
     boolean stalled = peers.lateness.isStalled(exchange.to);
@@ -152,9 +154,15 @@ final class RangeAsk {
     } else if (gather.hold(got)) {
       answered = exchange;
       exchange.accept(got);
+      leftOutOfAnswer = got.leftOut();
+      // Asking directly would take the same links, so what this node has left out needs another.
+      if (!leftOutOfAnswer.isEmpty() && exchange.to.equals(peers.calls.self())) {
+        check();
+        return;
+      }
       gather.answered(exchange, gather.ageNanos());
       blameIfBeaten(tried.getFirst());
-      settle(got.leftOut());
+      settle();
     }
   }
 
@@ -165,9 +173,9 @@ final class RangeAsk {
     }
   }
 
-  private void settle(List<Share> leftOut) {
+  private void settle() {
     settled = true;
-    gather.rangeSettled(leftOut);
+    gather.rangeSettled(leftOutOfAnswer);
   }
 
   /** As {@link Attempt#collect}. */

@@ -13,13 +13,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One-way cuts among six servers, which are searched through relays. */
 class OneWayCutsTest {
-  /** Four of a relay's links to servers are cut one way too. Clients use the other router. */
+
   @ParameterizedTest
   @ValueSource(longs = {9, 13, 24, 48, 56})
   void everySearchIsCompleteWhileEveryGroupHasAMemberThatCanAnswer(long seed) {
+    searchThroughCuts(seed, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 6, 13, 48, 56})
+  void soIsEverySearchThroughTheRouterWhoseLinksAreCut(long seed) {
+    searchThroughCuts(seed, true);
+  }
+
+  /** Four of one router's links to servers are cut one way too. */
+  private static void searchThroughCuts(long seed, boolean clientsUseThatRouter) {
     var run = new Outages(seed, 6, 1, 24).settle();
     var wide = new WideSearches(run.cluster, run.tally, 1);
-    Address router = run.cluster.routers.removeLast().address;
+    Address router = run.cluster.routers.getLast().address;
+    if (!clientsUseThatRouter) {
+      run.cluster.routers.removeLast();
+    }
     run.runMillis(3000);
 
     for (int step = 0; step < 200; step++) {
