@@ -5,6 +5,7 @@ import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.runtime.SmallMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpMethod;
@@ -12,7 +13,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -99,7 +99,7 @@ final class Exchange {
 
   private Accepted accept(HttpRequest head, Role role, RouteTable routes) {
     QueryStringDecoder url = Urls.parse(head.uri());
-    Map<String, String> values = new HashMap<>();
+    Map<String, String> values = new SmallMap<>();
     url.parameters().forEach((name, given) -> values.put(name, given.getLast()));
     var params = new Params(values);
     renderer = Renderer.of(params);

@@ -1,6 +1,7 @@
 package io.evenkeel.http;
 
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.SmallMap;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -106,7 +107,7 @@ final class RouteTable {
   }
 
   private static Map<String, String> placeholders(List<String> pattern, List<String> segments) {
-    var values = new HashMap<String, String>();
+    var values = new SmallMap<String>();
     for (int i = 0; i < pattern.size(); i++) {
       String name = pattern.get(i);
       if (name.startsWith("{")) {

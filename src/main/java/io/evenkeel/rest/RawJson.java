@@ -1,8 +1,8 @@
 package io.evenkeel.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
-import java.io.OutputStream;
 
 /** Splices stored JSON into a response without parsing or decoding it. */
 public final class RawJson {
@@ -13,11 +13,21 @@ public final class RawJson {
     write(json, value);
   }
 
-  /** The generator must write UTF-8 straight to a stream, as those of responses do. */
+  /** The generator must write UTF-8, as those of responses do. */
   public static void write(JsonGenerator json, byte[] value) throws IOException {
-    // Writes the separator, and tells the generator that the value is there.
-    json.writeRawValue("");
-    json.flush();
-    ((OutputStream) json.getOutputTarget()).write(value);
+    json.writeRawValue(new Encoded(value));
+    if (Thread.currentThread().isVirtual()) {
+      json.flush(); // This is where a long response is timed, and lets others have a turn.
+    }
+  }
+
+  /** Jackson takes raw bytes only as a string's cached encoding. */
+  private static final class Encoded extends SerializedString {
+    private static final long serialVersionUID = 1;
+
+    Encoded(byte[] utf8) {
+      super("");
+      _unquotedUTF8Ref = utf8;
+    }
   }
 }

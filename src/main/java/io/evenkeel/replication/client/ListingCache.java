@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.replication.Wanted;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
-import io.evenkeel.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * version never changes, so a search that finds it again asks nobody. Confined to one thread.
  */
 final class ListingCache {
-  private static final Codec<Listing> LISTINGS = Codec.of(Listing.class);
-
   private final ByteRing ring;
   private final ByteWriter entry = new ByteWriter();
 
@@ -37,15 +35,25 @@ final class ListingCache {
       return null;
     }
     ByteReader in = ring.read(address);
-    if (in.readUnsigned() != excerptNumber) {
+    if (in.readUnsigned() != excerptNumber
+        || in.readUnsigned() != indexId
+        || in.readUnsigned() != wanted.term()
+        || in.readUnsigned() != wanted.seqNo()
+        || !in.readString().equals(wanted.id())) {
       return null;
     }
-    Listing listing = LISTINGS.read(in);
-    if (listing.indexId() != indexId
-        || !listing.id().equals(wanted.id())
-        || !listing.isVersion(wanted.term(), wanted.seqNo())) {
-      return null;
-    }
+    var listing =
+        new Listing(
+            indexId,
+            hash,
+            wanted.id(),
+            in.readBytes(),
+            in.readUnsigned(),
+            in.readByte() != 0,
+            wanted.seqNo(),
+            wanted.term(),
+            in.readSignedInt(),
+            Owner.of(in.readSignedInt()));
     // A listing that is still in use is written again before the ring comes round to it.
     if (ring.isOld(address)) {
       put(listing, excerptNumber);
@@ -53,11 +61,21 @@ final class ListingCache {
     return listing;
   }
 
+  /** An entry has what names the version, and then what a hit can show of it. */
   void put(Listing listing, long excerptNumber) {
-    if (requireNonNull(listing.source()).length < ByteRing.LARGEST_ENTRY) {
+    byte[] source = requireNonNull(listing.source());
+    if (source.length < ByteRing.LARGEST_ENTRY) {
       entry.clear();
       entry.writeUnsigned(excerptNumber);
-      LISTINGS.write(entry, listing);
+      entry.writeUnsigned(listing.indexId());
+      entry.writeUnsigned(listing.term());
+      entry.writeUnsigned(listing.seqNo());
+      entry.writeString(listing.id());
+      entry.writeBytes(source);
+      entry.writeUnsigned(listing.version());
+      entry.writeByte(listing.external() ? 1 : 0);
+      entry.writeSigned(listing.mappingVersion());
+      entry.writeSigned(listing.owner().server());
       ring.put(listing.hash() ^ listing.indexId(), entry.view());
     }
   }

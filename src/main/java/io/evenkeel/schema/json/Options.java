@@ -1,6 +1,7 @@
 package io.evenkeel.schema.json;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.ApiException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,20 +19,20 @@ public final class Options {
   /** Looking through this many is quicker than hashing them. */
   private static final int FEW_KEYS = 16;
 
-  private final JsonNode json;
+  private final ObjectNode json;
   private final String name;
   private final String errorType;
   private final Collection<String> read;
 
   /** Errors are 400s of type {@code errorType} that start with {@code [name]}. */
   public Options(JsonNode json, String name, String errorType) {
-    this.json = json;
     this.name = name;
     this.errorType = errorType;
-    read = json.size() <= FEW_KEYS ? new ArrayList<>(json.size()) : new HashSet<>();
-    if (!json.isObject()) {
+    if (!(json instanceof ObjectNode object)) {
       throw error("must be an object, but is [" + StrictJson.preview(json) + "]");
     }
+    this.json = object;
+    read = object.size() <= FEW_KEYS ? new ArrayList<>(object.size()) : new HashSet<>();
   }
 
   public ApiException error(String problem) {
@@ -106,8 +107,9 @@ public final class Options {
   }
 
   public boolean flag(String key, boolean fallback) {
-    String text = text(key, fallback ? "true" : "false");
+    String text = optionalText(key);
     return switch (text) {
+      case null -> fallback;
       case "true" -> true;
       case "false" -> false;
       default -> throw error("[" + key + "] must be true or false, but is [" + text + "]");
@@ -161,8 +163,8 @@ public final class Options {
 
   /** Accepts an option only with its default, which client libraries often spell out. */
   public void allowOnly(String key, String only) {
-    String text = text(key, only);
-    if (!text.equalsIgnoreCase(only)) {
+    String text = optionalText(key);
+    if (text != null && !text.equalsIgnoreCase(only)) {
       throw unsupported(key, text);
     }
   }

@@ -1,15 +1,26 @@
 package io.evenkeel.schema.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BigIntegerNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.SmallMap;
 import io.evenkeel.runtime.SpelledDecimals;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -63,17 +74,59 @@ public final class StrictJson {
   public static ObjectNode object(byte[] json, String errorType) {
     String problem;
     try (JsonParser parser = parser(json)) {
-      JsonNode parsed = MAPPER.readTree(new SpelledDecimals(parser));
-      if (parsed instanceof ObjectNode object) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw new JsonParseException(parser, "expected a JSON object");
+      }
+      ObjectNode object = readObject(parser);
+      if (parser.nextToken() == null) {
         return object;
       }
-      problem = "expected a JSON object";
+      problem = "Trailing token (of type " + parser.currentToken() + ") found after value";
     } catch (JsonProcessingException e) {
       problem = e.getOriginalMessage();
     } catch (IOException | NumberFormatException e) {
       problem = e.getMessage();
     }
     throw new ApiException(400, errorType, "failed to parse: " + problem);
+  }
+
+  /** The mapper would make the same tree at twice the cost, but for the spelling of decimals. */
+  private static ObjectNode readObject(JsonParser parser) throws IOException {
+    ObjectNode object = newObject();
+    for (String key; (key = parser.nextFieldName()) != null; ) {
+      if (object.replace(key, readValue(parser, parser.nextToken())) != null) {
+        throw new JsonParseException(parser, "Duplicate field '" + key + "'");
+      }
+    }
+    return object;
+  }
+
+  private static ArrayNode readArray(JsonParser parser) throws IOException {
+    ArrayNode array = MAPPER.createArrayNode();
+    for (JsonToken token; (token = parser.nextToken()) != JsonToken.END_ARRAY; ) {
+      array.add(readValue(parser, token));
+    }
+    return array;
+  }
+
+  private static JsonNode readValue(JsonParser parser, JsonToken first) throws IOException {
+    return switch (first) {
+      case START_OBJECT -> readObject(parser);
+      case START_ARRAY -> readArray(parser);
+      case VALUE_STRING -> TextNode.valueOf(parser.getText());
+      case VALUE_NUMBER_INT ->
+          switch (parser.getNumberType()) {
+            case INT -> IntNode.valueOf(parser.getIntValue());
+            case LONG -> LongNode.valueOf(parser.getLongValue());
+            default -> BigIntegerNode.valueOf(parser.getBigIntegerValue());
+          };
+      case VALUE_NUMBER_FLOAT ->
+          DecimalNode.valueOf(SpelledDecimals.spelled(parser.getDecimalValue(), parser.getText()));
+      case VALUE_TRUE -> BooleanNode.TRUE;
+      case VALUE_FALSE -> BooleanNode.FALSE;
+      case VALUE_NULL -> NullNode.getInstance();
+      default -> throw new JsonParseException(parser, "expected a value");
+    };
   }
 
   /** As {@link #object}, but an absent body is an empty object. */
@@ -87,7 +140,7 @@ public final class StrictJson {
   }
 
   public static ObjectNode newObject() {
-    return MAPPER.createObjectNode();
+    return new ObjectNode(MAPPER.getNodeFactory(), new SmallMap<>());
   }
 
   /** An array's elements, or any other value alone. */
