@@ -88,7 +88,7 @@ final class EntriesWriter implements AutoCloseable {
   }
 
   /** Writes a key's entry from the postings that were gathered, and returns its place. */
-  int write(int key, BytesRef term, int count) throws IOException {
+  int write(int key, BytesRef term, int count, boolean busy) throws IOException {
     if (impacts != null) {
       impacts.add(key, slots, details, count);
     }
@@ -97,7 +97,7 @@ final class EntriesWriter implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       runs |= 1L << (slots[i] >>> Slots.RUN_SHIFT);
     }
-    boolean bitmap = Entry.takesBitmap(count, norms.length);
+    boolean bitmap = Entry.takesBitmap(count, norms.length, busy);
     long entry = buffer.address() + buffered;
     Memory.put32(entry + Entry.COUNT, count);
     Memory.put32(entry + Entry.NUMBER, key);

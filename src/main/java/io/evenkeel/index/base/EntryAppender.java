@@ -95,7 +95,7 @@ final class EntryAppender {
     long header = Entry.body(old) - old;
     // The fewer its postings, the less they say of those to come.
     int room = (int) GrowingTerms.foresee(count, slots, count);
-    boolean bitmap = isBitmap(old) || Entry.takesBitmap(count, slots);
+    boolean bitmap = isBitmap(old) || Entry.takesBitmap(count, slots, false);
     if (!bitmap && count <= Slots.WORDS) {
       room = Math.min(room, Slots.WORDS + 1); // Then it is known whether it takes a bitmap.
     }

@@ -12,6 +12,12 @@ final class ListPostings extends BasePostings {
   /** A slot is searched for if its run has this many postings for each slot that is asked about. */
   private static final int POSTINGS_WORTH_SEARCHING = 14;
 
+  /** The same for its detail. */
+  private static final int DETAILS_WORTH_SEARCHING = 3;
+
+  /** With fewer postings in the mean run, the ends of runs cost more than the postings. */
+  private static final int FEW_IN_RUN = 12;
+
   private final long starts;
   private final long postings;
   private final long runs;
@@ -73,6 +79,10 @@ final class ListPostings extends BasePostings {
     if (in.isWide()) {
       expect(in, buffer.lines);
       buffer.lines.fetch();
+      if (count() < FEW_IN_RUN * Long.bitCount(in.runs & runs)) {
+        spreadAll(bitmap);
+        return;
+      }
     }
 
     for (long left = in.runs & runs; left != 0; left &= left - 1) {
@@ -95,13 +105,34 @@ final class ListPostings extends BasePostings {
   }
 
   private void spread(int first, int length, long[] words, int firstWord) {
-    // With != the compiler leaves so short a loop as it is, and does not split it in three.
-    for (long at = posting(first), end = posting(first + Math.max(0, length));
+    // With != the compiler leaves so short a loop as it is, and does not split it in three. It goes
+    // from both ends, since neighbours share a word, and each would wait for the one before.
+    long back = posting(first + length - 1);
+    for (long at = posting(first), end = posting(first + Math.max(0, length + 1) / 2);
         at != end;
-        at += Entry.POSTING_BYTES) {
-      int slot = Memory.u16(at);
-      words[firstWord + Slots.wordOf(slot)] |= 1L << slot;
+        at += Entry.POSTING_BYTES, back -= Entry.POSTING_BYTES) {
+      set(words, firstWord, Memory.u16(at));
+      set(words, firstWord, Memory.u16(back));
     }
+  }
+
+  /** Spreads every run in one loop, with no branch between them. */
+  private void spreadAll(long[] bitmap) {
+    int[] firstWords = buffer.slots;
+    int count = endOf(Long.SIZE - 1 - Long.numberOfLeadingZeros(runs));
+    Arrays.fill(firstWords, 0, count, 0);
+    for (long left = runs, start = starts; left != 0; left &= left - 1, start += 2) {
+      firstWords[Memory.u16(start)] = Slots.lowest(left) << 6;
+    }
+    for (int i = 0, firstWord = 0; i < count; i++) {
+      firstWord = Math.max(firstWord, firstWords[i]);
+      set(bitmap, firstWord, Memory.u16(posting(i)));
+    }
+  }
+
+  /** The number of words is a power of two, so the mask only spares a check of bounds. */
+  private static void set(long[] words, int firstWord, int slot) {
+    words[(firstWord + Slots.wordOf(slot)) & (words.length - 1)] |= 1L << slot;
   }
 
   /** Spreads only the posting that is nearest to each of a set's slots in a run. */
@@ -150,7 +181,7 @@ final class ListPostings extends BasePostings {
       }
       int first = Memory.u16(startOf(run));
       int length = endOf(run) - first;
-      if (length > POSTINGS_WORTH_SEARCHING * (to - from)) {
+      if (length > DETAILS_WORTH_SEARCHING * (to - from)) {
         for (int i = from; i < to; i++) {
           int index = indexOf(slots[i] & (Slots.RUN - 1), first, length);
           int lacks = -(slotInRun(index) ^ (slots[i] & (Slots.RUN - 1))) >> 31;

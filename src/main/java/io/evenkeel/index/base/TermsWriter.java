@@ -20,6 +20,7 @@ final class TermsWriter {
   private final String name;
   private final Cancellation cancellation;
   private final int slots;
+  private final boolean ofOneOwner;
   private final Vocabulary vocabulary;
   private final Keys keys;
   private final byte[] norms;
@@ -30,6 +31,7 @@ final class TermsWriter {
     this.name = name;
     this.cancellation = cancellation;
     slots = seating.size();
+    ofOneOwner = seating.largestShare() > 0.9f;
     vocabulary = new Vocabulary(seating, name, cancellation);
     keys = vocabulary.keys();
     norms = new byte[slots];
@@ -184,7 +186,8 @@ final class TermsWriter {
             if (key < keys.terms()) {
               vocabulary.term(key, term);
             }
-            places[key] = count == 0 ? 0 : entries.write(key, term, count);
+            boolean busy = ofOneOwner && key < keys.terms();
+            places[key] = count == 0 ? 0 : entries.write(key, term, count, busy);
             cancellation.check();
           }
         }

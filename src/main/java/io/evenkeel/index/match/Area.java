@@ -5,11 +5,11 @@ import io.evenkeel.index.segment.Slots;
 
 /** A part of the Earth, which judges boxes and points 64 at a time. One thread uses it. */
 public abstract sealed class Area permits Circle, Rectangle {
-  /** A bit for each of the 64 boxes from {@code at} that may have a point within. */
-  abstract long touched(int[] boxes, int at);
+  /** Those of the wanted bits whose boxes, of the 64 from {@code at}, may have a point within. */
+  abstract long touched(int[] boxes, int at, long wanted);
 
-  /** A bit for each of them that is surely within, all of it. */
-  abstract long surrounded(int[] boxes, int at);
+  /** The same for boxes that are surely within, all of them. */
+  abstract long surrounded(int[] boxes, int at, long wanted);
 
   /**
    * Those of the wanted bits whose encoded points, counted from {@code from}, are within.

@@ -47,10 +47,10 @@ public final class AreaClause extends Clause {
         return;
       }
       long used = 0;
-      long runs = in.runs & (in.runs == 1 ? 1 : area.touched(boxes.runs(), 0));
+      long runs = in.runs == 1 ? 1 : area.touched(boxes.runs(), 0, in.runs);
       for (; runs != 0; runs &= runs - 1) {
         int run = Slots.lowest(runs);
-        long near = area.touched(boxes.words(), run * Boxes.BLOCK);
+        long near = area.touched(boxes.words(), run * Boxes.BLOCK, in.summaries[run]);
         used |= near == 0 ? 0 : out.copyRun(in, run, near);
       }
       out.runs = used;
@@ -65,8 +65,7 @@ public final class AreaClause extends Clause {
     int[] room = scratch.ints.take();
     Boxes boxes = field.boxes();
     out.set(in);
-    long inner =
-        boxes != null && Long.bitCount(out.runs) > 4 ? area.surrounded(boxes.runs(), 0) : 0;
+    long inner = boxes != null && out.isWide() ? area.surrounded(boxes.runs(), 0, out.runs) : 0;
     long changed = 0;
     int listed = 0;
     for (long runs = out.runs; runs != 0; runs &= runs - 1) {
@@ -76,7 +75,7 @@ public final class AreaClause extends Clause {
         boolean whole = (inner & 1L << run) != 0;
         edge &=
             ~(boxes.complete()[run]
-                & (whole ? -1 : area.surrounded(boxes.words(), run * Boxes.BLOCK)));
+                & (whole ? -1 : area.surrounded(boxes.words(), run * Boxes.BLOCK, edge)));
       }
       changed |= Slots.bit(edge, run);
       listed = out.list(run, edge & ~judgeCrowded(out, run, edge, spare, room), slots, listed);

@@ -53,13 +53,15 @@ public final class Circle extends Area {
   }
 
   @Override
-  long touched(int[] boxes, int at) {
-    return ColumnVectors.nearer(boxes, at, north, east, cosine, -1, outer, outer, surely);
+  long touched(int[] boxes, int at, long wanted) {
+    return wanted
+        & ColumnVectors.nearer(boxes, at, wanted, north, east, cosine, -1, outer, outer, surely);
   }
 
   @Override
-  long surrounded(int[] boxes, int at) {
-    return ColumnVectors.nearer(boxes, at, north, east, cosine, 1, inner, inner, surely);
+  long surrounded(int[] boxes, int at, long wanted) {
+    return wanted
+        & ColumnVectors.nearer(boxes, at, wanted, north, east, cosine, 1, inner, inner, surely);
   }
 
   @Override
@@ -69,7 +71,8 @@ public final class Circle extends Area {
       angles[i + Slots.WORDS] = Boxes.east(points[from + i]);
     }
     long within =
-        ColumnVectors.nearer(angles, 0, north, east, cosine, 0, outer, inner, surely) & wanted;
+        ColumnVectors.nearer(angles, 0, wanted, north, east, cosine, 0, outer, inner, surely)
+            & wanted;
     for (long doubtful = within & ~surely[0]; doubtful != 0; doubtful &= doubtful - 1) {
       within ^= contains(points[from + Slots.lowest(doubtful)]) ? 0 : Long.lowestOneBit(doubtful);
     }
@@ -95,13 +98,15 @@ public final class Circle extends Area {
   /** No more than how many of a field's slots have a point within, going by its boxes alone. */
   public int surelyHolds(Boxes boxes) {
     int words = 0;
-    for (long runs = touched(boxes.runs(), 0) & (-1L >>> -boxes.complete().length);
+    for (long runs = touched(boxes.runs(), 0, -1L >>> -boxes.complete().length);
         runs != 0;
         runs &= runs - 1) {
       words +=
           Long.bitCount(
-              surrounded(boxes.words(), Slots.lowest(runs) * Boxes.BLOCK)
-                  & boxes.complete()[Slots.lowest(runs)]);
+              surrounded(
+                  boxes.words(),
+                  Slots.lowest(runs) * Boxes.BLOCK,
+                  boxes.complete()[Slots.lowest(runs)]));
     }
     return Long.SIZE * Math.max(0, words - 1);
   }

@@ -157,12 +157,12 @@ final class NestedClause extends Clause {
       if (boxes == null) {
         return READS_SOME_VALUES;
       }
-      for (long runs = part.all().runs & area.touched(boxes.runs(), 0);
+      for (long runs = area.touched(boxes.runs(), 0, part.all().runs);
           runs != 0;
           runs &= runs - 1) {
         near +=
             Long.SIZE
-                * Long.bitCount(area.touched(boxes.words(), Slots.lowest(runs) * Boxes.BLOCK));
+                * Long.bitCount(area.touched(boxes.words(), Slots.lowest(runs) * Boxes.BLOCK, -1));
       }
       objects += part.segment().size();
     }

@@ -33,13 +33,13 @@ final class Rectangle extends Area {
   }
 
   @Override
-  long touched(int[] boxes, int at) {
-    return reached(boxes, at, -1);
+  long touched(int[] boxes, int at, long wanted) {
+    return wanted & reached(boxes, at, -1);
   }
 
   @Override
-  long surrounded(int[] boxes, int at) {
-    return reached(boxes, at, 1);
+  long surrounded(int[] boxes, int at, long wanted) {
+    return wanted & reached(boxes, at, 1);
   }
 
   /** The boxes whose nearest corner is within, for a side of -1, or whose farthest is, for 1. */

@@ -20,6 +20,7 @@ import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
+import org.apache.lucene.util.Constants;
 
 /** As {@link Vectors}, for the loops over columns and counts. */
 public final class ColumnVectors {
@@ -53,6 +54,9 @@ public final class ColumnVectors {
   /** With four ints to a vector the processor may lack AVX, and Java then imitates masks. */
   static final boolean NARROW = INTS.length() == 4;
 
+  /** Whether the processor multiplies and adds in one step. */
+  private static final boolean FUSES = Constants.HAS_FAST_VECTOR_FMA;
+
   private static final int[] FOUR_BITS = {1, 2, 4, 8};
 
   private ColumnVectors() {}
@@ -61,12 +65,14 @@ public final class ColumnVectors {
    * A bit for each of a block of {@link Boxes} whose angle from a place has a haversine below a
    * limit. The bits for a second limit go in {@code second[0]}.
    *
+   * @param wanted the boxes to measure. The bits of others may be anything
    * @param cosine of the place's latitude
    * @param side -1 for no more than any of a box's points has, 1 for no less, and 0 for its middle
    */
   public static long nearer(
       int[] boxes,
       int at,
+      long wanted,
       int north,
       int east,
       float cosine,
@@ -76,7 +82,9 @@ public final class ColumnVectors {
       long[] second) {
     long found = 0;
     long secondFound = 0;
-    for (int i = 0; i < Slots.WORDS; i += FLOATS.length()) {
+    for (long left = wanted; left != 0; ) {
+      int i = Slots.lowest(left) & -FLOATS.length();
+      left &= -2L << (i + FLOATS.length() - 1);
       var norths = IntVector.fromArray(INTS, boxes, at + i);
       var easts = IntVector.fromArray(INTS, boxes, at + Slots.WORDS + i);
       var height =
@@ -105,9 +113,14 @@ public final class ColumnVectors {
       var acrossSine = upSine;
       var downSine = upSine;
       for (int term = 1; term < 6; term++) {
-        upSine = upSine.mul(up.mul(up)).add(SINE[term]);
-        acrossSine = acrossSine.mul(across.mul(across)).add(SINE[term]);
-        downSine = downSine.mul(down.mul(down)).add(SINE[term]);
+        var next = FloatVector.broadcast(FLOATS, SINE[term]);
+        upSine = FUSES ? upSine.fma(up.mul(up), next) : upSine.mul(up.mul(up)).add(next);
+        acrossSine =
+            FUSES
+                ? acrossSine.fma(across.mul(across), next)
+                : acrossSine.mul(across.mul(across)).add(next);
+        downSine =
+            FUSES ? downSine.fma(down.mul(down), next) : downSine.mul(down.mul(down)).add(next);
       }
       upSine = upSine.mul(up);
       acrossSine = acrossSine.mul(across);

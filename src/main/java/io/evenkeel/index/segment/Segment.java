@@ -14,6 +14,13 @@ public abstract class Segment {
   /** So that the runs of a segment are the bits of one long. */
   public static final int MAX_SLOTS = Long.SIZE * Slots.RUN;
 
+  private static final int RECENT_BITS = 6;
+
+  private record Named(String name, @Nullable TermField terms, @Nullable NumberField numbers) {}
+
+  /** Fields that were asked for, by a hash of their names. Threads race for a place harmlessly. */
+  private final @Nullable Named[] recent = new Named[1 << RECENT_BITS];
+
   private final JointColumns jointColumns = new JointColumns();
 
   /** The number of slots. */
@@ -82,11 +89,23 @@ public abstract class Segment {
   }
 
   public final @Nullable TermField terms(String field) {
-    return termFields().get(field);
+    return named(field).terms;
   }
 
   public final @Nullable NumberField numbers(String field) {
-    return numberFields().get(field);
+    return named(field).numbers;
+  }
+
+  private Named named(String name) {
+    int place = (name.hashCode() * 0x9E37_79B1) >>> -RECENT_BITS;
+    Named known = recent[place];
+    return known != null && known.name.equals(name) ? known : lookUp(name, place);
+  }
+
+  private Named lookUp(String name, int place) {
+    var found = new Named(name, termFields().get(name), numberFields().get(name));
+    recent[place] = found;
+    return found;
   }
 
   public final JointColumns jointColumns() {

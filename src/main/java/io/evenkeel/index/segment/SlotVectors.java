@@ -40,12 +40,17 @@ final class SlotVectors {
 
   /** As {@link Slots#list}, for the words from {@code first} that have a bit in {@code wanted}. */
   static int list(long[] words, int first, long wanted, int[] out, int from) {
-    var indexes = IntVector.fromArray(INTS, INDEXES, 0);
+
     int end = from;
     for (long rest = wanted; rest != 0; rest &= rest - 1) {
       int word = first + Slots.lowest(rest);
       long slots = words[word];
-      var low = indexes.add(word << 6);
+      if (Long.bitCount(slots) <= 4) {
+        Slots.listFour(word << 6, slots, out, end);
+        end += Long.bitCount(slots);
+        continue;
+      }
+      var low = IntVector.fromArray(INTS, INDEXES, 0).add(word << 6);
       low.compress(VectorMask.fromLong(INTS, slots)).intoArray(out, end);
       low.add(16)
           .compress(VectorMask.fromLong(INTS, slots >>> 16))

@@ -63,7 +63,7 @@ public final class Slots {
     return runs == 0;
   }
 
-  /** Whether it is spread over more runs than most radii leave. */
+  /** Whether it is spread over more runs than most radii leave, and than a delta has. */
   public boolean isWide() {
     return Long.bitCount(runs) > 4;
   }
@@ -236,18 +236,20 @@ public final class Slots {
       int at = end;
       end += Long.bitCount(slots);
       do {
-        out[at] = first + Long.numberOfTrailingZeros(slots);
-        slots &= slots - 1;
-        out[at + 1] = first + Long.numberOfTrailingZeros(slots);
-        slots &= slots - 1;
-        out[at + 2] = first + Long.numberOfTrailingZeros(slots);
-        slots &= slots - 1;
-        out[at + 3] = first + Long.numberOfTrailingZeros(slots);
-        slots &= slots - 1;
+        slots = listFour(first, slots, out, at);
         at += 4;
       } while (slots != 0);
     }
     return end;
+  }
+
+  /** Writes a word's first four slots, or rubbish for those that it lacks, and returns the rest. */
+  static long listFour(int first, long slots, int[] out, int at) {
+    long rest = slots;
+    for (int i = 0; i < 4; i++, rest &= rest - 1) {
+      out[at + i] = first + Long.numberOfTrailingZeros(rest);
+    }
+    return rest;
   }
 
   /** Adds the bitmap at an address to another, at least in the words that this set uses. */

@@ -4,6 +4,7 @@ import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
 import java.util.function.Function;
+import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ final class Recurring<T> {
   T read(byte[] source, ByteReader in) {
     int from = in.skipBytes();
     int to = in.position();
-    int home = (int) Hashes.of(source, from, to - from) & (ENTRIES - 2);
+    int home = hash(source, from, to) & (ENTRIES - 2);
     for (int at = home; at <= home + 1; at++) {
       Entry<T> entry = entries[at];
       if (entry != null && Arrays.equals(entry.bytes, 0, entry.bytes.length, source, from, to)) {
@@ -38,6 +39,18 @@ final class Recurring<T> {
       }
     }
     return decode(Arrays.copyOfRange(source, from, to), home);
+  }
+
+  /** Most field names are short, and their last eight bytes are quicker to mix than to hash. */
+  private static int hash(byte[] source, int from, int to) {
+    int length = to - from;
+    if (length == 0 || length > 2 * Long.BYTES || to < Long.BYTES) {
+      return (int) Hashes.of(source, from, length);
+    }
+    long last =
+        (long) BitUtil.VH_LE_LONG.get(source, to - Long.BYTES)
+            >>> (Byte.SIZE * Math.max(0, Long.BYTES - length));
+    return (int) (((last + source[from] + length) * 0x9E37_79B9_7F4A_7C15L) >>> 54);
   }
 
   private T decode(byte[] bytes, int home) {
