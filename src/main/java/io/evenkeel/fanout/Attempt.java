@@ -118,7 +118,7 @@ final class Attempt {
     Map<Integer, List<Share>> byServer = new LinkedHashMap<>();
     List<Share> displaced = new ArrayList<>();
     for (Share share : shares) {
-      int first = share.owner();
+      int first = gather.cut.standIns().getOrDefault(share, share.owner());
       if (mayAsk(first, share)
           && map.serves(first, map.group(share.group()))
           && !isRelieved(first)) {
@@ -161,7 +161,10 @@ final class Attempt {
     Group group = map.group(share.group());
     for (int server : candidates(group)) {
       Address address = peers.address(server);
-      boolean unfit = isRelieved(server) || peers.lateness.isSilent(address);
+      boolean unfit =
+          isRelieved(server)
+              || peers.lateness.isSilent(address)
+              || (server == share.owner() && gather.cut.standIns().containsKey(share));
       int rank =
           (unfit ? 4 : peers.lateness.isLate(address) ? 2 : 0)
               + (map.serves(server, group) ? 0 : 1);
@@ -187,7 +190,7 @@ final class Attempt {
    * covers between them.
    */
   private Comparator<Integer> quickest(Share share, Set<Integer> asked, Set<Integer> covering) {
-    boolean inRange = gather.cut.hasAll(peers.map().group(share.group()).members());
+    boolean inRange = peers.map().group(share.group()).members().stream().allMatch(gather.cut::has);
     return comparing((Integer server) -> server != share.owner())
         .thenComparingDouble(server -> inRange ? 0 : gather.relief.draw(server))
         .thenComparingInt(

@@ -51,8 +51,9 @@ final class Backlog {
    *
    * @param mapVersion at a relay, the version that the router's other ranges use too. A router puts
    *     0, or each of the ten versions in a second would cut a frame in two
+   * @param covers at a relay, those that the router's other ranges go by too
    */
-  record Kind(Scope scope, long indexId, long mapVersion) {}
+  record Kind(Scope scope, long indexId, long mapVersion, List<Cover> covers) {}
 
   /** A frame's answers for so many owners, with where each begins and then where the last ends. */
   record Merged(

@@ -1,6 +1,7 @@
 package io.evenkeel.fanout;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
@@ -16,14 +17,69 @@ import java.util.function.IntFunction;
 final class Cuts {
   private static final int CUTS_KEPT = 8;
 
-  /** The shares of a run of owners, which one router answers for. */
-  record Range(Duty duty, List<Share> shares) {}
+  /**
+   * A run of owners, which one router answers for.
+   *
+   * @param covers those of which the owner or the server is among them
+   */
+  record Range(Duty duty, List<Share> owned, List<Cover> covers) {
+    int first() {
+      return owned.getFirst().owner();
+    }
 
-  /** The owners in a scope, and either their shares or their ranges. */
-  record Cut(List<Integer> owners, List<Share> shares, List<Range> ranges) {
+    int last() {
+      return owned.getLast().owner();
+    }
 
-    boolean hasAll(List<Integer> servers) {
-      return servers.stream().allMatch(server -> Collections.binarySearch(owners, server) >= 0);
+    List<Share> shares() {
+      return Cover.sharesOf(first(), last(), owned, covers);
+    }
+  }
+
+  /**
+   * The owners in a scope, and either their shares or their ranges.
+   *
+   * @param standIns for some of the shares, whom to ask before the owner
+   */
+  record Cut(
+      List<Integer> owners, List<Share> shares, List<Range> ranges, Map<Share, Integer> standIns) {
+    boolean has(int server) {
+      return Collections.binarySearch(owners, server) >= 0;
+    }
+
+    /** Those of an owner in one of the ranges. */
+    List<Share> sharesOf(int owner) {
+      return ranges.get(placeOf(owner)).owned.stream()
+          .filter(share -> share.owner() == owner)
+          .toList();
+    }
+
+    private int placeOf(int owner) {
+      return ((Collections.binarySearch(owners, owner) + 1) * ranges.size() - 1) / owners.size();
+    }
+
+    /** The same, with each covered share moved to its server's range. */
+    Cut with(Scope scope, List<Cover> covers) {
+      if (covers.isEmpty()) {
+        return this;
+      } else if (ranges.isEmpty()) {
+        return new Cut(
+            owners,
+            Cover.sharesOf(scope.first(), scope.last(), shares, covers),
+            ranges,
+            covers.stream().collect(toMap(Cover::share, Cover::server)));
+      }
+      List<Range> moved =
+          ranges.stream().map(each -> new Range(each.duty, each.owned, new ArrayList<>())).toList();
+      for (Cover cover : covers) {
+        int from = placeOf(cover.share().owner());
+        int to = placeOf(cover.server());
+        moved.get(from).covers.add(cover);
+        if (to != from) {
+          moved.get(to).covers.add(cover);
+        }
+      }
+      return new Cut(owners, shares, moved, standIns);
     }
 
     /** How many roots and relays a frame passes on its way to a server. */
@@ -71,9 +127,9 @@ final class Cuts {
     List<Range> ranges = new ArrayList<>();
     for (int i = 0, count = Math.min(duties.size(), owners.size()); i < count; i++) {
       var own = owners.subList(owners.size() * i / count, owners.size() * (i + 1) / count);
-      ranges.add(new Range(duties.get(i), shares(own, groups)));
+      ranges.add(new Range(duties.get(i), shares(own, groups), List.of()));
     }
-    return new Cut(owners, ranges.isEmpty() ? shares(owners, groups) : List.of(), ranges);
+    return new Cut(owners, ranges.isEmpty() ? shares(owners, groups) : List.of(), ranges, Map.of());
   }
 
   private static List<Share> shares(List<Integer> owners, Map<Integer, List<Integer>> groups) {

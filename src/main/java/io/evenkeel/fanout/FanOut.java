@@ -47,6 +47,7 @@ public final class FanOut {
   private final List<Gather> out = new ArrayList<>();
   private volatile int lastOwners = 1;
   private volatile int lastTiers;
+  private volatile Rota.@Nullable Outlook outlook;
   private Loop.@Nullable Timer nextSend;
 
   /** That of a router's own searches. */
@@ -109,7 +110,7 @@ public final class FanOut {
       Job job, long indexId, ClusterMap asOf, Scope scope, long deadlineNanos, LongConsumer pay) {
     var answer = new CompletableFuture<Answer>();
     submit(
-        new Backlog.Kind(scope, indexId, 0),
+        new Backlog.Kind(scope, indexId, 0, List.of()),
         new Backlog.Ticket(
             List.of(PackedJob.of(job)),
             null,
@@ -143,6 +144,11 @@ public final class FanOut {
 
   long lagNanos() {
     return peers.lag.nanos();
+  }
+
+  /** That of a relay, for its askers. */
+  Rota.@Nullable Outlook outlook() {
+    return outlook;
   }
 
   long waitingBytes() {
@@ -211,16 +217,34 @@ public final class FanOut {
       lastTiers = cut.tiers();
       lastOwners = Math.max(1, cut.owners().size());
     }
-    boolean drill = pace.isDrill(topology.sharedNanos(), lastTiers);
-    Pace.Flight flight = pace.sent(loop.nowNanos(), batch.size(), batch.waitNanos());
-    var gather = new Gather(peers, lane, batch, cut, flight, this::sendSoon);
+    long tick = Pace.tickOfFrame(topology.sharedNanos(), lastTiers);
+    boolean drill = pace.isDrill(tick);
+    List<Cover> covers =
+        cut.tiers() == 1 ? peers.rota.covers(batch.asOf, cut, tick) : batch.kind.covers();
+    Pace.Flight flight =
+        pace.sent(loop.nowNanos(), Math.max(batch.size(), batch.searches), batch.waitNanos());
+    var gather =
+        new Gather(
+            peers, lane, batch, cut.with(batch.kind.scope(), covers), flight, this::sendSoon);
     if (out.isEmpty()) {
       loop.schedule(CHECK_PERIOD, this::check);
     }
     out.add(gather);
     gather.start();
+    if (isRelay && cut.tiers() == 0) {
+      announce(gather, tick);
+    }
     if (drill) {
       gather.drillSpares();
+    }
+  }
+
+  private void announce(Gather newest, long tick) {
+    long from = (Math.floorDiv(tick, Rota.TICKS_PER_OUTLOOK) + 1) * Rota.TICKS_PER_OUTLOOK;
+    Rota.Outlook last = outlook;
+    if (last == null || last.fromTick() != from) {
+      outlook =
+          new Rota.Outlook(from, newest.cut.owners().stream().map(newest.relief::shiftOf).toList());
     }
   }
 

@@ -29,7 +29,9 @@ public final class FanOutTimes {
     FRAMES,
     SEARCHES,
     REQUESTS,
-    /** Owners that sat a frame out. */
+    /** Owners that sat a frame out by the {@link Rota}. */
+    RESTED,
+    /** Owners that this node left out of a frame. */
     RELIEVED,
     OVERDUE,
     HEDGED,

@@ -119,6 +119,10 @@ final class Gather {
     peers.times.took(Stage.WAIT, leftAtNanos - batch.arrivedNanos());
     peers.times.count(Event.FRAMES, 1);
     peers.times.count(Event.SEARCHES, batch.searches);
+    List<Integer> resting =
+        cut.standIns().keySet().stream().map(Share::owner).filter(cut::has).distinct().toList();
+    resting.forEach(owner -> peers.get(owner).covered++);
+    peers.times.count(Event.RESTED, resting.size());
     peers.times.count(Event.RELIEVED, relieved.size());
     root.await(ranges.size());
     ranges.forEach(RangeAsk::askNext);

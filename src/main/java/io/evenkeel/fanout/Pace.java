@@ -107,11 +107,15 @@ final class Pace {
    * Whether the frame that leaves now is a {@linkplain RangeAsk#drillSpare drill}. All routers
    * choose the same ticks, so the drills of one make one frame.
    */
-  boolean isDrill(long sharedNanos, int tiers) {
-    long tick = nextTick(sharedNanos - TICK_NANOS / 5, tiers); // A timer runs a little late.
+  boolean isDrill(long tick) {
     boolean due = tick % TICKS_PER_DRILL == 0 && tick != drilledTick;
     drilledTick = due ? tick : drilledTick;
     return due;
+  }
+
+  /** The tick of a frame that leaves now, which may be early or on a timer that ran late. */
+  static long tickOfFrame(long sharedNanos, int tiers) {
+    return nextTick(sharedNanos - TICK_NANOS * 2 / 5, tiers);
   }
 
   private static long nextTick(long sharedNanos, int tiers) {

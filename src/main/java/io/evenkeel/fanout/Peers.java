@@ -45,6 +45,7 @@ final class Peers {
   final AnswerRoom inbox;
   final AnswerRoom room;
   final Lag lag;
+  final Rota rota = new Rota();
 
   /** {@link Load#busy} of the median peer. */
   double medianBusy;

@@ -5,6 +5,7 @@ import io.evenkeel.query.result.Glossary;
 import io.evenkeel.runtime.Request;
 import io.evenkeel.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of a fan-out. Costly frames and their replies keep off the urgent connection. */
 final class Protocol {
@@ -34,8 +35,12 @@ final class Protocol {
     }
   }
 
-  /** Asks a router, under that {@link Duty}, for the owners from {@code first} to {@code last}. */
-  record AskRange(Frame frame, Glossary.Known known, int duty, int first, int last)
+  /**
+   * Asks a router, under that {@link Duty}, for the owners from {@code first} to {@code last}. The
+   * covers move some shares into that range, and some out.
+   */
+  record AskRange(
+      Frame frame, Glossary.Known known, int duty, int first, int last, List<Cover> covers)
       implements AskFrame {}
 
   /** Says that nobody waits for a request any longer. It follows that on the same connection. */
@@ -52,6 +57,7 @@ final class Protocol {
    *
    * @param leftOut the shares that the answers leave out, which the asker may get elsewhere
    * @param newestMap the answering node's map version, from which the asker may catch up
+   * @param outlook a relay's, and otherwise null
    * @param load how busy the server is in the frame's lane, or the relay's range
    * @param heldNanos for how long the answering node had the request
    */
@@ -61,6 +67,7 @@ final class Protocol {
       List<Share> leftOut,
       Coverage coverage,
       long newestMap,
+      Rota.@Nullable Outlook outlook,
       Load load,
       long heldNanos) {
     /** One that {@link #with} has yet to complete. */
@@ -70,8 +77,8 @@ final class Protocol {
         List<Share> leftOut,
         Coverage coverage,
         long newestMap,
-        Load load) {
-      this(answers, glossary, leftOut, coverage, newestMap, load, 0);
+        Rota.@Nullable Outlook outlook) {
+      this(answers, glossary, leftOut, coverage, newestMap, outlook, Load.UNKNOWN, 0);
     }
 
     static Reply refusal(boolean outdated, long newestMap) {
@@ -81,11 +88,11 @@ final class Protocol {
           List.of(),
           new Coverage(List.of(), outdated, 0, -1),
           newestMap,
-          Load.UNKNOWN);
+          null);
     }
 
     Reply with(Load newest, long nanos) {
-      return new Reply(answers, glossary, leftOut, coverage, newestMap, newest, nanos);
+      return new Reply(answers, glossary, leftOut, coverage, newestMap, outlook, newest, nanos);
     }
 
     long bytes() {

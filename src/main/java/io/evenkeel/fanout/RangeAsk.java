@@ -78,9 +78,9 @@ final class RangeAsk {
   }
 
   private AskRange request(Frame frame, Glossary.Known known) {
-    List<Share> shares = range.shares();
+
     return new AskRange(
-        frame, known, range.duty().number(), shares.getFirst().owner(), shares.getLast().owner());
+        frame, known, range.duty().number(), range.first(), range.last(), range.covers());
   }
 
   private boolean isWorthTrying(Address relay) {
@@ -145,6 +145,9 @@ final class RangeAsk {
   }
 
   private void ended(Exchange exchange, @Nullable Reply got) {
+    if (got != null && got.outlook() != null && exchange.equals(tried.getFirst())) {
+      peers.rota.heard(range.duty().number(), got.outlook());
+    }
     if (settled || gather.done) {
       return;
     }

@@ -107,18 +107,19 @@ public final class Relay {
         new Backlog.Kind(
             new Scope(ask.first(), ask.last(), null, Set.of()),
             ask.frame().indexId(),
-            asOf.version()),
+            asOf.version(),
+            ask.covers()),
         new Backlog.Ticket(
             ask.frame().jobs(),
             ask.frame(),
             asOf,
             deadline,
-            (merged, places) -> reply.complete(reply(ask, merged, places)),
+            (merged, places) -> reply.complete(reply(ask, fanOut, merged, places)),
             () -> reply.complete(mapWait.refusal())));
     return reply;
   }
 
-  private Reply reply(AskRange ask, Merged merged, int[] places) {
+  private Reply reply(AskRange ask, FanOut fanOut, Merged merged, int[] places) {
     byte[] all = merged.answers().bytes();
     int[] offsets = merged.offsets();
     var own = new ByteWriter(all.length);
@@ -132,6 +133,6 @@ public final class Relay {
         merged.leftOut(),
         merged.coverage(),
         mapWait.maps().current().version(),
-        Load.UNKNOWN);
+        fanOut.outlook());
   }
 }

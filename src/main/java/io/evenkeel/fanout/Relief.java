@@ -2,6 +2,7 @@ package io.evenkeel.fanout;
 
 import io.evenkeel.runtime.Address;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 
 /**
  * Decides which owners sit one frame out, and how much time their neighbours have to cover them.
@@ -55,26 +56,40 @@ final class Relief {
     return Math.max(1, servers / SERVERS_PER_SLOW);
   }
 
-  /** Whose work goes to others: the late, those that are often late, and those that lack time. */
+  /**
+   * Whose work this node gives to others: the late, and the slow whose turn it is. A relay leaves
+   * the slow to the {@link Rota}, as its own covers are mostly outside its range, where each takes
+   * a request.
+   */
   Set<Address> toRelieve(Cuts.Cut cut) {
     if (cut.tiers() > 0) {
       return Set.of();
     }
-    // A relay's covers are mostly outside its range, where each takes a request of its own.
-    double affordable = asRelay ? Math.clamp((FULL - peers.medianBusy) / (FULL - EASY), 0, 1) : 1;
-    int few = few(cut.owners().size());
+    int few = affordable() < 1 ? 0 : few(cut.owners().size());
     Set<Address> relieved =
-        peers.lateness.toRelieve(
-            cut.owners().stream().map(peers::address), affordable < 1 ? 0 : few);
+        peers.lateness.toRelieve(cut.owners().stream().map(peers::address), few);
     for (int owner : cut.owners()) {
-      Peer peer = peers.get(owner);
-      boolean slow = peer.load(nowNanos).capacity() < capacity;
-      double rest = Math.max(affordable * peer.restForLateness(nowNanos), restForLoad(peer));
-      if (peer.sitsOut(slow && (asRelay || relieved.size() < few) ? rest : 0)) {
+      if (!asRelay && relieved.size() < few && peers.get(owner).sitsOut(restOf(owner))) {
         relieved.add(peers.address(owner));
       }
     }
     return relieved;
+  }
+
+  Rota.Shift shiftOf(int owner) {
+    double rest = peers.lateness.isSilent(peers.address(owner)) ? 1 : restOf(owner);
+    return new Rota.Shift(owner, (float) rest, (float) peers.get(owner).load(nowNanos).busy());
+  }
+
+  private double restOf(int owner) {
+    Peer peer = peers.get(owner);
+    return peer.load(nowNanos).capacity() < capacity
+        ? Math.max(affordable() * peer.restForLateness(nowNanos), restForLoad(peer))
+        : 0;
+  }
+
+  private double affordable() {
+    return asRelay ? Math.clamp((FULL - peers.medianBusy) / (FULL - EASY), 0, 1) : 1;
   }
 
   /** By how many times spare time makes asking twice cheaper. */
@@ -97,6 +112,10 @@ final class Relief {
   double draw(int server) {
     Load load = peers.get(server).load(nowNanos);
     double busy = load.isKnown() ? load.busyThreads() / load.threads() : BUSY * rate / capacity;
-    return peers.loop.random().nextExponential() * StrictMath.exp(busy / BUSIER);
+    return draw(peers.loop.random(), busy + restOf(server));
+  }
+
+  static double draw(RandomGenerator random, double busy) {
+    return random.nextExponential() * StrictMath.exp(busy / BUSIER);
   }
 }

@@ -270,7 +270,7 @@ public final class ShareServer {
         refused,
         new Coverage(List.of(), false, mapWait.redefinedBy(asOf), self),
         mapWait.maps().current().version(),
-        Load.UNKNOWN);
+        null);
   }
 
   /** Each group is asked about once, so that its shares are all allowed or all refused. */

@@ -128,6 +128,13 @@ final class FanOutRig {
     return onDuty(topology.belowRouter(router.self(), servers.size()).getFirst());
   }
 
+  /** New fan-outs for the clients of each router on the roster. */
+  List<FanOut> askers() {
+    return relays.stream()
+        .map(node -> new FanOut(node, node.calls(), maps, Lane.CHEAP, topology))
+        .toList();
+  }
+
   SimNode relayOf(int range) {
     return onDuty(topology.belowRoot(servers.size()).get(range));
   }

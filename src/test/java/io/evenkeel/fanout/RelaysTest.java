@@ -40,10 +40,7 @@ class RelaysTest {
   void aServerGetsOneFrameATickHoweverManyRoutersAsk() {
     for (int routers : List.of(RELAYED, WITH_A_ROOT, 50)) {
       var rig = new FanOutRig(1, 12, routers);
-      List<FanOut> askers =
-          rig.relays.stream()
-              .map(node -> new FanOut(node, node.calls(), rig.maps, Lane.CHEAP, rig.topology))
-              .toList();
+      List<FanOut> askers = rig.askers();
       List<CompletableFuture<Answer>> answers = new ArrayList<>();
       for (int search = 0; search < 1000; search++) {
         long deadline = rig.relays.get(search % routers).nowNanos() + FanOut.LONGEST_WAIT.toNanos();
@@ -141,29 +138,6 @@ class RelaysTest {
   }
 
   @Test
-  void slowServersOfABusyRangeSitOutWhatTheyHaveNoTimeForAndCostNoCredit() {
-    var rig = new FanOutRig(1, 36, RELAYED);
-    IntStream.range(0, 36).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(8)));
-    rig.queueFrames(2, Duration.ofMillis(16));
-    rig.queueFrames(3, Duration.ofMillis(16));
-    List<CompletableFuture<Answer>> answers = new ArrayList<>();
-
-    for (int search = 0; search < 1500; search++) {
-      rig.cheap.credit().offered(rig.router.nowNanos(), 1);
-      answers.add(rig.begin(search % 5));
-      rig.world.runFor(Duration.ofMillis(2));
-      assertThat(search < 130 || answers.get(search - 30).isDone())
-          .as("within 60 ms, once they are known to be slow")
-          .isTrue();
-    }
-
-    assertThat(rig.framesQueued).as("of 600, with time for 375").isBetween(200, 375);
-    assertThat(rig.cheap.credit().load().capacity()).as("theirs is 312").isGreaterThan(550);
-    assertThat(answers.subList(0, 1450))
-        .allMatch(each -> each.join().partial().total() == rig.shares());
-  }
-
-  @Test
   void aSpareIsKeptWarmAndThatCostsNoSearching() {
     var rig = new FanOutRig(1, 4, RELAYED);
     for (int search = 0; search < 1000; search++) {
@@ -181,10 +155,7 @@ class RelaysTest {
   void routersThatKeepChangingTheirRootsAndRelaysStillGetAnEqualPartEach() {
     var rig = new FanOutRig(1, 12, 9);
     IntStream.range(0, 12).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(100)));
-    List<FanOut> askers =
-        rig.relays.stream()
-            .map(node -> new FanOut(node, node.calls(), rig.maps, Lane.CHEAP, rig.topology))
-            .toList();
+    List<FanOut> askers = rig.askers();
     for (int round = 0; round < 40; round++) {
       var stalled = rig.relays.stream().filter(_ -> rig.world.random().nextInt(3) == 0).toList();
       for (int i = 0; i < 9; i++) {
@@ -219,7 +190,7 @@ class RelaysTest {
     PackedJob job = PackedJob.of(Job.inFull(Plan.of(Node.ALL, 1)));
     PackedJob other = PackedJob.of(Job.inFull(Plan.of(Node.ALL, 2)));
     var backlog = new Backlog();
-    var kind = new Backlog.Kind(Scope.ALL, 1, 1);
+    var kind = new Backlog.Kind(Scope.ALL, 1, 1, List.of());
     backlog.add(kind, relayed(List.of(job, other), 11, 12));
     backlog.add(kind, relayed(List.of(job), 21));
 

@@ -1,0 +1,112 @@
+package io.evenkeel.fanout;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import io.evenkeel.index.Share;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/**
+ * Decides which owners sit out each tick, and who covers them, for a node that asks relays. A cover
+ * then joins the request that its server gets from its own relay, and costs no message.
+ *
+ * <p>A relay can join only frames that agree on their covers. So relays announce their figures
+ * ahead of time, and every asker works out the same covers from those and the tick's number.
+ * Disagreement only makes more frames. Confined to the loop. See journal/uneven-machines.md.
+ */
+final class Rota {
+  /** A relay announces new figures this often, and this long ahead. */
+  static final int TICKS_PER_OUTLOOK = 10;
+
+  /** A frame that is a tick late can mostly still be joined. */
+  private static final int TICKS_PER_LOT = 5;
+
+  private static final int TICKS_REMEMBERED = 100;
+
+  /**
+   * How one server is doing.
+   *
+   * @param rest the part of all frames that it should sit out
+   * @param busy as {@link Load#busy}
+   */
+  record Shift(int server, float rest, float busy) {
+    /** Its frames are evenly spaced, and servers take turns. */
+    boolean sitsOut(long tick) {
+      double turn = (tick & 0xFFFF) + 0.618 * server;
+      return Math.floor((turn + 1) * rest) > Math.floor(turn * rest);
+    }
+  }
+
+  /** A relay's figures for its range, from that tick on. */
+  record Outlook(long fromTick, List<Shift> shifts) {}
+
+  /** By duty, the last two. */
+  private final Map<Integer, List<Outlook>> outlooks = new TreeMap<>();
+
+  void heard(int duty, Outlook newest) {
+    outlooks.merge(
+        duty,
+        List.of(newest),
+        (held, _) ->
+            held.getFirst().fromTick == newest.fromTick ? held : List.of(newest, held.getFirst()));
+  }
+
+  /** The covers of a frame that leaves on that tick. */
+  List<Cover> covers(ClusterMap map, Cuts.Cut cut, long tick) {
+    List<Shift> shifts = shiftsAt(tick);
+    List<Shift> resting =
+        shifts.stream().filter(each -> each.rest > 0 && each.sitsOut(tick)).toList();
+    if (resting.isEmpty()) {
+      return List.of();
+    }
+    var byServer = new IntObjectHashMap<Shift>(shifts.size());
+    shifts.forEach(each -> byServer.put(each.server, each));
+    List<Cover> covers = new ArrayList<>();
+    // Two relays may tell of one server, if the ranges have just changed.
+    for (int owner :
+        resting.stream().mapToInt(Shift::server).distinct().filter(cut::has).toArray()) {
+      List<Cover> own =
+          cut.sharesOf(owner).stream()
+              .map(share -> new Cover(share, choose(map, cut, byServer, share, tick)))
+              .toList();
+      // One share costs its owner nearly as much as all.
+      if (own.stream().noneMatch(cover -> cover.server() == owner)) {
+        covers.addAll(own);
+      }
+    }
+    return covers;
+  }
+
+  private List<Shift> shiftsAt(long tick) {
+    List<Shift> shifts = new ArrayList<>();
+    for (List<Outlook> held : outlooks.values()) {
+      Outlook due = held.getFirst().fromTick <= tick ? held.getFirst() : held.getLast();
+      if (due.fromTick <= tick && tick < due.fromTick + TICKS_REMEMBERED) {
+        shifts.addAll(due.shifts);
+      }
+    }
+    return shifts;
+  }
+
+  /** The owner, if no other member will do. */
+  private static int choose(
+      ClusterMap map, Cuts.Cut cut, IntObjectHashMap<Shift> shifts, Share share, long tick) {
+    Group group = map.group(share.group());
+    var lots = new SplittableRandom(Math.floorDiv(tick, TICKS_PER_LOT) << 20 ^ share.group());
+    int best = share.owner();
+    double bestLot = Double.POSITIVE_INFINITY;
+    for (int member : group.members()) {
+      Shift shift = shifts.get(member);
+      if (shift != null && !shift.sitsOut(tick) && map.serves(member, group) && cut.has(member)) {
+        double lot = Relief.draw(lots, shift.busy + shift.rest);
+        best = lot < bestLot ? member : best;
+        bestLot = Math.min(lot, bestLot);
+      }
+    }
+    return best;
+  }
+}
