@@ -1,21 +1,9 @@
 // Gives each engine the same listings with nested places, unless it has them, and times searches of those.
 // Usage: node time-nested.js SEED URL=DIR [URL=DIR...], as side-by-side.js explains. LISTINGS sets their number.
-import { below, engines, timeRows } from './side-by-side.js';
+import { load, town, words } from './made-up.js';
+import { below, timeRows } from './side-by-side.js';
 
 const index = 'nested';
-const LISTINGS = Number(process.env.LISTINGS ?? 300_000);
-const BULK = 2000;
-
-/** A number below the bound, with small ones commonest, as words and towns are. */
-const skewed = (bound) => Math.floor(bound ** (below(1e6) / 1e6)) - 1;
-const words = (count) => Array.from({ length: count }, () => `w${skewed(3000)}`).join(' ');
-const towns = Array.from({ length: 2000 }, (_, number) => ({
-  city: `town-${number}`,
-  state: `state-${number % 50}`,
-  lat: 26 + below(2200) / 100,
-  lon: -122 + below(5000) / 100,
-}));
-const town = () => towns[skewed(towns.length)];
 
 function place() {
   const { city, state, lat, lon } = town();
@@ -32,19 +20,7 @@ const keyword = { type: 'keyword' };
 const text = { type: 'text' };
 const properties = { city: keyword, state: keyword, point: { type: 'geo_point' }, pay: { type: 'integer' }, note: text };
 const mappings = { properties: { title: text, description: text, places: { type: 'nested', properties } } };
-const empty = [];
-for (const { client } of engines) {
-  if (!(await client.indices.exists({ index })).body) {
-    await client.indices.create({ index, body: { settings: { number_of_shards: 3, number_of_replicas: 0 }, mappings } });
-    empty.push(client);
-  }
-}
-for (let first = 0; first < LISTINGS; first += BULK) {
-  const body = Array.from({ length: BULK }, (_, at) => [{ index: { _id: `job-${first + at}` } }, listing()]).flat();
-  const replies = await Promise.all(empty.map((client) => client.bulk({ index, body })));
-  if (replies.some((reply) => reply.body.errors)) throw new Error('a listing was refused');
-}
-await Promise.all(empty.map((client) => client.indices.refresh({ index })));
+await load(index, { mappings }, listing);
 
 const path = 'places';
 const nested = (query, more) => ({ nested: { path, query, ...more } });
