@@ -114,7 +114,7 @@ public final class Editions {
   private static List<JsonNode> indexing(JsonNode definition) {
     JsonNode mappings = definition.get("mappings").deepCopy();
     dropSearchAnalyzers(mappings);
-    List<String> names = new ArrayList<>(List.of("default", "standard"));
+    List<String> names = new ArrayList<>(List.of("default", "standard", "simple"));
     addChainNames(mappings, names);
     JsonNode analysis = definition.path("settings").path("analysis");
     List<JsonNode> parts = new ArrayList<>(List.of(mappings));

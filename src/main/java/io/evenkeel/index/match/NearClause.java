@@ -7,7 +7,6 @@ import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.VectorField;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.schema.value.VectorSpace;
-import java.util.function.IntPredicate;
 
 /**
  * Scores slots by the nearness of their vectors to one. It finds what scoring every slot from its
@@ -17,12 +16,17 @@ final class NearClause extends Scoring {
   /** The bar is looked at again after so many slots have reached it. */
   private static final int OFFERED_AT_ONCE = 8;
 
+  /** So many quantized vectors are still in the cache when their headers are read. */
+  private static final int AT_ONCE = 512;
+
   private final Node.Near node;
   private final VectorField field;
   private final Scratch scratch;
   private final double length;
   private final float[] direction;
   private final float[] other;
+  private final long[] addresses = new long[AT_ONCE + 3];
+  private final float[] most = new float[AT_ONCE + 3];
 
   private NearClause(Node.Near node, VectorField field, Scratch scratch) {
     super(
@@ -46,21 +50,19 @@ final class NearClause extends Scoring {
 
   /** The slots that have a vector. */
   static Clause present(VectorField field, Scratch scratch) {
-    return field.isFull() ? ALL : passing(field::has, scratch);
-  }
-
-  private static Clause passing(IntPredicate test, Scratch scratch) {
-    return new Filter(scratch) {
-      @Override
-      protected int keep(int[] slots, int count) {
-        int kept = 0;
-        for (int i = 0; i < count; i++) {
-          slots[kept] = slots[i];
-          kept += test.test(slots[i]) ? 1 : 0;
-        }
-        return kept;
-      }
-    };
+    return field.isFull()
+        ? ALL
+        : new Filter(scratch) {
+          @Override
+          protected int keep(int[] slots, int count) {
+            int kept = 0;
+            for (int i = 0; i < count; i++) {
+              slots[kept] = slots[i];
+              kept += field.has(slots[i]) ? 1 : 0;
+            }
+            return kept;
+          }
+        };
   }
 
   /** It adds in one order, without the processor's vectors, so every machine gets the same. */
@@ -90,16 +92,37 @@ final class NearClause extends Scoring {
     return (float) Math.min(Float.MAX_VALUE, node.boost() * node.space().score(distance));
   }
 
-  private float mostScore(int slot) {
-    long quantized = field.quantized(slot);
-    double otherLength = Quantized.lengthAt(quantized);
-    double product = Quantized.mostCosine(direction, quantized) * length * otherLength;
-    return Math.nextUp(scoreAt(node.space().distance(product, length, otherLength)));
+  /** Writes the most that each of some slots, from an index on, can score. */
+  private void mostScores(int[] slots, int from, int count) {
+    scratch.budget.spend(count * (1 + direction.length / 256));
+    for (int i = 0; i < count; i++) {
+      addresses[i] = field.quantized(slots[from + i]);
+    }
+    Quantized.mostCosines(direction, addresses, count, most);
+    for (int i = 0; i < count; i++) {
+      double otherLength = Quantized.lengthAt(addresses[i]);
+      most[i] =
+          Math.nextUp(
+              scoreAt(node.space().distance(most[i] * length * otherLength, length, otherLength)));
+    }
   }
 
   @Override
   public void keepReaching(float target, Slots slots) {
-    passing(slot -> mostScore(slot) >= target, scratch).match(slots, slots);
+    new Filter(scratch) {
+      @Override
+      protected int keep(int[] some, int count) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+          if (i % AT_ONCE == 0) {
+            mostScores(some, i, Math.min(AT_ONCE, count - i));
+          }
+          some[kept] = some[i];
+          kept += most[i % AT_ONCE] >= target ? 1 : 0;
+        }
+        return kept;
+      }
+    }.match(slots, slots);
   }
 
   @Override
@@ -109,12 +132,14 @@ final class NearClause extends Scoring {
     int[] reaching = scratch.ints.take();
     for (long runs = candidates.runs; runs != 0; ) {
       runs = batch.fill(candidates, runs);
-      scratch.budget.spend(batch.count * (1 + direction.length / 256));
       for (int i = 0; i < batch.count; ) {
         float bar = collector.bar();
         int found = 0;
         for (; i < batch.count && found < OFFERED_AT_ONCE; i++) {
-          if (mostScore(batch.slots[i]) >= bar) {
+          if (i % AT_ONCE == 0) {
+            mostScores(batch.slots, i, Math.min(AT_ONCE, batch.count - i));
+          }
+          if (most[i % AT_ONCE] >= bar) {
             reaching[found++] = batch.slots[i];
           }
         }

@@ -6,6 +6,7 @@ import io.evenkeel.schema.LuceneLayout;
 import java.util.List;
 import org.apache.lucene.geo.Component2D;
 import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.geo.GeoUtils;
 import org.apache.lucene.geo.LatLonGeometry;
 import org.apache.lucene.geo.Polygon;
 
@@ -38,10 +39,12 @@ final class Outlines {
 
   static Clause ring(NumberField field, Node.Ring ring, Scratch scratch) {
     Clause around =
-        Double.isInfinite(ring.toMeters())
+        ring.toMeters() > GeoUtils.EARTH_MEAN_RADIUS_METERS
             ? Clause.ALL
             : AreaClause.of(
-                field, new Circle(ring.latitude(), ring.longitude(), ring.toMeters() + 1), scratch);
+                field,
+                new Circle(ring.latitude(), ring.longitude(), Math.max(0, ring.toMeters()) + 1),
+                scratch);
     return AllOf.of(
         around,
         new ValueClause(

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * A vector rounded to a byte for each number, after a header. The header has the vector's length,
@@ -16,10 +17,10 @@ public final class Quantized {
 
   private static final int STEP = Double.BYTES;
   private static final int ERROR = STEP + Float.BYTES;
-  private static final int HEADER = ERROR + Float.BYTES;
+  static final int HEADER = ERROR + Float.BYTES;
 
-  /** The bytes are padded to a multiple of this, which is two of the widest processor vectors. */
-  private static final int BLOCK = 32;
+  /** The bytes are padded to a multiple of this, the most floats in a processor's vector. */
+  private static final int BLOCK = 16;
 
   private Quantized() {}
 
@@ -39,7 +40,7 @@ public final class Quantized {
     return Math.sqrt(squares);
   }
 
-  /** The vector at a length of 1, as {@link #mostCosine} takes it. */
+  /** The vector at a length of 1, as {@link #mostCosines} takes it. */
   public static float[] direction(float[] vector) {
     double length = length(vector);
     float[] direction = new float[padded(vector.length)];
@@ -73,10 +74,31 @@ public final class Quantized {
     return MEMORY.get(ValueLayout.JAVA_DOUBLE_UNALIGNED, quantized);
   }
 
-  /** The cosine between a direction and the quantized vector is no more than this. */
-  public static double mostCosine(float[] direction, long quantized) {
-    return (double) QuantizedVectors.product(direction, quantized + HEADER)
-            * MEMORY.get(ValueLayout.JAVA_FLOAT_UNALIGNED, quantized + STEP)
-        + MEMORY.get(ValueLayout.JAVA_FLOAT_UNALIGNED, quantized + ERROR);
+  /**
+   * Writes the most that the cosine between a direction and each of some quantized vectors can be.
+   * Both arrays need three spare entries.
+   */
+  public static void mostCosines(float[] direction, long[] quantized, int count, float[] out) {
+    int quarter = Math.ceilDiv(count, 4);
+    Arrays.fill(quantized, count, 4 * quarter, quantized[0]);
+    for (int i = 0; i < quarter && QuantizedVectors.ARE_WIDE_ENOUGH; i++) {
+      QuantizedVectors.products(direction, quantized, i, quarter, out);
+    }
+    for (int i = 0; i < count; i++) {
+      float product = QuantizedVectors.ARE_WIDE_ENOUGH ? out[i] : product(direction, quantized[i]);
+      out[i] =
+          product * MEMORY.get(ValueLayout.JAVA_FLOAT_UNALIGNED, quantized[i] + STEP)
+              + MEMORY.get(ValueLayout.JAVA_FLOAT_UNALIGNED, quantized[i] + ERROR);
+    }
+  }
+
+  private static float product(float[] direction, long quantized) {
+    byte[] bytes =
+        MEMORY.asSlice(quantized + HEADER, direction.length).toArray(ValueLayout.JAVA_BYTE);
+    float sum = 0;
+    for (int i = 0; i < direction.length; i++) {
+      sum += direction[i] * bytes[i];
+    }
+    return sum;
   }
 }

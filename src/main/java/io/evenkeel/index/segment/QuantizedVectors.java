@@ -11,38 +11,59 @@ import jdk.incubator.vector.VectorSpecies;
 /** The loop over a {@link Quantized} vector's bytes, by the rules in {@link Vectors}. */
 final class QuantizedVectors {
   private static final VectorSpecies<Float> FLOATS =
-      FloatVector.SPECIES_PREFERRED.length() > 16
+      FloatVector.SPECIES_PREFERRED.length() >= 16
           ? FloatVector.SPECIES_512
-          : FloatVector.SPECIES_PREFERRED;
+          : FloatVector.SPECIES_256;
 
-  /** No processor vector has under eight bytes, so it may read four more than it uses. */
   private static final VectorSpecies<Byte> BYTES =
-      VectorShape.forBitSize(Math.max(Long.SIZE, Byte.SIZE * FLOATS.length()))
-          .withLanes(byte.class);
+      VectorShape.forBitSize(Byte.SIZE * FLOATS.length()).withLanes(byte.class);
+
+  /**
+   * With narrower vectors, Java imitates the widening of bytes far more slowly than a plain loop.
+   */
+  static final boolean ARE_WIDE_ENOUGH = FloatVector.SPECIES_PREFERRED.length() >= FLOATS.length();
 
   private QuantizedVectors() {}
 
-  /** The dot product of some floats and as many signed bytes at an address. */
-  static float product(float[] floats, long bytes) {
-    FloatVector even = FloatVector.zero(FLOATS);
-    FloatVector odd = even;
-    for (int i = 0; i < floats.length; i += 2 * FLOATS.length()) {
-      int next = i + FLOATS.length();
-      even =
-          even.add(
-              FloatVector.fromArray(FLOATS, floats, i)
-                  .mul(
-                      ByteVector.fromMemorySegment(
-                              BYTES, Quantized.MEMORY, bytes + i, nativeOrder())
-                          .convertShape(VectorOperators.B2F, FLOATS, 0)));
-      odd =
-          odd.add(
-              FloatVector.fromArray(FLOATS, floats, next)
-                  .mul(
-                      ByteVector.fromMemorySegment(
-                              BYTES, Quantized.MEMORY, bytes + next, nativeOrder())
-                          .convertShape(VectorOperators.B2F, FLOATS, 0)));
+  /**
+   * Writes the dot products of some floats with as many signed bytes at each of four addresses,
+   * whose indexes are {@code apart}. Four streams keep the memory busy, where one does not.
+   */
+  static void products(float[] floats, long[] addresses, int first, int apart, float[] out) {
+    long at0 = addresses[first] + Quantized.HEADER;
+    long at1 = addresses[first + apart] + Quantized.HEADER;
+    long at2 = addresses[first + 2 * apart] + Quantized.HEADER;
+    long at3 = addresses[first + 3 * apart] + Quantized.HEADER;
+    FloatVector sum0 = FloatVector.zero(FLOATS);
+    FloatVector sum1 = sum0;
+    FloatVector sum2 = sum0;
+    FloatVector sum3 = sum0;
+    for (int i = 0; i < floats.length; i += FLOATS.length()) {
+      FloatVector own = FloatVector.fromArray(FLOATS, floats, i);
+      sum0 =
+          sum0.add(
+              own.mul(
+                  ByteVector.fromMemorySegment(BYTES, Quantized.MEMORY, at0 + i, nativeOrder())
+                      .convertShape(VectorOperators.B2F, FLOATS, 0)));
+      sum1 =
+          sum1.add(
+              own.mul(
+                  ByteVector.fromMemorySegment(BYTES, Quantized.MEMORY, at1 + i, nativeOrder())
+                      .convertShape(VectorOperators.B2F, FLOATS, 0)));
+      sum2 =
+          sum2.add(
+              own.mul(
+                  ByteVector.fromMemorySegment(BYTES, Quantized.MEMORY, at2 + i, nativeOrder())
+                      .convertShape(VectorOperators.B2F, FLOATS, 0)));
+      sum3 =
+          sum3.add(
+              own.mul(
+                  ByteVector.fromMemorySegment(BYTES, Quantized.MEMORY, at3 + i, nativeOrder())
+                      .convertShape(VectorOperators.B2F, FLOATS, 0)));
     }
-    return even.add(odd).reduceLanes(VectorOperators.ADD);
+    out[first] = sum0.reduceLanes(VectorOperators.ADD);
+    out[first + apart] = sum1.reduceLanes(VectorOperators.ADD);
+    out[first + 2 * apart] = sum2.reduceLanes(VectorOperators.ADD);
+    out[first + 3 * apart] = sum3.reduceLanes(VectorOperators.ADD);
   }
 }

@@ -8,7 +8,6 @@ import io.evenkeel.query.plan.KeySource;
 import io.evenkeel.query.plan.Rounding;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.result.AggPartial;
-import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.json.Options;
@@ -90,13 +89,13 @@ record CompositeAggregation(Map<String, Source> sources, AggPlan.Composite plan,
   }
 
   private static Source source(ParseContext context, String type, Options options) {
-    if (!type.matches("terms|histogram|date_histogram") || options.has("missing")) {
-      throw ApiException.badRequest(
-          "[composite] does not support ["
-              + (options.has("missing") ? "missing" : type)
-              + "] in [sources]");
+    if (!type.matches("terms|histogram|date_histogram")) {
+      throw options.error("is not supported among the [sources] of [composite]");
     }
     var field = FacetField.of(context, options, type);
+    if (field.missing() != null) {
+      throw options.error("does not support [missing] or [_index] in [composite]");
+    }
     boolean descending = options.choice("order", Order.ASC) == Order.DESC;
     MissingOrder place = options.choice("missing_order", MissingOrder.DEFAULT);
     boolean last = place == MissingOrder.DEFAULT ? descending : place == MissingOrder.LAST;

@@ -93,7 +93,9 @@ public record Fusion(Technique technique, List<Double> weights, int rankConstant
         options.integer(
             "pagination_depth", depth, 1, Math.max(depth, context.schema().resultWindow()));
     JsonNode filter = options.get("filter");
-    options.allowOnly("boost", "1.0");
+    if (options.number("boost", 1) != 1) {
+      throw options.error("does not support [boost]");
+    }
     options.finish();
     var queries = new QueryParser(context);
     Preliminaries preliminaries = context.preliminaries();

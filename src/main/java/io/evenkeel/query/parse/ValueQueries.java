@@ -153,7 +153,7 @@ final class ValueQueries {
   Node exists(String pattern) {
     Mapped.Leaf exact = context.schema().field(pattern);
     if (exact != null) {
-      return context.used(exact).searchable() ? new Node.Exists(pattern) : Node.NONE;
+      return context.used(exact).searchable() ? exists(exact) : Node.NONE;
     } else if (MetadataFields.isOnEveryListing(pattern)) {
       return Node.ALL;
     }
@@ -163,10 +163,16 @@ final class ValueQueries {
     for (Mapped.Leaf field : context.schema().leaves()) {
       if (field.searchable() && new Glob(pattern).covers(field.path())) {
         context.countClause();
-        fields.add(new Node.Exists(context.used(field).path()));
+        fields.add(exists(context.used(field)));
       }
     }
     return Nodes.anyOf(fields);
+  }
+
+  private static Node exists(Mapped.Leaf field) {
+    return field.type() instanceof FieldType.Completion
+        ? Nodes.nested(List.of(field.path()), Node.ALL, Node.Nested.Mode.NONE)
+        : new Node.Exists(field.path());
   }
 
   Node prefix(String path, Options options) {
