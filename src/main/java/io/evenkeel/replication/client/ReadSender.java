@@ -3,6 +3,7 @@ package io.evenkeel.replication.client;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Replica;
 import io.evenkeel.replication.ClientMessage;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ReadReply;
@@ -12,6 +13,7 @@ import io.evenkeel.replication.Wanted;
 import io.evenkeel.replication.client.PendingRead.Lookup;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Lateness;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.WatchedClock;
@@ -36,6 +38,9 @@ final class ReadSender {
   private static final Duration SWEEP = Duration.ofMillis(10);
   private static final long FORGOTTEN = 10 * Timing.SECOND;
   private static final int IDS_PER_MESSAGE = 256;
+
+  /** With more than this at once, reading costs more than messages do, and is spread evenly. */
+  private static final int FEW_IDS_PER_SERVER = 6;
 
   /** What a message weighs in the retry budget, against a frame of searches. */
   private static final double WEIGHT = 0.1;
@@ -86,6 +91,7 @@ final class ReadSender {
   private final ReadRoom room;
   private final Queue<PendingRead> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushDue = new AtomicBoolean();
+  private final List<Lookup> unrouted = new ArrayList<>();
   private final Map<Destination, List<Lookup>> outbox = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Sent> sent = new LinkedHashMap<>();
   private final List<PendingRead> reads = new ArrayList<>();
@@ -154,7 +160,7 @@ final class ReadSender {
     for (Lookup lookup; (lookup = read.nextToAsk()) != null; ) {
       Listing cached = cache.find(read.indexId, lookup.wanted, lookup.hash, read.excerpt.number);
       if (cached == null) {
-        route(map, lookup);
+        routeFirst(map, lookup);
       } else {
         read.accept(lookup, new ReadResult.Found(cached));
         if (read.hasEndedARound()) {
@@ -171,8 +177,46 @@ final class ReadSender {
     flush(map);
   }
 
+  /** Any member gives a named version at once, so that choice can wait for the other ids. */
+  private void routeFirst(ClusterMap map, Lookup lookup) {
+    if (lookup.wanted.namesAVersion() && !lookup.read.isLarge()) {
+      unrouted.add(lookup);
+    } else {
+      route(map, lookup);
+    }
+  }
+
+  private void routeTogether(ClusterMap map) {
+    if (unrouted.size() < 2 || unrouted.size() > FEW_IDS_PER_SERVER * map.servers().size()) {
+      unrouted.forEach(lookup -> route(map, lookup));
+    } else {
+      int[] servers = FewestServers.choose(Lists.map(unrouted, lookup -> choices(map, lookup)));
+      for (int i = 0; i < servers.length; i++) {
+        routeTo(servers[i], unrouted.get(i));
+      }
+    }
+    unrouted.clear();
+  }
+
+  private List<Integer> choices(ClusterMap map, Lookup lookup) {
+    Group group = map.groupOf(lookup.hash);
+    int first = choose(map, group, lookup);
+    List<Integer> choices = new ArrayList<>(group.inSync().size());
+    choices.add(first);
+    for (Replica member : group.inSync()) {
+      if (member.server() != first && promising(map, group, member.server())) {
+        choices.add(member.server());
+      }
+    }
+    return choices;
+  }
+
   private void route(ClusterMap map, Lookup lookup) {
-    lookup.lastServer = choose(map, map.groupOf(lookup.hash), lookup);
+    routeTo(choose(map, map.groupOf(lookup.hash), lookup), lookup);
+  }
+
+  private void routeTo(int server, Lookup lookup) {
+    lookup.lastServer = server;
     lookup.tries++;
     outbox
         .computeIfAbsent(destination(lookup.lastServer, lookup.read), _ -> new ArrayList<>())
@@ -207,6 +251,7 @@ final class ReadSender {
   }
 
   private void flush(ClusterMap map) {
+    routeTogether(map);
     outbox.forEach(
         (to, all) -> {
           int most =
