@@ -72,16 +72,17 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             index::build,
             index::position,
             edition -> wiring.replication().cutoffs(edition.indexId(), edition.number())));
-    serveSnapshots(host, wiring.replication(), storage, recent, time);
+    serveSnapshots(host, wiring, storage, recent, time);
     return new IndexedServer(index, wiring);
   }
 
   private static void serveSnapshots(
       ServerWiring.Host host,
-      Replication replication,
+      ServerWiring wiring,
       Storage storage,
       RecentWrites recent,
       InstantSource time) {
+    Replication replication = wiring.replication();
     var copies =
         new Copies(
             new Copies.Source(
@@ -89,7 +90,8 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
                 (group, indexId) -> Mark.of(replication.leasedState(group), indexId)),
             host.loop(),
             host.maps()::current,
-            host.headroom());
+            host.headroom(),
+            wiring::searches);
     var workshop = new Workshop(host.loop(), host.calls(), storage);
     workshop.offer(
         Work.Upload.class, host.threads().backgroundPool("snapshot", 1), new Uploader(copies));

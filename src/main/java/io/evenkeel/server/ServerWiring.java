@@ -220,7 +220,12 @@ public final class ServerWiring implements AutoCloseable {
 
   /** For a process of its own, whose compiler no other node shares. */
   void lowerCompilerOnceWarm() {
-    CompilerPriority.lowerOnceWarm(vitals, () -> shares.work(Lane.CHEAP).searches());
+    CompilerPriority.lowerOnceWarm(vitals, this::searches);
+  }
+
+  /** How many cheap searches it has answered. */
+  long searches() {
+    return shares.work(Lane.CHEAP).searches();
   }
 
   /** Stop replication first, and close the index and the store afterwards. */

@@ -21,14 +21,26 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** This server's copies of its groups, read under its leases and at a pace that spares searches. */
-public record Copies(Source source, Loop loop, Supplier<ClusterMap> maps, Headroom headroom) {
-  /** Small, since the threads that read a page are those that fetch searches' hits. */
-  private static final int PAGE_LISTINGS = 100;
+/**
+ * This server's copies of its groups, read under its leases and at a pace that spares searches.
+ *
+ * @param searches how many this server has answered
+ */
+public record Copies(
+    Source source, Loop loop, Supplier<ClusterMap> maps, Headroom headroom, LongSupplier searches) {
+  /** About 2 ms of work, which is how long a search may have to wait for the core. */
+  private static final int PAGE_LISTINGS = 20;
 
+  /** The most of a core that a scan takes while searches come. See journal/snapshots.md. */
+  private static final float SHARE_BESIDE_SEARCHES = 1 / 16f;
+
+  private static final long QUIET_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long LONGEST_READ_NANOS = 300_000;
   private static final int PAGE_TRIES = 20;
   private static final Duration PAUSE = Duration.ofMillis(200);
 
@@ -60,6 +72,8 @@ public record Copies(Source source, Loop loop, Supplier<ClusterMap> maps, Headro
    */
   Mark scan(long indexId, HashRange range, Permit permit, Consumer<List<Listing>> reader) {
     Mark mark = withMark(indexId, range, (_, now) -> now);
+    long searched = searches.getAsLong();
+    long quietFromNanos = loop.nowNanos();
     for (Long from = range.first(); from != null; ) {
       permit.require();
       long startNanos = Platform.threadCpuNanos();
@@ -73,8 +87,16 @@ public record Copies(Source source, Loop loop, Supplier<ClusterMap> maps, Headro
       from = page.next();
       float share =
           headroom.share(Headroom.Work.SENDING, NO_GROUP, Headroom.Need.ELECTIVE, loop.nowNanos());
+      if (searches.getAsLong() != searched) {
+        searched = searches.getAsLong();
+        quietFromNanos = loop.nowNanos() + QUIET_NANOS;
+      }
+      if (loop.nowNanos() - quietFromNanos < 0) {
+        share = Math.min(share, SHARE_BESIDE_SEARCHES);
+      }
       // On a busy machine, most of a read's time is spent waiting for a core.
-      long workedNanos = Platform.threadCpuNanos() - startNanos + Math.min(readNanos, 1_000_000);
+      long workedNanos =
+          Platform.threadCpuNanos() - startNanos + Math.min(readNanos, LONGEST_READ_NANOS);
       Platform.parkNanos(Headroom.restNanos(workedNanos, share));
     }
     return mark;

@@ -90,7 +90,8 @@ final class OneGroup implements AutoCloseable {
             new Copies.Source(this::page, (_, _) -> new Mark(epoch, nextSeqNo)),
             loop,
             state::map,
-            new Headroom());
+            new Headroom(),
+            () -> 0);
   }
 
   /** Adds, edits or deletes so many listings, a millisecond apart. */
