@@ -5,6 +5,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Moves listings between the members of the groups that this server leads. Thread-safe. */
 public interface Mover {
+  /** About how many moves one core of each member can make in a second, with their folds. */
+  int MOVES_PER_CORE = 2_500;
+
   /**
    * The servers that may be given listings now, in rising order: the members that are in sync and
    * that every searchable map version lists as owners. Empty unless this server leads the group.

@@ -13,8 +13,9 @@ import java.util.function.DoubleSupplier;
  * time decides if there is little or much of it. In between, or if that is unknown, a timer that
  * fires late counts as crowding: it has waited for a core, as searches then do too.
  *
- * <p>The jobs that are under way divide the part equally, so more groups never take more. While any
- * restores a lost copy, those that can wait nearly stop.
+ * <p>The jobs that are under way divide the part equally, so more groups never take more, and what
+ * one has no use for goes to the others. While any restores a lost copy, those that can wait nearly
+ * stop.
  */
 public final class Headroom {
   /** The part never falls below this, so all work ends. */
@@ -43,6 +44,9 @@ public final class Headroom {
 
   /** What is left of the share of a job that can wait, while any other is under way. */
   private static final float GIVING_WAY = 1 / 16f;
+
+  /** A job is taken to want this many times what it has been using. */
+  private static final float ROOM_TO_GROW = 2;
 
   /** Less than the second after which a piece of a copy is sent again. */
   private static final long LONGEST_REST_NANOS = Duration.ofMillis(800).toNanos();
@@ -84,7 +88,8 @@ public final class Headroom {
 
   private record Job(Work work, long subject) {}
 
-  private record Asked(Need need, long atNanos) {}
+  /** {@code wanted} is the most of a core that the job has use for. */
+  private record Asked(Need need, float wanted, long atNanos) {}
 
   private final DoubleSupplier idlePart;
   private final Map<Job, Asked> jobs = new HashMap<>();
@@ -147,10 +152,7 @@ public final class Headroom {
    * @param subject tells jobs of one kind apart, as a group's number does
    */
   public synchronized float share(Work work, long subject, Need need, long nowNanos) {
-    if (jobs.isEmpty()) {
-      beginReading(nowNanos);
-    }
-    jobs.put(new Job(work, subject), new Asked(need, nowNanos));
+    note(new Job(work, subject), new Asked(need, 1, nowNanos));
     return switch (need) {
       case URGENT -> 1;
       case REPAIR -> Math.max(part, repairFloor(nowNanos)) / count(Need.REPAIR);
@@ -158,9 +160,34 @@ public final class Headroom {
     };
   }
 
+  /** Notes a job that can wait, and that has lately used only that part of a core. */
+  public synchronized void uses(Work work, long subject, float used, long nowNanos) {
+    note(new Job(work, subject), new Asked(Need.ELECTIVE, ROOM_TO_GROW * used, nowNanos));
+  }
+
+  private void note(Job job, Asked asked) {
+    if (jobs.isEmpty()) {
+      beginReading(asked.atNanos);
+    }
+    jobs.put(job, asked);
+  }
+
   /** The share of a job that can wait. */
   public synchronized float offer() {
-    return (count(Need.ELECTIVE) < jobs.size() ? GIVING_WAY : 1) * part / Math.max(1, jobs.size());
+    return (count(Need.ELECTIVE) < jobs.size() ? GIVING_WAY : 1) * fairShare();
+  }
+
+  /** The max-min fair share: jobs that want less have what they want, and the rest get this. */
+  private float fairShare() {
+    float left = part;
+    int sharing = Math.max(1, jobs.size());
+    for (double wanted : jobs.values().stream().mapToDouble(Asked::wanted).sorted().toArray()) {
+      if (sharing > 1 && wanted < left / sharing) {
+        left -= (float) wanted;
+        sharing--;
+      }
+    }
+    return left / sharing;
   }
 
   /** How long a job with that share must rest after so much work. */

@@ -31,6 +31,16 @@ class HeadroomTest {
   }
 
   @Test
+  void whatSomeGroupsHaveNoUseForGoesToTheOthers() {
+    IntStream.range(2, 12).forEach(group -> headroom.uses(Work.MOVING, group, 1 / 64f, now));
+    moving(1);
+    assertThat(moving(0)).isEqualTo((1 - 10 / 32f) / 2);
+
+    IntStream.range(2, 12).forEach(group -> headroom.uses(Work.MOVING, group, 1 / 12f, now));
+    assertThat(moving(0)).isEqualTo(1 / 12f);
+  }
+
+  @Test
   void movesGiveWayToLostCopiesAndALastCopyToNothing() {
     tick(27, LATE);
     moving(0);

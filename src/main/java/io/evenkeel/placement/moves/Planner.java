@@ -3,6 +3,7 @@ package io.evenkeel.placement.moves;
 import io.evenkeel.placement.rule.Choice;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Relief;
+import io.evenkeel.replication.Mover;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +17,6 @@ import java.util.function.Predicate;
  * @param <M> how listings are named
  */
 public final class Planner<M extends Movable> {
-  /** About how many moves one core of each member can make in a second, with their folds. */
-  private static final int MOVES_PER_CORE = 2_500;
-
   /** The most paced moves that a group makes in a second, so that reports keep up with them. */
   private static final int MOST_PACE = 600;
 
@@ -166,7 +164,8 @@ public final class Planner<M extends Movable> {
   /** How many paced moves are due. */
   private int allowance(Situation now, long nowNanos) {
     long saved = Math.min(nowNanos - pacedAtNanos, LONGEST_SAVED_NANOS);
-    int due = (int) Math.ceil(saved / 1e9 * Math.min(MOST_PACE, MOVES_PER_CORE * now.headroom()));
+    int due =
+        (int) Math.ceil(saved / 1e9 * Math.min(MOST_PACE, Mover.MOVES_PER_CORE * now.headroom()));
     if (saved < (due < WORTH_A_BATCH ? LONGEST_SAVED_NANOS : PACED_EVERY_NANOS)) {
       return 0;
     }
