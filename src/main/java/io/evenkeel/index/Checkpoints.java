@@ -11,7 +11,7 @@ final class Checkpoints {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
 
   /** Half of the least that a group's log keeps, so that it reaches back to the last checkpoint. */
-  private static final long MOST_UNSAVED_BYTES = 128 << 10;
+  private static final long MOST_UNSAVED_BYTES = 64 << 10;
 
   /** While writes pour in, checkpoints take about one part in this many of the time. */
   private static final int REST_FACTOR = 200;
@@ -39,14 +39,15 @@ final class Checkpoints {
 
   /** Returns how long the next call can wait, unless the follower does more work. */
   long saveIfDue() {
-    // A fold deletes files that the last checkpoint needs, so the next does not wait.
-    if (follower.index().baseChanges() == savedBaseChanges) {
-      long rest = restedAtNanos - clock.nowNanos();
-      if (follower.mostUnsavedBytes() < MOST_UNSAVED_BYTES) {
-        return Long.MAX_VALUE;
-      } else if (rest > 0) {
-        return rest;
-      }
+    // A fold deletes files that the last checkpoint needs, so the next does not wait, unless writes
+    // pour in and the log would soon not reach it.
+    boolean folded = follower.index().baseChanges() != savedBaseChanges;
+    long unsaved = follower.mostUnsavedBytes();
+    long rest = restedAtNanos - clock.nowNanos();
+    if (!folded && unsaved < MOST_UNSAVED_BYTES) {
+      return Long.MAX_VALUE;
+    } else if (rest > 0 && unsaved >= MOST_UNSAVED_BYTES) {
+      return rest;
     }
     long started = clock.nowNanos();
     save();

@@ -119,7 +119,7 @@ class IndexRestartTest extends OneIndexedServer {
     writeMany(FOLDED, "nurse");
     server.fold();
     var file = new CheckpointFile(folder.resolve("1"), "cluster", 0);
-    byte[] large = source("nurse ".repeat(22_000));
+    byte[] large = source("nurse ".repeat(11_000));
 
     server.write("id0", large, 0);
 

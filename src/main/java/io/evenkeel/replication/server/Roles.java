@@ -269,7 +269,7 @@ final class Roles {
     if (leader == null || !leader.needsOldEntries()) {
       // Old entries serve only members that are out. Dropped young, they never reach a table file.
       boolean whole = group.inSyncServers().containsAll(group.members());
-      log.trim(host.parts.limits().keptLogBytes() / (whole ? 64 : 1));
+      log.trim(host.parts.limits().keptLogBytes() / (whole ? 128 : 1));
     }
   }
 
