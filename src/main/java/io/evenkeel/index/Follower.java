@@ -163,7 +163,7 @@ final class Follower implements AutoCloseable {
       reconciling.skip(change.latest());
       index.remove(change.latest());
     } else if (before != null && !before.deleted()) {
-      if (change.isMove()) {
+      if (change.isMove() && change.analysis().length == 0) {
         moved = Intake.take(index, before);
       } else {
         index.remove(before);

@@ -27,7 +27,7 @@ public record AnalysedListing(
    * Gives no bytes if they would be several times the source's, as with n-grams. Each member then
    * analyses the source, and no message or queue holds much more than clients have sent.
    */
-  byte[] pack(int sourceBytes) {
+  public byte[] pack(int sourceBytes) {
     byte[] packed = CODEC.encode(this);
     return packed.length > 3L * sourceBytes + 512 ? new byte[0] : packed;
   }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before null if the id was not stored
  * @param after null when a tombstone is forgotten
- * @param analysis the router's analysis of {@code after}, or {@link #UNANALYSED}. It is never
- *     stored, so a move lacks it, and so does a write that was read back from a log
+ * @param analysis that of {@code after}, from a write's router or a move's leader, or {@link
+ *     #UNANALYSED}. It is never stored, so a change that was read back from a log lacks it
  */
 public record Change(@Nullable Listing before, @Nullable Listing after, byte[] analysis) {
   @SuppressWarnings("MutablePublicArray") // It is empty.

@@ -119,7 +119,7 @@ class CoversTest {
   void theTwoOwnersOfAListingThatIsMovingAgree(boolean newOwnerIsSlow) {
     String id = rig.putAt(first, "one");
     ClusterMap before = rig.map();
-    var move = new Move(rig.indexId(), id, Move.ANY_VERSION, second);
+    var move = new Move(rig.indexId(), id, second);
     assertThat(rig.await(rig.server(leader).replication().move(0, List.of(move)))).isOne();
     rig.run(0.1);
     int slow = newOwnerIsSlow ? second : first;

@@ -256,7 +256,8 @@ public final class ShareCounter implements Ledger.Counts {
 
   private Backlog.Worded worded(Change change, IndexInfo index, long generation) {
     Schema schema = Schema.parse(index.definition());
-    Words before = wordsOf(change.before(), schema, Change.UNANALYSED, generation);
+    byte[] ofBefore = change.isMove() ? change.analysis() : Change.UNANALYSED;
+    Words before = wordsOf(change.before(), schema, ofBefore, generation);
     // After a redefinition, a leader may know the words that an earlier edition gave the listing.
     if (before != null && change.latest().deleted() && Edition.searched(index).number() == 0) {
       before.know(deletedWords.apply(change));

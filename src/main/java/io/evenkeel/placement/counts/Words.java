@@ -21,7 +21,7 @@ public final class Words {
   private volatile @Nullable PlacementWords found;
   private long @Nullable [] told;
 
-  /** {@code analysis} is the router's, or empty. */
+  /** {@code analysis} is what came with its change, or empty. */
   Words(Schema schema, Listing listing, byte[] analysis) {
     this.schema = schema;
     this.listing = listing;

@@ -7,7 +7,9 @@ import io.evenkeel.placement.counts.Words;
 import io.evenkeel.placement.moves.KnownListings.Known;
 import io.evenkeel.placement.moves.Planner.Planned;
 import io.evenkeel.placement.moves.StoredListings.Stop;
+import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Placer;
+import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
@@ -33,6 +35,7 @@ final class LedGroup {
   private static final long LONGEST_REVISIT_REST_NANOS = Duration.ofMillis(500).toNanos();
 
   final KnownListings known;
+  final Analyses analyses = new Analyses();
   final Holds holds;
   final Planner<Known> planner;
 
@@ -83,7 +86,12 @@ final class LedGroup {
           tools.steers()
               ? planner.byRule(situation)
               : listing -> Placer.byHash(Hashes.of(listing.id().id()), candidates);
-      batch.addAll(planner.evacuate(situation, new Sweep(map, settled), replacer, now));
+      var sweep = new Sweep(map, settled);
+      batch.addAll(planner.evacuate(situation, sweep, replacer, now));
+      sweep.refill(leaving::contains);
+    }
+    if (leaving.isEmpty() && planner.isContent()) {
+      analyses.clear();
     }
     return batch;
   }
@@ -143,12 +151,27 @@ final class LedGroup {
     return words;
   }
 
+  /** Returns its words. A definition that is older than the listing may lack some of its fields. */
+  private long[] analyseToMove(Listing listing, IndexInfo index) {
+    if (listing.mappingVersion() > index.mappingVersion()) {
+      return wordsOf(listing, index);
+    }
+    byte[] source = Objects.requireNonNull(listing.source());
+    Schema schema = Schema.parse(index.definition());
+    AnalysedListing read =
+        Words.inTurn(listing, () -> schema.analyse(source, listing.mappingVersion()));
+    analyses.put(
+        listing.fullId(),
+        new Move.Analysed(listing.term(), listing.seqNo(), read.pack(source.length)));
+    return read.words(schema.wordSpace()).hashes();
+  }
+
   /** Has the next wanted listings read elsewhere, unless enough are queued. */
   private void readAhead(
       StoredListings stored, IndexInfo index, float share, Predicate<Listing> wanted) {
     if (stored.beginRead()) {
       reading.start(
-          index.id(), share, () -> stored.read(wanted, listing -> wordsOf(listing, index)));
+          index.id(), share, () -> stored.read(wanted, listing -> analyseToMove(listing, index)));
     }
   }
 
@@ -251,10 +274,6 @@ final class LedGroup {
           StoredListings stored = evacuation.computeIfAbsent(index.id(), LedGroup.this::stored);
           Stop stop =
               stored.offer(listing -> !wantedFrom.test(listing.owner()) || visitor.test(listing));
-          if (stop != Stop.END) {
-            // Each that is read moves, so the pace of the moves limits this too.
-            readAhead(stored, index, 1, listing -> isOffered(listing.owner(), wantedFrom, settled));
-          }
           if (stop == Stop.ENOUGH) {
             return;
           }
@@ -265,6 +284,19 @@ final class LedGroup {
       }
       if (map.indexes().stream().map(IndexInfo::id).allMatch(swept::contains)) {
         swept.clear();
+      }
+    }
+
+    /**
+     * Reads on between batches too, since one read seldom finds a whole batch. Each listing that is
+     * read moves, so the pace of the moves limits this.
+     */
+    void refill(IntPredicate wantedFrom) {
+      for (IndexInfo index : map.indexes()) {
+        if (!swept.contains(index.id())) {
+          StoredListings stored = evacuation.computeIfAbsent(index.id(), LedGroup.this::stored);
+          readAhead(stored, index, 1, listing -> isOffered(listing.owner(), wantedFrom, settled));
+        }
       }
     }
   }

@@ -65,10 +65,15 @@ public final class MoveDriver {
       boolean steers) {}
 
   /** A move, and the room that it claims for that version of its listing. */
-  private record Asked(Known listing, int target, boolean mustLeave, Ticket ticket) {
+  private record Asked(
+      Known listing,
+      int target,
+      boolean mustLeave,
+      Ticket ticket,
+      Move.@Nullable Analysed analysed) {
     Move move() {
       long seqNo = mustLeave && ticket.claims().isEmpty() ? Move.ANY_VERSION : listing.seqNo();
-      return new Move(listing.id().indexId(), listing.id().id(), seqNo, target);
+      return new Move(listing.id().indexId(), listing.id().id(), seqNo, target, analysed);
     }
   }
 
@@ -276,7 +281,7 @@ public final class MoveDriver {
     List<Integer> leaving = map.group(id).leavingOwners();
     group.holds.only(
         moves.stream().map(Planned::listing).filter(it -> leaving.contains(it.owner())).toList());
-    List<Asked> asked = moves.stream().map(move -> ask(move, map, id, group.known)).toList();
+    List<Asked> asked = moves.stream().map(move -> ask(move, map, id, group)).toList();
     List<Ticket> tickets = asked.stream().map(Asked::ticket).toList();
     var _ =
         tools
@@ -307,11 +312,11 @@ public final class MoveDriver {
    * has just moved cannot move back for some seconds. Only a leaving server's listings must go
    * regardless. Under hash placement no server answers claims.
    */
-  private Asked ask(Planned<Known> move, ClusterMap map, int group, KnownListings known) {
+  private Asked ask(Planned<Known> move, ClusterMap map, int group, LedGroup ledGroup) {
     Known planned = move.listing();
     boolean mustLeave = map.group(group).leavingOwners().contains(planned.owner());
     // Its writes are held by now, so the latest version stays the latest.
-    Known latest = mustLeave ? known.from(planned.id(), planned.seqNo()) : null;
+    Known latest = mustLeave ? ledGroup.known.from(planned.id(), planned.seqNo()) : null;
     Known listing = latest == null ? planned : latest.on(planned.placed());
     boolean claims =
         tools.steers()
@@ -324,7 +329,8 @@ public final class MoveDriver {
                 new Subject(
                     listing.id().indexId(), Hashes.of(listing.id().id()), listing.seqNo(), true),
                 claims ? Map.of(move.target(), Claim.gaining(listing.words())) : Map.of());
-    return new Asked(listing, move.target(), mustLeave, ticket);
+    return new Asked(
+        listing, move.target(), mustLeave, ticket, ledGroup.analyses.take(listing.id()));
   }
 
   private void moved(int group, List<Ticket> asked, int count) {

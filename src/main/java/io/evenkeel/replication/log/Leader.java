@@ -203,11 +203,8 @@ public final class Leader implements Leading {
   }
 
   @Override
-  public void append(Marks marks, List<Edit> edits, @Nullable Receipt receipt) {
-    append(marks, edits, receipt, List.of());
-  }
-
-  void append(Marks marks, List<Edit> edits, @Nullable Receipt receipt, List<byte[]> analyses) {
+  public void append(
+      Marks marks, List<Edit> edits, @Nullable Receipt receipt, List<byte[]> analyses) {
     var point = new LogPoint(member.group().epoch(), log.last().position() + 1);
     log.append(
         new LiveEntry(new Entry(point, marks.withClock(clockNanos()), edits, receipt), analyses));

@@ -17,7 +17,12 @@ public interface Leading {
   /** The marks for a new entry that changes none of the totals. */
   Marks marks();
 
-  void append(Marks marks, List<Edit> edits, @Nullable Receipt receipt);
+  default void append(Marks marks, List<Edit> edits, @Nullable Receipt receipt) {
+    append(marks, edits, receipt, List.of());
+  }
+
+  /** Takes an analysis for each edit, or none at all. */
+  void append(Marks marks, List<Edit> edits, @Nullable Receipt receipt, List<byte[]> analyses);
 
   /** Has the followers report each step of their indexes. */
   void askWhatIsSearchable();

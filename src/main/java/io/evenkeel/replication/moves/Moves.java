@@ -139,6 +139,7 @@ public final class Moves {
     Settling.Seen settled = member.settling.generation();
     int[] candidates = candidates();
     var edits = new LinkedHashMap<ListingId, Edit>();
+    var analyses = new LinkedHashMap<ListingId, byte[]>();
     for (Move move : moves) {
       long hash = Hashes.of(move.id());
       Listing listing = member.log().listingAt(Long.MAX_VALUE, move.indexId(), hash, move.id());
@@ -151,6 +152,7 @@ public final class Moves {
           && Arrays.binarySearch(candidates, move.target()) >= 0) {
         Owner owner = listing.owner().movedTo(move.target(), generation);
         edits.put(listing.fullId(), new Edit.Reown(move.indexId(), hash, move.id(), owner));
+        analyses.put(listing.fullId(), move.analysisOf(listing));
         marks = giving(marks, move.target());
         if (listing.owner().generation() > 0) {
           // The owner before its last move is forgotten now.
@@ -158,11 +160,13 @@ public final class Moves {
         }
       }
     }
-    return edits.isEmpty() ? completedFuture(0) : log(marks, List.copyOf(edits.values()));
+    return edits.isEmpty()
+        ? completedFuture(0)
+        : log(marks, List.copyOf(edits.values()), List.copyOf(analyses.values()));
   }
 
-  private CompletableFuture<Integer> log(Marks marks, List<Edit> edits) {
-    leader.append(marks, edits, null);
+  private CompletableFuture<Integer> log(Marks marks, List<Edit> edits, List<byte[]> analyses) {
+    leader.append(marks, edits, null, analyses);
     graves.batchLogged(marks);
     awaitedPosition = member.log().last().position();
     leader.askWhatIsSearchable();
@@ -179,7 +183,8 @@ public final class Moves {
     GroupState state = member.log().state();
     if (graves.needBatch(state.size() - state.ownerless(), host.map.groups().size(), host.now())
         && mayLogBatch()) {
-      var _ = log(leader.marks().withGeneration(member.group().generation() + 1), List.of());
+      var _ =
+          log(leader.marks().withGeneration(member.group().generation() + 1), List.of(), List.of());
     }
   }
 

@@ -211,6 +211,31 @@ class MoveDriverTest {
     assertThat(leader.moves).singleElement().returns(Move.ANY_VERSION, Move::seqNo);
   }
 
+  @Test
+  void aMoveCarriesAnAnalysisOnlyOfTheVersionThatWasRead() {
+    byte[] source = "{\"t\": \"night nurse\"}".getBytes(UTF_8);
+    listings.set(0, new Listing(index.id(), 0, "a", source, 1, false, 1, 1, 1, Owner.of(0)));
+    var leader = new Leader();
+    evacuating(leader, false);
+
+    Move move = leader.moves.getFirst();
+    assertThat(move.analysisOf(listings.getFirst()))
+        .isNotEmpty()
+        .isEqualTo(Schema.parse(index.definition()).check(source).analysis());
+    assertThat(move.analysisOf(version(0, "a", 7, Owner.of(0)))).isEmpty();
+  }
+
+  @Test
+  void aMoveCarriesNoAnalysisByAnOlderMappingThanItsListings() {
+    byte[] source = "{\"t\": \"nurse\", \"added\": \"field\"}".getBytes(UTF_8);
+    int later = index.mappingVersion() + 1;
+    listings.set(0, new Listing(index.id(), 0, "a", source, 1, false, 1, 1, later, Owner.of(0)));
+    var leader = new Leader();
+    evacuating(leader, false);
+
+    assertThat(leader.moves.getFirst().analysisOf(listings.getFirst())).isEmpty();
+  }
+
   /** It has planned the move of a listing of server 0. Its version 7 is logged but not stored. */
   private MoveDriver evacuating(Leader leader, boolean steers) {
     for (int server : leader.candidates(0)) {
