@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -200,20 +201,26 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     return feed == null ? NOT_READY : feed.searchablePosition(group);
   }
 
-  /** Reads all the listings that this server holds, by index id. Their segments must not escape. */
-  public void readHeld(Consumer<Map<Long, HeldListings>> reading) {
-    readHeld(searched().values().iterator(), new HashMap<>(), reading);
+  /**
+   * Reads all the listings that this server holds, of those of the editions that it has. Their
+   * segments must not escape.
+   */
+  public void readHeld(Collection<Edition> editions, Consumer<Map<Edition, HeldListings>> reading) {
+    var wanted = new LinkedHashMap<>(current());
+    wanted.keySet().retainAll(editions);
+    readHeld(wanted.entrySet().iterator(), new HashMap<>(), reading);
   }
 
   private static void readHeld(
-      Iterator<Feed> rest,
-      Map<Long, HeldListings> lent,
-      Consumer<Map<Long, HeldListings>> reading) {
+      Iterator<Map.Entry<Edition, Feed>> rest,
+      Map<Edition, HeldListings> lent,
+      Consumer<Map<Edition, HeldListings>> reading) {
     if (rest.hasNext()) {
-      rest.next()
+      Map.Entry<Edition, Feed> next = rest.next();
+      next.getValue()
           .readHeld(
               held -> {
-                lent.put(held.indexId(), held);
+                lent.put(next.getKey(), held);
                 readHeld(rest, lent, reading);
               });
     } else {

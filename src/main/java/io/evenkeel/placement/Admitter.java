@@ -121,7 +121,8 @@ final class Admitter implements Placer {
     Owner owner = write.step().ownerOn(intent.server());
     placing.logged(intent, new Progress(write.position(), owner.generation()));
     var id = new ListingId(op.indexId(), op.id());
-    if (op.source() == null) {
+    // Without the router's analysis, servers may count other words than it found.
+    if (op.source() == null || op.analysis().length == 0) {
       known.remove(id);
     } else {
       known.add(new KnownListings.Known(id, write.seqNo(), owner, op.words(), op.source().length));

@@ -6,6 +6,7 @@ import io.evenkeel.placement.bank.BankMessage;
 import io.evenkeel.placement.bank.Lapse;
 import io.evenkeel.placement.bank.Office;
 import io.evenkeel.placement.bank.Post;
+import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.placement.steward.Steward;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
@@ -85,13 +86,17 @@ final class Banking {
               .map(server -> new Member(server.id(), server.bootId(), server.state()))
               .toList();
     }
-    if (!members.equals(before)
-        || lastMap.indexes().stream().anyMatch(index -> map.index(index.id()) == null)) {
+    if (!members.equals(before) || endsAWordSpace(map)) {
       steward.lead(members.stream().mapToInt(Member::id).toArray());
     }
     if (!map.pinnedWords().equals(lastMap.pinnedWords())) {
       steward.pinsChanged();
     }
     lastMap = map;
+  }
+
+  private boolean endsAWordSpace(ClusterMap map) {
+    return !map.indexes().equals(lastMap.indexes())
+        && !CountedEdition.spacesEnded(lastMap.indexes(), map.indexes()).isEmpty();
   }
 }

@@ -200,6 +200,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     answers.registerWith(host.tree());
     counter.onChange(this::countsChanged);
     counter.onSpaceCleared(teller::clearSpace);
+    counter.findDeletedWordsWith(desk::deletedWords);
     banking.start(this::toTeller);
     if (steers) {
 

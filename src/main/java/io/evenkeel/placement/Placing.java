@@ -119,6 +119,10 @@ final class Placing {
     return true;
   }
 
+  boolean isInBurst(Unplaced write) {
+    return loads.isInBurst(write.change());
+  }
+
   boolean isFullFor(Unplaced write) {
     return write.needsWindow() && windowOf(write).isFull();
   }

@@ -192,6 +192,10 @@ final class Plan {
         entry.ticket = answers.mayHoldRoom(ticket) ? ticket : null;
         entry.refusedBy.put(Objects.requireNonNull(entry.intent).server(), answers.room(ticket));
         refused.add(entry);
+        // Near-copies all want the same last room, so none should leave it to another.
+        if (answers.room(ticket) > 0 && placing.isInBurst(entry.write)) {
+          entry.purpose = Protocol.Purpose.OTHER;
+        }
       }
     }
     giveUp(refused);

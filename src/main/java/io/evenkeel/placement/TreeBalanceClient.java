@@ -13,6 +13,8 @@ import io.evenkeel.placement.report.Questions.Description;
 import io.evenkeel.placement.report.Questions.LevelWithout;
 import io.evenkeel.placement.report.Questions.Name;
 import io.evenkeel.placement.report.Questions.NameUnlevelable;
+import io.evenkeel.placement.steering.Caps;
+import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.placement.steward.Steward;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -50,6 +53,17 @@ public final class TreeBalanceClient implements BalanceClient {
    */
   private record Survey(
       Description about, long[] words, Counted counted, int[] tracked, List<Integer> missing) {
+    Survey trackedIn(IntPredicate wordSpaces) {
+      int[] some =
+          Arrays.stream(tracked).filter(i -> wordSpaces.test(WordKeys.spaceOf(words[i]))).toArray();
+      return new Survey(about, words, counted, some, missing);
+    }
+
+    boolean isNearItsBest(int position) {
+      return counted.tally().max()[position]
+          <= about.excusedCaps().getOrDefault(words[position], 0);
+    }
+
     long[] worstWords(int limit) {
       return Arrays.stream(tracked).limit(limit).mapToLong(i -> words[i]).toArray();
     }
@@ -82,7 +96,7 @@ public final class TreeBalanceClient implements BalanceClient {
               tally.mean(i),
               tally.max()[i],
               nameOf(tally.busiest()[i]),
-              tally.max()[i] <= survey.about().excusedCaps().getOrDefault(survey.words()[i], 0)));
+              survey.isNearItsBest(i)));
     }
     return new Balance(
         survey.tracked().length,
@@ -179,7 +193,41 @@ public final class TreeBalanceClient implements BalanceClient {
     return rows;
   }
 
+  /** Only the words that searches find are tracked. */
   private CompletableFuture<Survey> survey() {
+    return surveyAll()
+        .thenApply(
+            all -> {
+              List<Integer> unsearched =
+                  CountedEdition.of(maps.current().indexes()).stream()
+                      .filter(each -> !each.searched())
+                      .map(CountedEdition::wordSpace)
+                      .toList();
+              return all.trackedIn(space -> !unsearched.contains(space));
+            });
+  }
+
+  /**
+   * Whether all running servers count that word space, and each of its words is level, or named and
+   * near its best. It never fails.
+   */
+  public CompletableFuture<Boolean> isLevel(int wordSpace) {
+    return surveyAll()
+        .thenApply(all -> all.trackedIn(space -> space == wordSpace))
+        .thenApply(
+            survey ->
+                survey.counted().spaces().contains(wordSpace)
+                    && maps.current().servers().stream()
+                        .noneMatch(each -> each.live() && survey.missing().contains(each.id()))
+                    && Arrays.stream(survey.tracked())
+                        .allMatch(
+                            i ->
+                                survey.counted().tally().ratio(i) <= Caps.LIMIT
+                                    || survey.isNearItsBest(i)))
+        .exceptionally(_ -> false);
+  }
+
+  private CompletableFuture<Survey> surveyAll() {
     return tree.gather(new Describe(), TIMEOUT)
         .thenApply(TreeBalanceClient::answerOf)
         .thenCompose(about -> survey(about, new SteeredWords(about.words()), List.of()))

@@ -9,12 +9,15 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.Health;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.Editions;
 import io.evenkeel.schema.Redefinition;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.WordKeys;
 import io.evenkeel.tasks.TaskBoard;
 import io.evenkeel.tree.Question;
 import io.evenkeel.tree.Tree;
@@ -23,11 +26,15 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.ToLongBiFunction;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root's part in redefinitions: it shows them as tasks, and ends each when the servers have
@@ -37,6 +44,9 @@ import java.util.stream.Stream;
  * <p>A write that was logged before its leader heard of the redefinition was checked against the
  * old definition alone, and may commit at any time. So the switch also waits until each group's
  * leader has committed all such writes, and its own new edition has read them.
+ *
+ * <p>Once the edition is built, placement counts its words beside the present ones, and the switch
+ * waits until they are level.
  */
 public final class Redefiner {
   private static final Duration PERIOD = Duration.ofMillis(250);
@@ -48,12 +58,16 @@ public final class Redefiner {
   /** A switch waits until every group could lose a copy and still be searched. */
   private static final int LEAST_COPIES = 2;
 
+  /** On a settled cluster, words are levelled or named well within this time. */
+  private static final long LONGEST_LEVELLING_NANOS = Duration.ofMinutes(2).toNanos();
+
   private static final int MOST_FAILURE_CHARS = 1500;
 
   /**
    * What it needs of its server.
    *
    * @param count brings an edition's term statistics up to date, and says whether there are any
+   * @param isLevel counts the words of a word space. It is null if placement levels none
    */
   public record Parts(
       Loop loop,
@@ -62,6 +76,7 @@ public final class Redefiner {
       CoordinatorClient coordinators,
       TaskBoard board,
       Function<Edition, CompletableFuture<Boolean>> count,
+      @Nullable IntFunction<CompletableFuture<Boolean>> isLevel,
       InstantSource time) {}
 
   /**
@@ -107,6 +122,7 @@ public final class Redefiner {
     final RedefinitionTask task;
     final Edition edition;
     Build build = new Build(0, 0, 0, null);
+    OptionalLong levellingSince = OptionalLong.empty();
     CompletableFuture<?> look = completedFuture(null);
     CompletableFuture<?> ending = completedFuture(null);
 
@@ -171,8 +187,52 @@ public final class Redefiner {
       end(watch, Redefinition.Outcome.CANCELLED, "");
     } else if (watch.look.isDone()) {
       watch.look =
-          isBuilt(watch).thenCompose(built -> built ? switchOver(watch) : completedFuture(null));
+          isBuilt(watch)
+              .thenCompose(built -> built ? isLevel(watch) : completedFuture(false))
+              .thenComposeAsync(
+                  level -> level ? switchOver(watch) : completedFuture(null), parts.loop());
     }
+  }
+
+  /** Has the edition's words levelled, and says whether the switch need wait for that no more. */
+  private CompletableFuture<Boolean> isLevel(Watch watch) {
+    ClusterMap map = parts.maps().current();
+    IndexInfo index = map.index(watch.edition.indexId());
+    boolean promised = Health.of(map, 0).withFilling(map).status() == Health.Status.GREEN;
+    if (parts.isLevel == null || !promised || watch.build.listings() <= Caps.LEAST) {
+      return completedFuture(true);
+    }
+    if (index == null || !watch.edition.equals(Edition.next(index)) || !watch.ending.isDone()) {
+      return completedFuture(false);
+    }
+
+    List<Schema> counted = Schema.parse(index.definition()).counted();
+    if (counted.size() == 1) {
+      return countNext(index, map).thenApply(_ -> false);
+    }
+    long now = parts.loop().nowNanos();
+    watch.levellingSince = OptionalLong.of(watch.levellingSince.orElse(now));
+    return now - watch.levellingSince.getAsLong() > LONGEST_LEVELLING_NANOS
+        ? completedFuture(true)
+        : parts.isLevel.apply(counted.getLast().wordSpace());
+  }
+
+  /** The command holds only if no index has changed, so no other has taken the word space. */
+  private CompletableFuture<?> countNext(IndexInfo index, ClusterMap map) {
+    RandomGenerator random = parts.loop().random();
+    int space =
+        WordKeys.freeSpace(
+            map.indexes().stream().map(each -> Schema.parse(each.definition())), random);
+    String definition = Editions.countNext(Schema.parse(index.definition()), space);
+    return parts
+        .coordinators()
+        .submit(
+            new Command.ChangeIndexes(
+                random.nextLong(),
+                IndexInfo.mappingVersions(map.indexes()),
+                null,
+                Map.of(index.id(), definition),
+                List.of()));
   }
 
   /** Counting takes a while, so the servers are asked again after it. */

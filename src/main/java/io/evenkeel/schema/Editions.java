@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Editions {
   /** What an edition has to itself. The rest of a definition, such as its aliases, goes on. */
-  private static final List<String> OWN = List.of("settings", "mappings", "added", "edition");
+  private static final List<String> OWN =
+      List.of("settings", "mappings", "added", "edition", "word_space");
 
   /** So many may follow a redefinition before whoever waits for it has looked. */
   private static final int MOST_EARLIER = 8;
@@ -86,7 +87,18 @@ public final class Editions {
     if (definition.at("/next/added").equals(schema.definition().at("/next/added"))) {
       return grown;
     }
-    definition.withObjectProperty("next").put("edition", mappingVersion).remove("added");
+    definition
+        .withObjectProperty("next")
+        .put("edition", mappingVersion)
+        .put("word_space", schema.wordSpace())
+        .remove("added");
+    return Schema.checked(definition.toString());
+  }
+
+  /** Has placement count and level the next edition's words, in a word space that is not in use. */
+  public static String countNext(Schema schema, int wordSpace) {
+    ObjectNode definition = schema.definition();
+    definition.withObjectProperty("next").put("word_space", wordSpace);
     return Schema.checked(definition.toString());
   }
 

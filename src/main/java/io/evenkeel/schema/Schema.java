@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -184,6 +185,14 @@ public final class Schema {
     return definition.deepCopy().put("word_space", space).toString();
   }
 
+  /**
+   * The editions whose words placement counts: this one, and the next from when that is given a
+   * word space of its own.
+   */
+  public List<Schema> counted() {
+    return next != null && next.wordSpace() != wordSpace() ? List.of(this, next) : List.of(this);
+  }
+
   public int wordSpace() {
     return definition.path("word_space").asInt();
   }
@@ -324,16 +333,15 @@ public final class Schema {
     Checked checked = within(Budget.For.LISTING, () -> checkKnownFields(source));
     JsonNode newFields = checked.newFields;
     if (newFields == null) {
-      checkFitsNext(source);
-      return checked;
+      return checkedForNext(checked, source);
     }
+
     // Checked under its new fields too, so that a bad listing never changes the mapping.
     Schema grown = new Schema(merged(newFields, 0));
     checked =
         new Checked(
             source, grown.analyseStrictly(source, Integer.MAX_VALUE), wordSpace(), newFields);
-    grown.checkFitsNext(source);
-    return checked;
+    return grown.checkedForNext(checked, source);
   }
 
   /** If it finds new fields, it gives nothing else. */
@@ -358,12 +366,18 @@ public final class Schema {
     return new Checked(values.finish().words(wordSpace()).hashes(), new byte[0], null);
   }
 
-  private void checkFitsNext(byte[] source) {
+  private Checked checkedForNext(Checked checked, byte[] source) {
     if (next == null) {
-      return;
+      return checked;
     }
     try {
-      next.read(source, Integer.MAX_VALUE, true, ValueCollector::new);
+      ValueCollector values = next.read(source, Integer.MAX_VALUE, true, ValueCollector::new);
+      return counted().size() == 1
+          ? checked
+          : new Checked(
+              both(checked.words, values.finish().words(next.wordSpace()).hashes()),
+              checked.analysis,
+              checked.newFields);
     } catch (ApiException e) {
       throw new ApiException(
           e.status(),
@@ -408,9 +422,23 @@ public final class Schema {
     return read(source, mappingVersion, false, Children::new).listing.finishWithSources();
   }
 
-  /** The hashes of the distinct placement words of a checked listing. */
+  /**
+   * The hashes of a checked listing's distinct placement words, in all {@link #counted} editions.
+   */
   public long[] wordHashes(byte[] source, int mappingVersion) {
-    return analyse(source, mappingVersion).words(wordSpace()).hashes();
+    return wordHashes(analyse(source, mappingVersion), source, mappingVersion);
+  }
+
+  /** The same, given this edition's analysis of it. */
+  public long[] wordHashes(AnalysedListing analysed, byte[] source, int mappingVersion) {
+    long[] own = analysed.words(wordSpace()).hashes();
+    return counted().size() == 1
+        ? own
+        : both(own, counted().getLast().wordHashes(source, mappingVersion));
+  }
+
+  private static long[] both(long[] first, long[] second) {
+    return LongStream.concat(LongStream.of(first), LongStream.of(second)).toArray();
   }
 
   /** What comes before a field's terms in placement words, or null if they are no such words. */

@@ -3,6 +3,7 @@ package io.evenkeel.server;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.index.ServerIndexes;
 import io.evenkeel.map.Replica;
+import io.evenkeel.placement.TreeBalanceClient;
 import io.evenkeel.redefine.Redefiner;
 import io.evenkeel.replication.server.Replication;
 import io.evenkeel.runtime.HeapShare;
@@ -67,6 +68,9 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             host.coordinators(),
             TaskBoard.serve(host.calls(), host.loop(), host.maps(), wiring.tree()),
             edition -> Publisher.count(edition, host.calls(), host.network().self()),
+            cluster.placement() == ClusterConfig.Placement.TWO_CHOICE
+                ? new TreeBalanceClient(wiring.tree(), host.maps())::isLevel
+                : null,
             time),
         new Redefiner.Local(
             index::build,

@@ -10,7 +10,6 @@ import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
-import io.evenkeel.schema.WordKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +19,7 @@ import java.util.TreeSet;
 import java.util.function.LongToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** The servers' ledgers and tellers, and what they tell the leaders of their true counts. */
 final class Servers {
@@ -73,7 +73,7 @@ final class Servers {
   /** Tells a server of a write that has reached its counts. */
   void written(int server, int[] wordRanks, int amount, int group, long generation) {
     long[] words = Texts.hashesOf(wordRanks);
-    all.get(server).changes++;
+    all.get(server).changed();
     ledgers
         .get(server)
         .written(amount > 0 ? Claim.gaining(words) : Claim.losing(words), group, generation);
@@ -81,7 +81,7 @@ final class Servers {
 
   /** The same for a move. */
   void moved(int server, Claim counted, int group, long generation) {
-    all.get(server).changes++;
+    all.get(server).changed();
     ledgers.get(server).moved(counted, group, generation);
   }
 
@@ -125,10 +125,9 @@ final class Servers {
     return reports;
   }
 
-  private final class Server implements Ledger.Counts, Teller.Host {
+  private final class Server extends ModelServer {
     final int id;
     final Teller teller;
-    long changes;
 
     Server(int id) {
       this.id = id;
@@ -147,45 +146,18 @@ final class Servers {
     }
 
     @Override
-    public int[] mostOutside(SteeredWords words) {
-      int[] bySpace = new int[WordKeys.SPACES];
-      bySpace[0] = Arrays.stream(counts.of(id, ranksOf(words).others)).max().orElse(0);
-      return bySpace;
+    protected LongStream outside(SteeredWords list) {
+      return Arrays.stream(ranksOf(list).others).mapToLong(Texts::hashOf);
     }
 
     @Override
     public List<Long> unlisted(SteeredWords list, LongToIntFunction fromCount) {
-      int least =
-          fixedList && root.node.nowNanos() > 0 ? Integer.MAX_VALUE : fromCount.applyAsInt(0);
-      return Arrays.stream(ranksOf(list).others)
-          .filter(rank -> counts.of(id, rank) >= least)
-          .mapToObj(Texts::hashOf)
-          .toList();
-    }
-
-    @Override
-    public boolean isExact() {
-      return true;
-    }
-
-    @Override
-    public boolean isInMeans() {
-      return true;
-    }
-
-    @Override
-    public long changes() {
-      return changes;
+      return fixedList && root.node.nowNanos() > 0 ? List.of() : super.unlisted(list, fromCount);
     }
 
     @Override
     public long departedBy() {
       return mapVersion;
-    }
-
-    @Override
-    public long moved() {
-      return 0;
     }
 
     /** One server speaks for all the leaders. */

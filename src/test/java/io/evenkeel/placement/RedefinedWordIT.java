@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import io.evenkeel.local.Wait;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.time.Duration;
 import java.util.Comparator;
@@ -62,7 +61,6 @@ class RedefinedWordIT {
   }
 
   @Test
-  @KnownBug(value = "unlevel-after-a-redefinition", sometimes = true)
   void itIsLevelFromTheSwitch() {
     redefine(serverOfAllGroups());
 

@@ -122,6 +122,7 @@ class LateWritesTest {
             maps,
             TaskBoard.serve(node.calls(), node, maps, tree),
             _ -> completedFuture(true),
+            null,
             InstantSource.fixed(Instant.EPOCH)),
         new Redefiner.Local(
             _ -> new Build(0, 0, 0, hasUnfit(server) ? "unfit" : null),

@@ -2,6 +2,7 @@ package io.evenkeel.simulate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.placement.steering.Tally;
 import java.io.StringReader;
 import java.util.EnumMap;
 import java.util.List;
@@ -112,6 +113,18 @@ class SimulationTest {
     run.run(5, Traffic.of(0, SIZE.writes(), 0).with(Texts.RISING, Scenario.RISING_SHARE));
 
     assertThat(run.risingSteeredAt()).isBetween(0, 4);
+  }
+
+  @Test
+  void aRisingWordIsLevelBeforeItIsTracked() {
+    World world = LOADED.copy();
+    var run = new Simulation(world, Method.EVENKEEL);
+
+    run.run(110, Traffic.of(SIZE.writes(), 0, 0).with(Texts.RISING, Scenario.RISING_SHARE));
+
+    Tally all = world.counts().tally(IntStream.range(0, SIZE.servers()).toArray());
+    assertThat(all.ratio(Texts.RISING_WORD)).isLessThan(1.2);
+    assertThat(all.sums()[Texts.RISING_WORD]).isLessThan(Tally.ofRarestTracked(all.sums()));
   }
 
   @Test

@@ -26,7 +26,7 @@ final class Branch {
   void take(Statement statement) {
     if (children.take(statement) && statement.urgent()) {
       urgent = true;
-      statements.after(children.quickGap());
+      statements.after(link.gapFrom(children.quickGap()));
     }
   }
 
@@ -39,6 +39,9 @@ final class Branch {
       children.terms.take(bulletin.terms(), link, _ -> {});
       children.received.takeRises(bulletin.granted(), link, children::grant);
       children.tellNow();
+      if (urgent) {
+        statements.after(link.gapFrom(children.quickGap()));
+      }
     }
     if (link.needsRepair()) {
       statements.after(Beat.QUICK);

@@ -22,7 +22,10 @@ final class Held {
   }
 
   private void add(long word, int amount) {
-    int slot = list.slotOf(word);
+    add(word, list.slotOf(word), amount);
+  }
+
+  void add(long word, int slot, int amount) {
     if (slot >= 0) {
       bySlot[slot] += amount;
     } else if (unlisted.addTo(word, amount) == 0) {

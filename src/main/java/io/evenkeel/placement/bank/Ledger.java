@@ -6,6 +6,7 @@ import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.WordKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -121,7 +122,10 @@ public final class Ledger {
 
   /** Whether there is room for so many more claims with that need. */
   boolean hasRoom(long need, int claims) {
-    int slot = list.slotOf(Needs.wordOf(need));
+    return hasRoom(need, list.slotOf(Needs.wordOf(need)), claims);
+  }
+
+  private boolean hasRoom(long need, int slot, int claims) {
     int taken = claims + loans.lent(need, slot);
     if (Needs.isCredit(need)) {
       return slot < 0 || taken <= credit[slot];
@@ -130,12 +134,30 @@ public final class Ledger {
     return counts.atMost(list, need, slot) <= most || counts.count(need) <= most;
   }
 
-  /** How many listings with these words there is room for, up to {@code most}. */
-  public int roomFor(long[] words, int most) {
-    int room = most;
-    for (long word : words) {
-      while (room > 0 && !hasRoom(word, room)) {
+  /**
+   * Grants the claim of a listing with these words, if there is room for so many such listings.
+   * Returns how many there was room for, up to that number. A lack of room is not noted as a
+   * refusal.
+   */
+  public int claimIfRoomFor(long[] words, int listings) {
+    int[] slots = new int[words.length];
+    for (int i = 0; i < words.length; i++) {
+      slots[i] = list.slotOf(words[i]);
+    }
+
+    int room =
+        hasTerms && (closed.isEmpty() || Arrays.stream(words).noneMatch(closed::contains))
+            ? listings
+            : 0;
+    for (int i = 0; room > 0 && i < words.length; i++) {
+      while (room > 0 && !hasRoom(words[i], slots[i], room)) {
         room--;
+      }
+    }
+    if (room == listings) {
+      changes++;
+      for (int i = 0; i < words.length; i++) {
+        heldGains.add(words[i], slots[i], 1);
       }
     }
     return room;

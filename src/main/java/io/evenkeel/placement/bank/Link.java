@@ -12,7 +12,7 @@ import java.time.Duration;
  */
 public final class Link {
   /** Each end answers within a heartbeat. */
-  private static final long LATE_NANOS = Duration.ofSeconds(3).toNanos();
+  static final long LATE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** How long after being late a link stays in doubt. */
   private static final long DOUBT_NANOS = Duration.ofMinutes(1).toNanos();
@@ -48,6 +48,7 @@ public final class Link {
   private boolean timing = true;
   private long timed;
   private long timedAtNanos;
+  private long stampedAtNanos;
   private boolean wasLate;
   private long doubtedUntilNanos;
 
@@ -71,6 +72,7 @@ public final class Link {
   }
 
   Stamp stamp(long edition) {
+    stampedAtNanos = clock.nowNanos();
     if (!timing) {
       timing = true;
       timed = edition;
@@ -122,6 +124,15 @@ public final class Link {
   /** Whether a message was lost, and the next should not wait. */
   boolean needsRepair() {
     return lacks || rewound;
+  }
+
+  /**
+   * That gap, or a longer one. Gaps double while the other end has yet to answer, so a node that
+   * has fallen behind is sent less.
+   */
+  long gapFrom(long leastNanos) {
+    long unanswered = timing ? stampedAtNanos - timedAtNanos : 0;
+    return Math.max(leastNanos, Math.min(unanswered, Beat.SLOW / 2));
   }
 
   boolean hasMet() {

@@ -93,7 +93,7 @@ public final class Teller {
   private long hostChanges;
   private int[] mostUnlisted = new int[WordKeys.SPACES];
 
-  private record Place(Open open, Link link, boolean inMeans) {}
+  private record Place(Open open, Link link, boolean inMeans, long sinceNanos) {}
 
   public Teller(Loop loop, Post post, Ledger ledger, Host host) {
     this.loop = loop;
@@ -148,7 +148,8 @@ public final class Teller {
   }
 
   private void reportSoon() {
-    statements.sparinglyAfter(Beat.quickFor(ledger.list.size(), reported));
+    long quick = Beat.quickFor(ledger.list.size(), reported);
+    statements.sparinglyAfter(place == null ? quick : place.link.gapFrom(quick));
   }
 
   private void refused(long need) {
@@ -160,7 +161,12 @@ public final class Teller {
   private void join(Open open) {
     if (place == null || open.term().isAfter(place.open.term())) {
       account = new Account(ledger, open.dropped());
-      place = new Place(open, Link.toParent(open.parent(), account.book, loop), host.isInMeans());
+      place =
+          new Place(
+              open,
+              Link.toParent(open.parent(), account.book, loop),
+              host.isInMeans(),
+              loop.nowNanos());
       outlook = Outlook.NONE;
       ledger.changes++;
       reportSoon();
@@ -171,6 +177,13 @@ public final class Teller {
 
   private void take(Bulletin bulletin) {
     if (place == null || !bulletin.term().equals(place.open.term())) {
+      return;
+    }
+    // A replaced root takes the servers of its successor for late. One that has just started cannot
+    // tell, until the successor has had time to reach it or to find it late.
+    if (bulletin.outlook().leavesOut()
+        && !ledger.hasTerms
+        && loop.nowNanos() - place.sinceNanos < Link.LATE_NANOS) {
       return;
     }
     boolean accepted = place.link.accept(bulletin.stamp());

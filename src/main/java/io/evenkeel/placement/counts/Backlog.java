@@ -1,6 +1,7 @@
 package io.evenkeel.placement.counts;
 
 import io.evenkeel.placement.rule.Report.Progress;
+import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.Change;
 import java.time.Duration;
@@ -27,8 +28,9 @@ final class Backlog {
   /** Words take more of the heap than sources, so analysis runs no further ahead of counting. */
   private static final long BYTES_AT_ONCE = 1 << 20;
 
-  /** A change, with the words of each side that is live and may be served here. */
-  record Worded(Change change, @Nullable Words before, @Nullable Words after) {
+  /** A change, with one edition's words of each side that is live and may be served here. */
+  record Worded(
+      Change change, CountedEdition edition, @Nullable Words before, @Nullable Words after) {
     Stream<Words> words() {
       return Stream.concat(Stream.ofNullable(before), Stream.ofNullable(after));
     }

@@ -6,7 +6,6 @@ import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TokenBuffer;
-import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.WordKeys;
 import io.evenkeel.wire.Hashes;
@@ -101,12 +100,6 @@ final class IndexTally implements GroupTally {
         counts.name(number, Arrays.copyOf(spelling.bytes, spelling.length));
       }
       seen.setLong(seenAt, 0);
-    }
-    if (listings > 0) {
-      int every = counts.numberOf(SteeredWords.EVERY_LISTING);
-      if (counts.add(group, every, listings)) {
-        counts.name(every, new byte[0]);
-      }
     }
     return listings;
   }

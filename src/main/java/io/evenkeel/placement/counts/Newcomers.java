@@ -14,7 +14,7 @@ import org.apache.datasketches.frequencies.FrequentLongsSketch;
 final class Newcomers {
 
   /** So many writes a second are sample enough to spot risers by. */
-  private static final int MOST_SKETCHED = 200;
+  private static final int MOST_SKETCHED = 64;
 
   private final Supplier<SteeredWords> steered;
   private long sketched;

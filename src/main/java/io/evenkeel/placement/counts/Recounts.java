@@ -1,6 +1,7 @@
 package io.evenkeel.placement.counts;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.StoreException;
@@ -112,9 +113,11 @@ final class Recounts {
   private List<Integer> count(ClusterMap map) {
     var groups = new LinkedHashMap<>(waiting);
     try (var tally = parts.holdings.tally(parts.counts, parts.scratch)) {
-      var recount = new Recount(parts.self, map, parts.records, tally);
+      var recount = new Recount(parts.self, map, parts.records, tally, parts.counts);
       var done = new ArrayList<Integer>();
-      parts.holdings.read(lent -> done.addAll(recount.count(groups, lent)));
+      parts.holdings.read(
+          CountedEdition.editionsOf(map.indexes()),
+          lent -> done.addAll(recount.count(groups, lent)));
       return done;
     } catch (StoreException | InternalError failure) {
       LOG.warn("Could not count the words of some groups; trying again", failure);

@@ -2,6 +2,7 @@ package io.evenkeel.placement.counts;
 
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.LongLongHashMap;
+import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
@@ -20,12 +21,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Share {
   /** A listing, and its words unless it is deleted or is never served here. */
-  record Version(Listing listing, @Nullable Words words) {}
+  record Version(Listing listing, CountedEdition edition, @Nullable Words words) {}
+
+  /** A listing, as the edition with that word space reads it. */
+  record Reading(ListingId id, int wordSpace) {}
 
   /** A log entry's changes, and what completes when the counts need them no more. */
   record Entry(long position, List<Change> changes, CompletableFuture<Void> done) {}
 
-  /** By index id. An index that was created since the last recount has none. */
+  /** By word space. An index that was created since the last recount has none. */
   final LongLongHashMap countedAt = new LongLongHashMap();
 
   long position;
@@ -35,7 +39,7 @@ final class Share {
   boolean servesNone;
 
   /** The latest version of each listing that moves in a later generation. */
-  final Map<ListingId, Version> moving = new HashMap<>();
+  final Map<Reading, Version> moving = new HashMap<>();
 
   /** How many listings of each index are counted. */
   final LongIntHashMap listings = new LongIntHashMap();
@@ -47,6 +51,10 @@ final class Share {
   private List<Entry> waiting = new ArrayList<>();
 
   private long waitingBytes;
+
+  void noteMoving(Version version) {
+    moving.put(new Reading(version.listing.fullId(), version.edition.wordSpace()), version);
+  }
 
   void keep(Entry entry) {
     waiting.add(entry);

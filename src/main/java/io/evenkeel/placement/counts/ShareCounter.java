@@ -10,6 +10,7 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.bank.Ledger;
 import io.evenkeel.placement.rule.Report;
+import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.runtime.Futures;
@@ -22,6 +23,7 @@ import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +44,9 @@ import org.jspecify.annotations.Nullable;
  * move counts from when the map publishes it, and not from its commit.
  */
 public final class ShareCounter implements Ledger.Counts {
-  /** Lends out the search indexes, by id. */
+  /** Lends out those of the editions' search indexes that exist. */
   public interface Holdings {
-    void read(Consumer<Map<Long, HeldListings>> reading);
+    void read(Collection<Edition> editions, Consumer<Map<Edition, HeldListings>> reading);
 
     /** Opens what adds their words to the counts. */
     default GroupTally tally(WordCounts counts, Scratch scratch) {
@@ -63,6 +66,9 @@ public final class ShareCounter implements Ledger.Counts {
 
   /** The map whose indexes are counted. */
   private ClusterMap counted = ClusterMap.EMPTY;
+
+  /** Their editions, by index id. */
+  private Map<Long, List<CountedEdition>> editions = Map.of();
 
   private Runnable listener = () -> {};
   private long changes;
@@ -171,7 +177,7 @@ public final class ShareCounter implements Ledger.Counts {
     deletedWords = finder;
   }
 
-  /** Names to the task the word space of each index that is deleted. */
+  /** Names to the task each word space that is counted no more. */
   public void onSpaceCleared(IntConsumer task) {
     onSpaceCleared = task;
   }
@@ -240,11 +246,13 @@ public final class ShareCounter implements Ledger.Counts {
     Share share = shareOf(group);
     var byIndex = new TreeMap<Long, List<Backlog.Worded>>();
     for (Change change : committed) {
-      IndexInfo index = counted.index(change.latest().indexId());
-      if (!share.servesNone && index != null && position > share.countedAt.get(index.id())) {
-        byIndex
-            .computeIfAbsent(index.id(), _ -> new ArrayList<>())
-            .add(worded(change, index, share.generation));
+      long indexId = change.latest().indexId();
+      for (CountedEdition edition : editions.getOrDefault(indexId, List.of())) {
+        if (!share.servesNone && position > share.countedAt.get(edition.wordSpace())) {
+          byIndex
+              .computeIfAbsent(indexId, _ -> new ArrayList<>())
+              .add(worded(change, edition, share.generation));
+        }
       }
     }
     return CompletableFuture.allOf(
@@ -254,16 +262,18 @@ public final class ShareCounter implements Ledger.Counts {
             .toArray(CompletableFuture[]::new));
   }
 
-  private Backlog.Worded worded(Change change, IndexInfo index, long generation) {
-    Schema schema = Schema.parse(index.definition());
-    byte[] ofBefore = change.isMove() ? change.analysis() : Change.UNANALYSED;
+  private Backlog.Worded worded(Change change, CountedEdition edition, long generation) {
+    Schema schema = edition.schema();
+    byte[] analysis = edition.searched() ? change.analysis() : Change.UNANALYSED;
+    byte[] ofBefore = change.isMove() ? analysis : Change.UNANALYSED;
     Words before = wordsOf(change.before(), schema, ofBefore, generation);
     // After a redefinition, a leader may know the words that an earlier edition gave the listing.
-    if (before != null && change.latest().deleted() && Edition.searched(index).number() == 0) {
+    if (before != null && change.latest().deleted() && schema.edition() == 0) {
       before.know(deletedWords.apply(change));
     }
-    Words after = wordsOf(change.after(), schema, change.analysis(), generation);
-    return new Backlog.Worded(change, before, change.isMove() && before != null ? before : after);
+    Words after = wordsOf(change.after(), schema, analysis, generation);
+    return new Backlog.Worded(
+        change, edition, before, change.isMove() && before != null ? before : after);
   }
 
   /** Null unless the listing is served here in that generation or a later one. */
@@ -283,7 +293,7 @@ public final class ShareCounter implements Ledger.Counts {
       Listing latest = change.latest();
       Words after = servedOrNull(change.after(), each.after(), share.generation);
       Words before = servedOrNull(change.before(), each.before(), share.generation);
-      Claim difference = count(part.group, part.indexId, before, after);
+      Claim difference = count(part.group, each.edition(), before, after);
       if (change.isMove()) {
         ledger.moved(difference, part.group, latest.owner().generation());
       } else {
@@ -293,7 +303,7 @@ public final class ShareCounter implements Ledger.Counts {
         }
       }
       if (latest.owner().generation() > share.generation) {
-        share.moving.put(latest.fullId(), new Share.Version(latest, each.after()));
+        share.noteMoving(new Share.Version(latest, each.edition(), each.after()));
       }
     }
     listener.run();
@@ -360,7 +370,7 @@ public final class ShareCounter implements Ledger.Counts {
         Claim difference =
             count(
                 group,
-                listing.indexId(),
+                each.edition(),
                 servedOrNull(listing, each.words(), share.generation),
                 servedOrNull(listing, each.words(), newest));
         ledger.moved(difference, group, listing.owner().generation());
@@ -386,7 +396,8 @@ public final class ShareCounter implements Ledger.Counts {
   }
 
   /** Replaces one served listing by another. Either may be absent. Returns the difference. */
-  private Claim count(int group, long indexId, @Nullable Words before, @Nullable Words after) {
+  private Claim count(
+      int group, CountedEdition edition, @Nullable Words before, @Nullable Words after) {
     if (Objects.equals(before, after)) {
       return Claim.NOTHING;
     }
@@ -410,10 +421,10 @@ public final class ShareCounter implements Ledger.Counts {
       counts.remove(group, word);
     }
     counts.add(group, gained, i -> words.spelling(gainedAt[i]));
-    if (before == null || after == null) {
+    if ((before == null || after == null) && edition.searched()) {
       int step = before == null ? 1 : -1;
       counts.addListings(group, step);
-      shareOf(group).listings.addTo(indexId, step);
+      shareOf(group).listings.addTo(edition.indexId(), step);
     }
     return difference;
   }
@@ -431,28 +442,35 @@ public final class ShareCounter implements Ledger.Counts {
   private void followIndexes() {
     List<IndexInfo> before = counted.indexes();
     counted = maps.current();
+    if (counted.indexes().equals(before)) {
+      return;
+    }
+
+    editions =
+        CountedEdition.of(counted.indexes()).stream()
+            .collect(Collectors.groupingBy(CountedEdition::indexId));
+    for (int space : CountedEdition.spacesEnded(before, counted.indexes())) {
+      counts.clearSpace(space);
+      onSpaceCleared.accept(space);
+    }
     for (IndexInfo index : before) {
-      if (counted.index(index.id()) == null) {
+      IndexInfo now = counted.index(index.id());
+      if (now == null) {
         forget(index);
-      } else if (!counted.indexes().contains(index)
-          && !Edition.searched(index).isSearched(counted)) {
-        List.copyOf(shares.keySet())
-            .forEach(this::startRecount); // Its listings have other words now.
+      } else if (CountedEdition.differ(index, now)) {
+        List.copyOf(shares.keySet()).forEach(this::startRecount);
       }
     }
   }
 
   private void forget(IndexInfo deleted) {
-    int space = Schema.parse(deleted.definition()).wordSpace();
     backlog.drop(part -> part.indexId == deleted.id());
-    counts.clearSpace(space);
-    onSpaceCleared.accept(space);
     shares.forEach(
         (group, share) -> {
           int listings = share.listings.remove(deleted.id());
           counts.addListings(group, -listings);
           changes += 1 + listings;
-          share.moving.keySet().removeIf(moving -> moving.indexId() == deleted.id());
+          share.moving.keySet().removeIf(moving -> moving.id().indexId() == deleted.id());
         });
     listener.run();
   }

@@ -2,7 +2,9 @@ package io.evenkeel.placement.counts;
 
 import io.evenkeel.schema.PlacementWords;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.WordKeys;
 import io.evenkeel.store.Listing;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -33,9 +35,16 @@ public final class Words {
     return analysis.length == 0 && told == null;
   }
 
-  /** Takes their keys from the leader, which has analysed the listing already. */
+  /**
+   * Takes their keys from the leader, which has analysed the listing already, perhaps for another
+   * edition too.
+   */
   void know(long @Nullable [] keys) {
-    told = keys;
+    int space = schema.wordSpace();
+    told =
+        keys == null
+            ? null
+            : Arrays.stream(keys).filter(key -> WordKeys.spaceOf(key) == space).toArray();
   }
 
   /** Any thread may ask. */

@@ -186,20 +186,12 @@ public final class Desk {
     var tickets = new ArrayList<Long>();
     var obstacles = new ArrayList<Obstacle>();
     for (Item item : ask.items()) {
-      int room =
-          item.purpose() == Protocol.Purpose.CHOICE && !granted.containsKey(item.ticket())
-              ? ledger.roomFor(item.claim().gained(), SPARED + 1)
-              : 0;
-      if (room > 0 && room <= SPARED) {
-        obstacles.add(new Obstacle(item.ticket(), List.of(), room));
-        continue;
-      }
-      List<Long> unmet = granted.containsKey(item.ticket()) ? List.of() : grant(item);
-      if (unmet.isEmpty()) {
+      Obstacle obstacle = granted.containsKey(item.ticket()) ? null : grant(item);
+      if (obstacle == null) {
         tickets.add(item.ticket());
       } else {
-        obstacles.add(new Obstacle(item.ticket(), unmet, 0));
-        refusals.add(unmet, ask.leader());
+        obstacles.add(obstacle);
+        refusals.add(obstacle.needs(), ask.leader());
       }
     }
     if (!obstacles.isEmpty()) {
@@ -210,18 +202,30 @@ public final class Desk {
     return new Answer(tickets, obstacles);
   }
 
-  /** Returns the needs that cannot be met, if it does not. */
-  private List<Long> grant(Item item) {
-    if (!countsAreExact.getAsBoolean()) {
-      return List.of(Needs.ANY);
-    }
-    List<Long> unmet =
-        item.subject().move() ? ledger.claimForMove(item.claim()) : ledger.claim(item.claim());
-    if (unmet.isEmpty()) {
+  /** Returns null if it does. */
+  private @Nullable Obstacle grant(Item item) {
+    Obstacle obstacle = claim(item);
+    if (obstacle == null) {
       granted.put(item.ticket(), new Granted(item, loop.nowNanos()));
       ticketsOf.computeIfAbsent(item.subject(), _ -> new ArrayList<>(1)).add(item.ticket());
     }
-    return unmet;
+    return obstacle;
+  }
+
+  private @Nullable Obstacle claim(Item item) {
+    if (!countsAreExact.getAsBoolean()) {
+      return new Obstacle(item.ticket(), List.of(Needs.ANY), 0);
+    }
+    int room =
+        item.purpose() == Protocol.Purpose.CHOICE
+            ? ledger.claimIfRoomFor(item.claim().gained(), SPARED + 1)
+            : 0;
+    if (room > 0) {
+      return room > SPARED ? null : new Obstacle(item.ticket(), List.of(), room);
+    }
+    List<Long> unmet =
+        item.subject().move() ? ledger.claimForMove(item.claim()) : ledger.claim(item.claim());
+    return unmet.isEmpty() ? null : new Obstacle(item.ticket(), unmet, 0);
   }
 
   private void forgetOld() {

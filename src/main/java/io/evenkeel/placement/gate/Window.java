@@ -91,10 +91,12 @@ public final class Window {
     used += weight;
   }
 
+  /** A claim that was refused stays in flight too, since the next would fare no better at once. */
   public synchronized void giveBack(int weight) {
     refused += (1 - refused) * Math.min(1, weight / (2.0 * WHOLE));
-    used -= weight;
-    wakeNext();
+    var flight = new Flight(0);
+    flight.weight = weight;
+    landOnceBanked(flight);
   }
 
   /** Notes that a listing which took that weight has been logged. */
@@ -115,13 +117,16 @@ public final class Window {
   public synchronized void committed(int group, long position) {
     Deque<Flight> flights = byGroup.get(group);
     while (flights != null && !flights.isEmpty() && flights.getFirst().position <= position) {
-      Flight flight = flights.removeFirst();
-      if (flight.weight < SLIGHT) {
-        land(flight);
-      } else {
-        long banking = LEAST_BANKING_NANOS + (long) (Math.pow(refused, 3) * MOST_BANKING_NANOS);
-        loop.schedule(Duration.ofNanos(banking), () -> land(flight));
-      }
+      landOnceBanked(flights.removeFirst());
+    }
+  }
+
+  private void landOnceBanked(Flight flight) {
+    if (flight.weight < SLIGHT) {
+      land(flight);
+    } else {
+      long banking = LEAST_BANKING_NANOS + (long) (Math.pow(refused, 3) * MOST_BANKING_NANOS);
+      loop.schedule(Duration.ofNanos(banking), () -> land(flight));
     }
   }
 

@@ -7,6 +7,7 @@ import io.evenkeel.placement.counts.Words;
 import io.evenkeel.placement.moves.KnownListings.Known;
 import io.evenkeel.placement.moves.Planner.Planned;
 import io.evenkeel.placement.moves.StoredListings.Stop;
+import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.schema.AnalysedListing;
@@ -163,7 +164,7 @@ final class LedGroup {
     analyses.put(
         listing.fullId(),
         new Move.Analysed(listing.term(), listing.seqNo(), read.pack(source.length)));
-    return read.words(schema.wordSpace()).hashes();
+    return schema.wordHashes(read, source, listing.mappingVersion());
   }
 
   /** Has the next wanted listings read elsewhere, unless enough are queued. */
@@ -210,7 +211,11 @@ final class LedGroup {
     public Search in(IntPredicate wantedSpaces, boolean pressing) {
       return new Search(
           indexes.stream()
-              .filter(index -> wantedSpaces.test(Schema.parse(index.definition()).wordSpace()))
+              .filter(
+                  index ->
+                      CountedEdition.of(index).stream()
+                          .mapToInt(CountedEdition::wordSpace)
+                          .anyMatch(wantedSpaces))
               .toList(),
           settled,
           pressing ? 1 : share);

@@ -1,6 +1,5 @@
 package io.evenkeel.placement.moves;
 
-import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
@@ -13,6 +12,7 @@ import io.evenkeel.placement.gate.Tickets.Ticket;
 import io.evenkeel.placement.moves.KnownListings.Known;
 import io.evenkeel.placement.moves.Planner.Planned;
 import io.evenkeel.placement.rule.Loads;
+import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Mover;
 import io.evenkeel.runtime.HeapShare;
@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -136,7 +137,9 @@ public final class MoveDriver {
       boolean reanalysed =
           indexes.stream()
               .anyMatch(
-                  index -> !map.hasDeleted(index.id()) && !Edition.searched(index).isSearched(map));
+                  index ->
+                      CountedEdition.differ(
+                          index, Objects.requireNonNullElse(map.index(index.id()), index)));
       indexes = map.indexes();
       if (reanalysed) {
         led.clear();

@@ -21,11 +21,11 @@ import io.evenkeel.placement.report.Questions.NameUnlevelable;
 import io.evenkeel.placement.report.Questions.Names;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.steering.Caps;
+import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.schema.Schema;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.Arrays;
@@ -192,7 +192,7 @@ public final class Answers {
         leading.moved().getAsLong(),
         leading.waited().getAsLong(),
         up && map.server(self).filling() ? List.of(self) : List.of(),
-        map.indexes().stream().map(index -> Schema.parse(index.definition()).wordSpace()).toList(),
+        CountedEdition.of(map.indexes()).stream().map(CountedEdition::wordSpace).toList(),
         up ? counter.counts().unsteered(words, overFrom) : List.of());
   }
 

@@ -34,7 +34,7 @@ public final class Questions {
    *
    * @param waited how many writes have waited for balance
    * @param filling those of them that are filling
-   * @param spaces the word spaces of the indexes that every server has
+   * @param spaces the word spaces that every server counts
    * @param overlooked words that were not asked for, and of which a server has so much that they
    *     may be over their limits. Only writes that claimed no room, or a redefinition, leave any
    */

@@ -5,6 +5,7 @@ import io.evenkeel.placement.steering.Growth;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -232,10 +233,20 @@ public final class Loads {
     return recent.rate(slot) >= CONTENDED_RATE + 2 * levels.mean[slot] * levels.perListing;
   }
 
+  /** Whether the latest changes were all new listings, whose placing levels their words. */
+  boolean isAdding() {
+    return promised && recent.onlyAdd();
+  }
+
+  /** Whether many of a new listing's words are bursting, as those of near-copies do. */
+  public synchronized boolean isInBurst(WordChange listing) {
+    int[] slots = listing.resolve(means.words()).gained;
+
+    return Arrays.stream(slots).filter(this::isBursting).count() > slots.length / 4;
+  }
+
   /** Whether this leader has a part in fast {@link Growth}. */
   public synchronized boolean isLoading(long nowNanos) {
-    return growth.isFast(levels().mean[SteeredWords.TOTAL], nowNanos)
-        && promised
-        && recent.onlyAdd();
+    return growth.isFast(levels().mean[SteeredWords.TOTAL], nowNanos) && isAdding();
   }
 }

@@ -193,6 +193,7 @@ public final class Relief {
     float fullness = (view.counts[TOTAL] + 1) / (levels.mean[TOTAL] + 1);
     float crowding = loads.isPromised() ? 1 : Math.max(1, fullness - UNEVEN);
     float mostHot = Math.clamp(RAREST_EXCESS / levels.usualFloor, LEAST_HOT, MOST_HOT);
+    boolean adding = loads.isAdding();
     for (int slot : loading ? levels.aimed : levels.warm(loads.watched())) {
       float scale = levels.scale(slot);
       if (levels.aims[slot] == null
@@ -204,7 +205,8 @@ public final class Relief {
       // The moves for a burst are decided with its writes, before any report shows them.
       boolean bursting = loads.isBursting(slot);
       float over = view.counts[slot] + (bursting ? view.gains[slot] : 0) - hot;
-      if (((over > 0 && !loading) || isFull(view, slot))
+      boolean beingPlaced = loading || (bursting && adding);
+      if (((over > 0 && !beingPlaced) || isFull(view, slot))
           && want(
               source,
               slot,

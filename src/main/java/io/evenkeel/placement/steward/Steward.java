@@ -118,7 +118,7 @@ public final class Steward {
   /** The keys of the pinned words, in every index. */
   public static Set<Long> pinnedIn(ClusterMap map) {
     return map.indexes().stream()
-        .map(index -> Schema.parse(index.definition()))
+        .flatMap(index -> Schema.parse(index.definition()).counted().stream())
         .flatMap(schema -> map.pinnedWords().stream().map(schema::keyOf))
         .collect(Collectors.toSet());
   }

@@ -43,8 +43,11 @@ import org.slf4j.LoggerFactory;
 final class StuckWords {
   private static final Logger LOG = LoggerFactory.getLogger(StuckWords.class);
 
-  /** More words than this are judged in turns. */
-  private static final int JUDGED_AT_ONCE = 500;
+  /**
+   * Judging a word goes through every group, on the bank's thread. So words take turns, as many at
+   * once as make this many groups.
+   */
+  private static final int JUDGED_AT_ONCE = 12_000;
 
   /** Judging takes another trip through the tree. */
   private static final long JUDGED_EVERY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -220,7 +223,7 @@ final class StuckWords {
     long[] judged =
         words.entrySet().stream()
             .filter(each -> each.getValue().needsJudging() && (settled || each.getValue().isHeld()))
-            .limit(JUDGED_AT_ONCE)
+            .limit(Math.ceilDiv(JUDGED_AT_ONCE, state.map().groups().size()))
             .mapToLong(Map.Entry::getKey)
             .toArray();
     // A named word's cap follows its judgements, so those cannot wait.

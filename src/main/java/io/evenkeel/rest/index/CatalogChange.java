@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,15 +54,8 @@ final class CatalogChange {
     aliases.put(name, ownAliases);
   }
 
-  /** At random, so that placement has most likely forgotten the last index that had it. */
   private int freeWordSpace() {
-    int[] free =
-        IntStream.range(0, WordKeys.SPACES)
-            .filter(
-                space ->
-                    before.all().stream().noneMatch(index -> index.schema().wordSpace() == space))
-            .toArray();
-    return free[Platform.random().nextInt(free.length)];
+    return WordKeys.freeSpace(before.all().stream().map(OpenIndex::schema), Platform.random());
   }
 
   void redefine(OpenIndex index, Schema next) {

@@ -344,7 +344,7 @@ class LedgerTest {
     Ledger ledger = servers.ledgers.getFirst();
     ledger.claimForMove(GAIN);
     ledger.moveLanded(GAIN, 0, 1);
-    assertThat(ledger.roomFor(GAIN.gained(), 9)).isOne();
+    assertThat(ledger.claimIfRoomFor(GAIN.gained(), 9)).isOne();
 
     Servers.apply(servers.counts[0], GAIN);
     ledger.moved(GAIN, 0, 1);

@@ -4,14 +4,13 @@ import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.schema.WordKeys;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.simulate.ModelServer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -81,7 +80,7 @@ public final class Servers {
   /** Counts a write to a listing that is not moving. */
   public void count(int server, Claim change) {
     apply(counts[server], change);
-    all.get(server).changes++;
+    all.get(server).changed();
     ledgers.get(server).written(change, 0, 0);
     all.get(server).teller.countsChanged();
   }
@@ -95,13 +94,13 @@ public final class Servers {
     return new Address("teller-" + server, 1);
   }
 
-  final class Server implements Ledger.Counts, Teller.Host {
+  final class Server extends ModelServer {
     final SimNode node;
     final Ledger ledger = new Ledger(this);
     final Teller teller;
     final Office office;
     long departedBy;
-    private long changes;
+
     private final int[] byWord;
 
     Server(int id) {
@@ -132,47 +131,13 @@ public final class Servers {
     }
 
     @Override
-    public int[] mostOutside(SteeredWords list) {
-      int[] bySpace = new int[WordKeys.SPACES];
-      bySpace[0] = outside(list).mapToInt(this::count).max().orElse(0);
-      return bySpace;
-    }
-
-    @Override
-    public List<Long> unlisted(SteeredWords list, LongToIntFunction fromCount) {
-      return outside(list)
-          .filter(word -> count(word) >= fromCount.applyAsInt(word))
-          .boxed()
-          .toList();
-    }
-
-    private LongStream outside(SteeredWords list) {
+    protected LongStream outside(SteeredWords list) {
       return LongStream.range(1, byWord.length).filter(word -> list.slotOf(word) < 0);
-    }
-
-    @Override
-    public boolean isExact() {
-      return true;
-    }
-
-    @Override
-    public boolean isInMeans() {
-      return true;
-    }
-
-    @Override
-    public long changes() {
-      return changes;
     }
 
     @Override
     public long departedBy() {
       return departedBy;
-    }
-
-    @Override
-    public long moved() {
-      return 0;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.evenkeel.index.Edition;
 import io.evenkeel.index.HeldListings;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
@@ -19,6 +20,7 @@ import io.evenkeel.placement.report.Answers;
 import io.evenkeel.placement.report.Questions;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report;
+import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.runtime.Address;
@@ -52,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShareCounterTest {
@@ -81,10 +84,10 @@ class ShareCounterTest {
           task -> analysts().execute(task),
           maps,
           store,
-          reading -> reading.accept(Map.of(this.held.indexId(), this.held)),
+          (_, reading) -> reading.accept(this.held),
           scratch,
           () -> SteeredWords.NONE);
-  private HeldListings held = new HeldListings(0, List.of(), new HashMap<>());
+  private final Map<Edition, HeldListings> held = new HashMap<>();
   private SplittableRandom random = new SplittableRandom(1);
 
   private boolean toldOfMaps = true;
@@ -107,19 +110,49 @@ class ShareCounterTest {
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void countsEqualWhatSearchesSeeThroughEditsDeletesMovesAndResets(long seed) {
     random = new SplittableRandom(seed);
-    for (int step = 0; step < 4_000; step++) {
+    play(4_000);
+    assertExact();
+    assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isPositive();
+  }
+
+  @ParameterizedTest(name = "seed {0}, {1}")
+  @CsvSource({"1, SWITCHED", "2, SWITCHED", "3, CANCELLED", "4, CANCELLED"})
+  void twoEditionsAreCountedSideBySideThoughTheirIndexesStandAtOtherPositions(
+      long seed, Redefinition.Outcome outcome) {
+    random = new SplittableRandom(seed);
+    String begun = Editions.begin(Schema.parse(DEFINITION), StrictJson.newObject(), 2, 0);
+    maps.apply(new Command.UpdateIndex(indexId(), 1, begun));
+    play(1_000);
+    String both = Editions.countNext(Schema.parse(begun), 1);
+    maps.apply(new Command.UpdateIndex(indexId(), 2, both));
+    play(3_000);
+    assertExact();
+
+    var end = new Redefinition.End(outcome, 0, 0, "");
+    maps.apply(new Command.UpdateIndex(indexId(), 3, Editions.end(Schema.parse(both), end, 4)));
+    play(1_000);
+    assertExact();
+    Schema dropped =
+        Schema.parse(both).counted().get(outcome == Redefinition.Outcome.SWITCHED ? 0 : 1);
+    assertThat(counter.counts().count(dropped.keyOf("k=all"))).isZero();
+  }
+
+  private void play(int steps) {
+    for (int step = 0; step < steps; step++) {
       int group = random.nextInt(GROUPS);
       switch (random.nextInt(200)) {
         case 0 -> replaceWhole(group);
         case 1, 2, 3, 4, 5, 6 -> runFor(random.nextInt(4)); // Leaves a recount part done.
-        case 9, 10, 11 -> index();
+        case 9, 10, 11 -> index(editions().get(step % editions().size()));
         case 12, 13, 14 -> world.runFor(Duration.ofMillis(50));
         case 7, 8 -> publish(group);
         default -> commit(group);
       }
     }
-    assertExact();
-    assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isPositive();
+  }
+
+  private List<CountedEdition> editions() {
+    return CountedEdition.of(maps.current().indexes());
   }
 
   @Test
@@ -301,7 +334,7 @@ class ShareCounterTest {
 
     // The question overtakes the news of a switch, and the new edition has nothing to count yet.
     toldOfMaps = false;
-    held.positions().clear();
+
     String begun = Editions.begin(Schema.parse(DEFINITION), StrictJson.newObject(), 2, 0);
     var end = new Redefinition.End(Redefinition.Outcome.SWITCHED, 0, 0, "");
     maps.apply(new Command.UpdateIndex(indexId(), 1, begun));
@@ -368,7 +401,7 @@ class ShareCounterTest {
   private void replaceWhole(int group) {
     IntStream.range(0, 50).forEach(_ -> change(group));
     store.positions[group] = random.nextInt(1_000);
-    held.positions().remove(group);
+    held.values().forEach(each -> each.positions().remove(group));
     loop.execute(() -> counter.recount(group));
   }
 
@@ -426,16 +459,20 @@ class ShareCounterTest {
             .toList();
     assertThat(counter.exact()).isDone();
     assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isEqualTo(served.size());
-    assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf("k=all")))
-        .isEqualTo(served.size());
-    assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf("n.k=all")))
-        .isEqualTo(served.size());
-    assertThat(counter.counts().name(Schema.parse(DEFINITION).keyOf("k=all")))
+    String definition =
+        map.indexes().stream().map(IndexInfo::definition).findAny().orElse(DEFINITION);
+    Schema.parse(definition).counted().forEach(schema -> assertCounts(schema, served));
+  }
+
+  private void assertCounts(Schema schema, List<String> served) {
+    assertThat(counter.counts().count(schema.keyOf("k=all"))).isEqualTo(served.size());
+    assertThat(counter.counts().count(schema.keyOf("n.k=all"))).isEqualTo(served.size());
+    assertThat(counter.counts().name(schema.keyOf("k=all")))
         .isEqualTo(served.size() < Means.FLOOR ? null : "k=all");
-    assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf("b=true"))).isZero();
+    assertThat(counter.counts().count(schema.keyOf("b=true"))).isZero();
     for (int n = 0; n < WORDS; n++) {
       String word = "w" + n;
-      assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf(word)))
+      assertThat(counter.counts().count(schema.keyOf(word)))
           .as(word)
           .isEqualTo(served.stream().filter(text -> text.contains(word + " ")).count());
     }
@@ -458,7 +495,10 @@ class ShareCounterTest {
 
   /** Has the search index catch up with the store. */
   private void index() {
-    IndexInfo info = maps.current().indexes().stream().findAny().orElse(null);
+    editions().forEach(this::index);
+  }
+
+  private void index(CountedEdition edition) {
     var delta = new Delta();
     for (int group = 0; group < GROUPS; group++) {
       for (Listing each : store.groups.get(group).values()) {
@@ -467,10 +507,11 @@ class ShareCounterTest {
         }
       }
     }
-    held =
+    held.put(
+        edition.edition(),
         new HeldListings(
-            info == null ? 0 : info.id(),
+            edition.indexId(),
             List.of(LiveSegment.of(delta.view())),
-            new HashMap<>(Map.of(0, store.positions[0], 1, store.positions[1])));
+            new HashMap<>(Map.of(0, store.positions[0], 1, store.positions[1]))));
   }
 }

@@ -2,7 +2,6 @@ package io.evenkeel.placement.counts;
 
 import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.LiveSegment;
-import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.scale.Steps;
 import io.evenkeel.sim.scale.TextPool;
@@ -18,7 +17,7 @@ public record StandInTally(WordCounts counts, PreloadedDisk disk, TextPool texts
         () -> {
           var found = disk.textsOf(group, served.owners());
           texts.countCommonWords(found, (word, listings) -> add(group, word, listings));
-          add(group, SteeredWords.EVERY_LISTING, found.size());
+
           return found.size();
         });
   }

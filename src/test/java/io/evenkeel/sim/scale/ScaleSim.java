@@ -96,6 +96,7 @@ public final class ScaleSim {
       }
       workload.offer(seconds, at(step, settings.searches), at(step, settings.writes));
       workload.load(at(step, settings.loaders));
+      workload.sendCopies(at(step, settings.copies));
       cluster.world.runFor(Duration.ofSeconds(seconds));
       elapsed += seconds;
 

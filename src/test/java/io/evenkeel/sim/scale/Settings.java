@@ -52,6 +52,13 @@ final class Settings {
       description = "Clients that each keep a bulk of new listings in flight.")
   List<Integer> loaders = List.of(0);
 
+  @Option(
+      names = "--copies",
+      split = ",",
+      paramLabel = "LIST",
+      description = "New listings with one text, sent at once through all routers.")
+  List<Integer> copies = List.of(0);
+
   @Option(names = "--bulk", description = "The listings in such a bulk.")
   int bulk = 1_000;
 
@@ -112,7 +119,7 @@ final class Settings {
   }
 
   int steps() {
-    return Stream.of(seconds, searches, writes, loaders, lost, lostRouter)
+    return Stream.of(seconds, searches, writes, loaders, copies, lost, lostRouter)
         .mapToInt(List::size)
         .max()
         .orElseThrow();

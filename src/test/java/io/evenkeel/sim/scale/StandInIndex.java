@@ -1,5 +1,6 @@
 package io.evenkeel.sim.scale;
 
+import io.evenkeel.index.Edition;
 import io.evenkeel.index.HeldListings;
 import io.evenkeel.index.Rests;
 import io.evenkeel.map.MapSource;
@@ -17,6 +18,7 @@ import io.evenkeel.store.PreloadedDisk;
 import io.evenkeel.store.RecordReader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -170,13 +172,14 @@ final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.
 
   /** Gives the store's positions, since that is where {@link #tally} counts. */
   @Override
-  public void read(Consumer<Map<Long, HeldListings>> reading) {
+  public void read(Collection<Edition> editions, Consumer<Map<Edition, HeldListings>> reading) {
     var positions = new HashMap<Integer, Long>();
     groups.keySet().stream()
         .filter(id -> searchablePosition(id) != NOT_READY)
         .forEach(id -> positions.put(id, storedPosition(id)));
     long indexId = preload.index.id();
-    reading.accept(Map.of(indexId, new HeldListings(indexId, List.of(), positions)));
+    reading.accept(
+        Map.of(new Edition(indexId, 0), new HeldListings(indexId, List.of(), positions)));
   }
 
   @Override

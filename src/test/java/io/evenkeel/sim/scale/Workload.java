@@ -162,6 +162,17 @@ final class Workload {
     }
   }
 
+  /** Has each router send its part of so many new listings with the same text. */
+  void sendCopies(int count) {
+    TextPool texts = cluster.preload.texts;
+    for (Router router : count == 0 ? List.<Router>of() : cluster.routers) {
+      var copies =
+          Stream.generate(() -> new Write(Write.Kind.ADD, nextLoaded--, 0))
+              .filter(write -> texts.of(write.number(), 0).equals(texts.at(0)));
+      new Bulk(router, copies.limit(count / cluster.routers.size()).toList(), () -> {}).send();
+    }
+  }
+
   private void loadThrough(Router router) {
     if (loaders > wantedLoaders) {
       loaders--;
