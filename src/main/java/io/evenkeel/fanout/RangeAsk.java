@@ -185,6 +185,8 @@ final class RangeAsk {
   void collect(List<Exchange> counted, List<Share> leftOut) {
     if (answered != null) {
       counted.add(answered);
+      leftOut.addAll(settled ? List.of() : leftOutOfAnswer); // Settling hands them to the frame.
+
     } else {
       leftOut.addAll(range.shares());
     }

@@ -330,6 +330,28 @@ class RelaysTest {
     rig.assertComplete(rig.search(Duration.ofMillis(1_600)));
   }
 
+  @Test
+  void whatARouterLeftOutAsItsOwnRelayIsNamedIfNoSpareAnswersInTime() {
+    var rig = new FanOutRig(1, 4, RELAYED);
+    IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (group, _, _) -> group != 0));
+    assertThat(rig.search(Duration.ofSeconds(4)).coverage().missing()).hasSize(3);
+    SimNode relay = rig.relayOf(0);
+    FanOut own = rig.askers().get(rig.relays.indexOf(relay));
+    rig.relays.stream().filter(other -> !other.equals(relay)).forEach(SimNode::pause);
+
+    var answer =
+        own.search(
+            Job.inFull(Plan.of(Node.ALL, rig.shares())),
+            rig.indexId,
+            rig.map,
+            Scope.ALL,
+            relay.nowNanos() + QUICKLY.toNanos());
+    rig.world.runFor(QUICKLY.multipliedBy(2));
+
+    assertThat(answer.resultNow().coverage().missing()).hasSize(3);
+    rig.assertExactlyOnce(answer.resultNow());
+  }
+
   private static void cutOffTheRelay(FanOutRig rig) {
     rig.servers.forEach(server -> rig.world.cut(rig.relayOf(0).self(), server.self()));
   }
