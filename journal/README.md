@@ -59,6 +59,8 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Finding wrong answers, and the `jobs` analyzer](matching-opensearch.md)
 - [Highlighting](highlighting.md)
 - [Nested objects](nested-objects.md)
+- [Vectors: a scan, not a graph](vectors.md)
+- [Job boards' features, and preliminary searches](job-boards.md)
 - [Collapsing, and hits inside aggregations](collapsing-and-inner-hits.md)
 - [What a search costs a server outside the kernel](a-server-outside-the-kernel.md)
 - [A router under stress](router-under-stress.md), and [its one budget for memory](one-memory-budget.md)

@@ -98,7 +98,7 @@ public final class IndexSettings {
         || !(name.startsWith("analysis.")
             || name.equals(NESTED_LIMIT)
             || name.equals(WINDOW)
-            || name.equals(PIPELINE)
+            || (name.equals(PIPELINE) && value.isValueNode())
             || (value.isNull() ? FIXED.containsKey(name) : value.asText().equals(FIXED.get(name)))
             || INERT.matcher(name).matches())) {
       throw ApiException.badRequest("unsupported setting [index." + name + "]");
