@@ -121,7 +121,7 @@ final class ReadSender {
     watched = new WatchedClock(loop);
     // A random start keeps a reply meant for an earlier run from matching a message of this one.
     nextNumber = loop.random().nextLong() >>> 2;
-    network.listen(ReadReply.class, loop, this::receive);
+    network.listen(ReadReply.class, Runnable::run, this::handOver);
     network.onUnreachable(loop, this::unreachable);
   }
 
@@ -272,6 +272,15 @@ final class ReadSender {
     network.send(
         map.server(to.server).address(),
         new ReadIds(nextNumber++, to.indexId, to.excerpt.excerpt, ids, mostBytes, to.bulky));
+  }
+
+  /** A short reply takes less to handle than waking the loop would. */
+  private void handOver(Address from, ReadReply reply) {
+    if (!reply.bulky() && reply.findings().size() <= FEW_IDS_PER_SERVER) {
+      loop.executeHere(() -> receive(from, reply));
+    } else {
+      loop.execute(() -> receive(from, reply));
+    }
   }
 
   private void receive(Address from, ReadReply reply) {
