@@ -2,6 +2,7 @@ package io.evenkeel.fanout;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.carrotsearch.hppc.IntHashSet;
 import io.evenkeel.fanout.FrameTimes.Cause;
 import io.evenkeel.fanout.Protocol.AskShares;
 import io.evenkeel.fanout.Protocol.Reply;
@@ -218,7 +219,9 @@ public final class ShareServer {
           var run = new FrameRun(snapshot, glossary, room, visit.desk.queue)) {
         List<Integer> refused = snapshot.refused();
         List<Share> searched =
-            shares.stream().filter(share -> !refused.contains(share.group())).toList();
+            refused.isEmpty()
+                ? shares
+                : shares.stream().filter(share -> !refused.contains(share.group())).toList();
         var uncleared =
             Verdicts.open(searched, it -> guard.clear(it.group(), it.owner(), indexId, asOf));
         PackedAnswers answers =
@@ -242,14 +245,15 @@ public final class ShareServer {
   /** Returns null as soon as nobody waits for the answers. */
   private @Nullable PackedAnswers run(
       Visit visit, byte[] packedJobs, FrameRun run, List<Share> shares) {
+    int owners = owners(shares);
     PackedAnswers answers =
-        run.answer(packedJobs, owners(shares), () -> visit.deadline.leftNanos(nowNanos()) > 0);
+        run.answer(packedJobs, owners, () -> visit.deadline.leftNanos(nowNanos()) > 0);
     if (answers == null) {
       visit.desk.count(SearchWork.DROPPED_FRAME);
       return null;
     }
     int searches = run.searches();
-    boolean covers = shares.stream().anyMatch(share -> share.owner() != self);
+    boolean covers = owners > 1 || shares.getFirst().owner() != self;
     visit.desk.count(new SearchWork(searches, covers ? searches : 0, run.cpuNanos(), 0));
     SEARCHES.inc(searches);
     FRAMES.inc();
@@ -257,13 +261,20 @@ public final class ShareServer {
   }
 
   private static int owners(List<Share> shares) {
-    return (int) shares.stream().mapToInt(Share::owner).distinct().count();
+    var owners = new IntHashSet();
+    for (Share share : shares) {
+      owners.add(share.owner());
+    }
+    return owners.size();
   }
 
   private Reply replyWith(Answered answered, AskShares ask, ClusterMap asOf) {
     PackedAnswers answers = answered.answers();
     List<Share> searched = answered.shares();
-    List<Share> refused = ask.shares().stream().filter(each -> !searched.contains(each)).toList();
+    List<Share> refused =
+        searched.equals(ask.shares())
+            ? List.of()
+            : ask.shares().stream().filter(each -> !searched.contains(each)).toList();
     return new Reply(
         answers.bytes(),
         answers.supplement(ask.known()),
@@ -273,15 +284,17 @@ public final class ShareServer {
         null);
   }
 
-  /** Each group is asked about once, so that its shares are all allowed or all refused. */
+  /** A group's shares are all allowed or all refused. */
   private List<Share> allowed(List<Share> shares, long indexId, ClusterMap asOf) {
-    List<Integer> barred =
-        shares.stream()
-            .map(Share::group)
-            .distinct()
-            .filter(group -> !guard.canAnswer(group, indexId, asOf))
-            .toList();
-    return shares.stream().filter(share -> !barred.contains(share.group())).toList();
+    var barred = new IntHashSet();
+    for (Share share : shares) {
+      if (!guard.canAnswer(share.group(), indexId, asOf)) {
+        barred.add(share.group());
+      }
+    }
+    return barred.isEmpty()
+        ? shares
+        : shares.stream().filter(share -> !barred.contains(share.group())).toList();
   }
 
   private long nowNanos() {
