@@ -110,7 +110,9 @@ final class Backlog {
       return distinct.size();
     }
 
-    long arrivedNanos() {
+    boolean isCancelled() { return tickets.stream().allMatch(each -> each.deadline.isCancelled()); }
+
+long arrivedNanos() {
       return tickets.getFirst().deadline.arrivedNanos;
     }
 

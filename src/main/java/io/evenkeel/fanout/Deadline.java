@@ -11,7 +11,9 @@ final class Deadline {
     this.atNanos = atNanos;
   }
 
-  void cancel() {
+  boolean isCancelled() { return cancelled; }
+
+void cancel() {
     cancelled = true;
   }
 

@@ -154,7 +154,13 @@ final class Gather {
   void check() {
     if (!done && leftNanos() <= 0) {
       finish();
-    } else if (!done && ageNanos() >= Lateness.GRACE_NANOS) {
+    } else if (!done && batch.isCancelled()) {
+ // Spares have answered. A relay that has fallen behind would only fall further.
+ peers.lag.add(peers.loop.nowNanos() - leftAtNanos);
+ sent.forEach(Exchange::dropReply);
+ sent.clear();
+ refuse(ApiException.overloaded("nobody waits for this frame"));
+ } else if (!done && ageNanos() >= Lateness.GRACE_NANOS) {
       ranges.forEach(RangeAsk::check);
       root.check();
     }

@@ -14,8 +14,11 @@ final class Lag {
   /** One long pause says little about a machine. */
   private static final long LONGEST_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** Fewer frames than this, such as a spare's drills, find cold caches on any machine. */
-  private static final int LEAST_FRAMES_A_SECOND = 20;
+  private static final int LEAST_FRAMES_A_SECOND = 2;
+
+  // Fewer frames than this, such as a spare's drills, find cold caches, and take so much longer.
+  private static final int WARM_FRAMES_A_SECOND = 20;
+  private static final double COLD_TIMES = 1.3;
 
   private final Clock clock;
   private final Rate frames;
@@ -37,6 +40,7 @@ final class Lag {
   synchronized long nanos() {
     long now = clock.nowNanos();
     double count = frames.perSecond(now);
-    return count < LEAST_FRAMES_A_SECOND ? 0 : (long) (nanos.perSecond(now) / count);
+    double mean = nanos.perSecond(now) / count / (count < WARM_FRAMES_A_SECOND ? COLD_TIMES : 1);
+ return count < LEAST_FRAMES_A_SECOND ? 0 : (long) mean;
   }
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import java.util.HashMap;
 import static java.util.Comparator.comparingLong;
 
 import io.evenkeel.map.RouterRoster;
@@ -50,7 +51,7 @@ public final class Topology {
   private static final int SPARES = 2;
 
   private record Assignment(
-      RouterRoster.Routers routers, int owners, List<Duty> roots, List<Duty> ranges) {}
+      RouterRoster.Routers routers, int owners, List<Duty> roots, List<Duty> ranges, Map<Address, Duty> rootOf) {}
 
   private final Supplier<RouterRoster.Routers> roster;
   private final Clock shared;
@@ -77,10 +78,7 @@ public final class Topology {
     Assignment all = assignment(owners);
     return all.roots.isEmpty()
         ? all.ranges
-        : List.of(
-            Collections.max(
-                all.roots,
-                comparingLong(root -> Hashes.of(router + " " + root.routers().getFirst()))));
+        : List.of(all.rootOf.getOrDefault(router, all.roots.getFirst()));
   }
 
   /** Whom a root asks, in the order of their ranges. */
@@ -101,7 +99,7 @@ public final class Topology {
   private Assignment assign(RouterRoster.Routers routers, int owners) {
     int count = routers.all().size();
     if (count <= DIRECT_ROUTERS && owners <= directOwners) {
-      return new Assignment(routers, owners, List.of(), List.of());
+      return new Assignment(routers, owners, List.of(), List.of(), Map.of());
     }
     int wanted = owners / Math.clamp(directOwners, 1, LEAST_RANGE);
     int ranges = Math.clamp(wanted, 1, count - count / ROUTERS_PER_FREE);
@@ -129,7 +127,16 @@ public final class Topology {
       duties.add(new Duty(number, choice.stream().limit(1 + SPARES).toList()));
     }
     return new Assignment(
-        routers, owners, duties.subList(0, roots), duties.subList(roots, duties.size()));
+        routers, owners, duties.subList(0, roots), duties.subList(roots, duties.size()), rootsOf(routers, duties.subList(0, roots))); }
+
+  /** Each root gets as many routers, and is among its own. */
+  private static Map<Address, Duty> rootsOf(RouterRoster.Routers routers, List<Duty> roots) {
+    Map<Address, Duty> rootOf = new HashMap<>();
+    roots.forEach(root -> rootOf.put(root.routers().getFirst(), root));
+    for (Address router : roots.isEmpty() ? List.<Address>of() : inOrderOfChoice(routers, 0)) {
+      rootOf.putIfAbsent(router, roots.get(rootOf.size() % roots.size()));
+    }
+    return rootOf;
   }
 
   /** Rendezvous hashing, so a router that comes or goes moves few duties. */

@@ -269,7 +269,8 @@ public final class Lateness {
     }
   }
 
-  private synchronized void heard(Address peer) {
+  /** Notes a sign of life. */
+ public synchronized void heard(Address peer) {
     Doubt doubt = doubts.get(peer);
     if (doubt != null) {
       if (doubt.silentPeriods > 0 && !hasOutlastedPatience(doubt)) {
