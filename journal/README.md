@@ -73,6 +73,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Servers that are alive but cannot keep up](slow-servers.md)
 - [Admission by credit from the servers](admission-by-credit.md), and [a limit for each router](overload.md) before it
 - [Routers as relays, on one tick](routers-as-relays.md), and [servers as relays](relays.md) before it
+- [Uneven machines](uneven-machines.md)
 
 ## Indexing
 

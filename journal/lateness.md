@@ -57,4 +57,5 @@ More opinions could not help. The cuts had evicted members until some groups had
 A relay now says which shares it left out, and the router asks for those directly (8e66131). That repeats no work, and it removed the rules for when to believe a relay.
 `OneWayCutsTest` has the five seeds, and all their searches are complete. The price is up to a range's worth of new connections when a relay is cut off.
 
-Cuts that leave a group with no leased member, or cut the router too, can still cost a complete answer.
+With the asking router's own links cut too, 6 seeds of 12 still had incomplete searches. In each, it could reach no serving member of some group, and was that range's relay itself, so asking directly took the same links.
+It now asks a spare first. Cuts that leave a group with no leased member, or that hide one from both a relay and its asker, can still cost a complete answer.

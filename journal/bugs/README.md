@@ -273,7 +273,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [An idle router's write was refused for a request that had ended before it began](idle-router-gets-false-429.md) | Fixed |
 | [An update that was refused stopped a delete by query](refused-update-stops-delete-by-query.md) | Fixed |
 | [A radius that just missed the other pole matched it](radius-to-the-other-pole.md) | Fixed |
-| [Routers ran out of memory in an overload](routers-run-out-of-memory.md) | Partly fixed |
+| [Routers ran out of memory in an overload](routers-run-out-of-memory.md) | Fixed |
 | [The balance report counted too few listings just after a rebuild](balance-undercounts-after-a-loss.md) | Open |
 | [A large cluster's first load crawls](first-load-crawls.md) | Partly fixed |
 | [A server's overhead still grows with servers](overhead-grows.md) | Open |

@@ -1,6 +1,6 @@
 # Routers ran out of memory in an overload
 
-Status: partly fixed
+Status: fixed
 Kind: crash or hang
 
 **Found by** [a run on 288 servers](../two-hundred-and-eighty-eight-servers-again.md).
@@ -15,6 +15,11 @@ Each of a relay's duties also kept its own glossary, and its own copy of every s
 **Fix.** A reply brings the values that it uses, and 4 KiB more. Requests that were out together share one copy. A relay's duties share their glossaries, and a merged frame drops its replies.
 With 12 servers, 9 routers and 20,000 facet values, a router's live heap fell from 82 to 88 MB, to 50 to 64 with instalments alone, and to 41 to 47 with all of it. No small run ran out of memory, and the fix has not been run on machines.
 
-**Left open.** Copies have no budget: up to two of 1.5 MB for each server and lane. Nor have the replies that wait for a loop, or all connections' unsent bytes together. The next large run should have `-XX:+HeapDumpOnOutOfMemoryError`.
+That left up to two copies of 1.5 MB for each server and lane. A copy is now only a cache: a peer that a router has no room for sends the values that each reply uses, and nothing is kept.
+Each of a router's four merging loops has a fortieth of the heap for copies, and a sixteenth for replies that wait for it. All connections share one limit of 128 MiB unsent, where each had that much.
 
-**Test.** `PackedAnswersTest.aNewAskerGetsWhatItNeedsAtOnceAndALargeGlossaryInInstalments`, and `FanOutMemoryTest`.
+Doing without copies would have been simpler. By arithmetic it doubles what a root receives, since few of 20,000 employers repeat within a frame.
+
+The failure itself was never reproduced, so the cause is still not proved.
+
+**Test.** `PackedAnswersTest.aNewAskerGetsWhatItNeedsAtOnceAndALargeGlossaryInInstalments`, `FanOutMemoryTest`, and `NettyNetworkTest.peersThatStopReadingShareOneLimitAndCostTheOthersNothing`.

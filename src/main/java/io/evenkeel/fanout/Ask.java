@@ -133,8 +133,8 @@ final class Ask {
   private void ended(@Nullable Reply got) {
     if (got != null) {
       peers.get(server).heard(got.load(), peers.loop.nowNanos());
- // If this node is behind with its messages, every pong is late, and covers would add more.
- peers.lateness.heard(address);
+      // If this node is behind with its messages, every pong is late, and covers would add more.
+      peers.lateness.heard(address);
     }
     if (got != null && (!got.isRefusal() || (overdue && gather.done))) {
       peers

@@ -110,9 +110,11 @@ final class Backlog {
       return distinct.size();
     }
 
-    boolean isCancelled() { return tickets.stream().allMatch(each -> each.deadline.isCancelled()); }
+    boolean isCancelled() {
+      return tickets.stream().allMatch(each -> each.deadline.isCancelled());
+    }
 
-long arrivedNanos() {
+    long arrivedNanos() {
       return tickets.getFirst().deadline.arrivedNanos;
     }
 

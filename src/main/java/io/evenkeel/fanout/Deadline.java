@@ -11,9 +11,11 @@ final class Deadline {
     this.atNanos = atNanos;
   }
 
-  boolean isCancelled() { return cancelled; }
+  boolean isCancelled() {
+    return cancelled;
+  }
 
-void cancel() {
+  void cancel() {
     cancelled = true;
   }
 

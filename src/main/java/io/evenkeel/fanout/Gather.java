@@ -155,12 +155,12 @@ final class Gather {
     if (!done && leftNanos() <= 0) {
       finish();
     } else if (!done && batch.isCancelled()) {
- // Spares have answered. A relay that has fallen behind would only fall further.
- peers.lag.add(peers.loop.nowNanos() - leftAtNanos);
- sent.forEach(Exchange::dropReply);
- sent.clear();
- refuse(ApiException.overloaded("nobody waits for this frame"));
- } else if (!done && ageNanos() >= Lateness.GRACE_NANOS) {
+      // Spares have answered. A relay that has fallen behind would only fall further.
+      peers.lag.add(peers.loop.nowNanos() - leftAtNanos);
+      sent.forEach(Exchange::dropReply);
+      sent.clear();
+      refuse(ApiException.overloaded("nobody waits for this frame"));
+    } else if (!done && ageNanos() >= Lateness.GRACE_NANOS) {
       ranges.forEach(RangeAsk::check);
       root.check();
     }

@@ -41,6 +41,6 @@ final class Lag {
     long now = clock.nowNanos();
     double count = frames.perSecond(now);
     double mean = nanos.perSecond(now) / count / (count < WARM_FRAMES_A_SECOND ? COLD_TIMES : 1);
- return count < LEAST_FRAMES_A_SECOND ? 0 : (long) mean;
+    return count < LEAST_FRAMES_A_SECOND ? 0 : (long) mean;
   }
 }

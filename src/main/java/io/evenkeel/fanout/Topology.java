@@ -1,15 +1,12 @@
 package io.evenkeel.fanout;
 
-import java.util.HashMap;
-import static java.util.Comparator.comparingLong;
-
 import io.evenkeel.map.RouterRoster;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +48,11 @@ public final class Topology {
   private static final int SPARES = 2;
 
   private record Assignment(
-      RouterRoster.Routers routers, int owners, List<Duty> roots, List<Duty> ranges, Map<Address, Duty> rootOf) {}
+      RouterRoster.Routers routers,
+      int owners,
+      List<Duty> roots,
+      List<Duty> ranges,
+      Map<Address, Duty> rootOf) {}
 
   private final Supplier<RouterRoster.Routers> roster;
   private final Clock shared;
@@ -127,7 +128,12 @@ public final class Topology {
       duties.add(new Duty(number, choice.stream().limit(1 + SPARES).toList()));
     }
     return new Assignment(
-        routers, owners, duties.subList(0, roots), duties.subList(roots, duties.size()), rootsOf(routers, duties.subList(0, roots))); }
+        routers,
+        owners,
+        duties.subList(0, roots),
+        duties.subList(roots, duties.size()),
+        rootsOf(routers, duties.subList(0, roots)));
+  }
 
   /** Each root gets as many routers, and is among its own. */
   private static Map<Address, Duty> rootsOf(RouterRoster.Routers routers, List<Duty> roots) {

@@ -270,7 +270,7 @@ public final class Lateness {
   }
 
   /** Notes a sign of life. */
- public synchronized void heard(Address peer) {
+  public synchronized void heard(Address peer) {
     Doubt doubt = doubts.get(peer);
     if (doubt != null) {
       if (doubt.silentPeriods > 0 && !hasOutlastedPatience(doubt)) {
