@@ -10,7 +10,6 @@ import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.PackedAnswers;
-import io.evenkeel.wire.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -106,14 +106,12 @@ class FrameRunTest {
 
   private static @Nullable PackedAnswers run(
       int plans, Executor threads, IntConsumer onSearch, BooleanSupplier wanted) {
-    var jobs = new ByteWriter(0);
-    for (int number = 0; number < plans; number++) {
-      PackedJob.of(new Job(Plan.of(Node.ALL, number), number)).writeTo(jobs);
-    }
+    byte[] jobs =
+        BareFrames.pack(IntStream.range(0, plans).mapToObj(n -> Plan.of(Node.ALL, n)).toList());
     var queue = new FrameQueue(threads, new CapacityMeter(() -> 0, Lane.CHEAP, 4));
     try (var run =
         new FrameRun(new Numbered(onSearch), new Glossary(), AnswerRoom.ofHeap(), queue)) {
-      return run.answer(jobs.toByteArray(), 1, wanted);
+      return run.answer(jobs, 1, wanted);
     }
   }
 

@@ -6,10 +6,13 @@ import com.carrotsearch.hppc.LongHashSet;
 import com.google.errorprone.annotations.FormatMethod;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
+import io.evenkeel.bench.Corpora;
 import io.evenkeel.corpus.Corpus;
 import io.evenkeel.corpus.Job;
 import io.evenkeel.corpus.Search;
 import io.evenkeel.corpus.Searches;
+import io.evenkeel.fanout.BareFrames;
+import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.Identity;
@@ -19,9 +22,7 @@ import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.query.result.AnswerWriter;
-import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.schema.Schema;
@@ -51,15 +52,16 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Times one server's index on one thread, with no network and no record store. The server holds a
- * twelfth of a corpus, so most searches come from listings that it lacks. docs/kernel.md has the
- * commands.
+ * Times one server's search thread, from a frame's bytes to its answers', with no network and no
+ * record store. The server holds a twelfth of a corpus, so most searches come from listings that it
+ * lacks. docs/kernel.md has the commands.
  */
 @Command(name = "IndexBenchmark", mixinStandardHelpOptions = true)
 public final class IndexBenchmark implements Callable<Integer> {
   private static final int SERVERS = 12;
-  private static final int FRAME = 100;
-  private static final int AT_A_TIME = 8;
+
+  /** 20 writes a second beside 30,000 searches. */
+  private static final int SEARCHES_PER_WRITE = 1_500;
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -72,8 +74,22 @@ public final class IndexBenchmark implements Callable<Integer> {
   @Option(names = "--standby", description = "hold twice as many more, for eleven neighbours")
   boolean standby;
 
-  @Option(names = "--owner", description = "whose shares are searched; another is a cover")
-  int owner;
+  @Option(
+      names = "--owners",
+      split = ",",
+      description = "whose shares are searched; any but 0 is a cover")
+  Set<Integer> owners = Set.of(0);
+
+  @Option(names = "--from", description = "files of real texts, the same as at the load")
+  List<Path> texts = new ArrayList<>();
+
+  @Option(names = "--frame", description = "searches in each")
+  int frame = 200;
+
+  @Option(
+      names = "--evict",
+      description = "MiB that are read between frames, as other servers would")
+  int evictedMebibytes = 32;
 
   @Option(names = "--mix")
   Searches.Mix mix = Searches.Mix.FULL;
@@ -109,7 +125,8 @@ public final class IndexBenchmark implements Callable<Integer> {
       Schema.parse(IndexedServer.indexInfo(1, Corpus.mapping()).definition());
   private final Map<String, LongSummaryStatistics> byShape = new TreeMap<>();
   private final Histogram searchNanos = new Histogram(3);
-  private final Glossary glossary = new Glossary();
+  private final BareFrames frames = new BareFrames();
+  private long[] otherServers = {};
   private Corpus corpus;
   private LuceneReference lucene;
   private long clockNanos;
@@ -125,7 +142,8 @@ public final class IndexBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    corpus = new Corpus(1, (long) SERVERS * listings);
+    corpus = Corpora.of((long) SERVERS * listings, texts);
+    otherServers = new long[evictedMebibytes << 17];
     try (var index = new LocalIndex(dir, new Edition(1, 0), 0, () -> {}, () -> clockNanos)) {
       if (index.served().count() == 0) {
         load(index);
@@ -143,11 +161,10 @@ public final class IndexBenchmark implements Callable<Integer> {
       }
       var statistics = new SegmentStatistics(index.served().segments());
       var parser = new SearchParser("jobs", schema, statistics, 0);
-      List<ShownSegment> shown = shown(index);
       for (int round = 0; round < rounds; round++) {
-        round(shown, parser, round);
+        round(index, parser, round);
       }
-      report(shown);
+      report(shown(index));
     }
     return 0;
   }
@@ -235,12 +252,11 @@ public final class IndexBenchmark implements Callable<Integer> {
   }
 
   private List<ShownSegment> shown(LocalIndex index) {
-    var selection =
-        new Selection(Ranges.equal(1), Map.of(0, new Selection.Owners(0, 0, Set.of(owner))));
+    var selection = new Selection(Ranges.equal(1), Map.of(0, new Selection.Owners(0, 0, owners)));
     return ShownSegment.of(segments(index).toList(), selection);
   }
 
-  private record Asked(String shape, byte[] plan) {}
+  private record Asked(String shape, Plan plan) {}
 
   private List<Asked> searches(SearchParser parser, int round) throws IOException {
     var searches = new Searches(corpus, mix, seed);
@@ -254,8 +270,7 @@ public final class IndexBenchmark implements Callable<Integer> {
       String body = bodies == null ? search.json() : bodies.get(i % bodies.size());
       Plan plan = parser.search(body.getBytes(UTF_8), Map.of()).plan();
       int topN = plan.topN() == 0 ? 0 : hits + (plan.topN() - 10) / 5;
-      asked.add(
-          new Asked(bodies == null ? shape(search) : body, PlanCodec.encode(plan.withTopN(topN))));
+      asked.add(new Asked(bodies == null ? shape(search) : body, plan.withTopN(topN)));
     }
     return asked;
   }
@@ -269,56 +284,77 @@ public final class IndexBenchmark implements Callable<Integer> {
             search.facets().isEmpty() ? "" : ", facets");
   }
 
-  private void round(List<ShownSegment> shown, SearchParser parser, int round) throws IOException {
+  private void round(LocalIndex index, SearchParser parser, int round) throws IOException {
     List<Asked> asked = searches(parser, round);
-    long[] took = new long[asked.size()];
-    long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
-    long cpuBefore = THREADS.getCurrentThreadCpuTime();
-    long bytes = 0;
-    for (int from = 0; from < took.length; from += FRAME) {
-      var out = new AnswerWriter(glossary);
-      int end = Math.min(took.length, from + FRAME);
-      for (int first = from; first < end; first += AT_A_TIME) {
-        search(shown, asked.subList(first, Math.min(end, first + AT_A_TIME)), out, took, first);
-      }
-      bytes += out.finish().bytes().length;
+    var timed = new Timed(shown(index), asked.size());
+    if (round == rounds / 3) {
+      allocated = 0;
+      cpuNanos = 0;
+      answerBytes = 0;
     }
+    for (int from = 0, writes = 0; from < asked.size(); from += frame) {
+      for (; writes * SEARCHES_PER_WRITE < from; writes++) {
+        rewrite(index, edits++);
+        timed.shown = shown(index);
+      }
+      List<Asked> some = asked.subList(from, Math.min(asked.size(), from + frame));
+      answer(BareFrames.pack(some.stream().map(Asked::plan).toList()), timed);
+    }
+    long[] took = timed.took;
     if (round < rounds / 3) {
       print("round %d: %.1f us", round, Arrays.stream(took).average().orElse(0) / 1e3);
       return;
     }
-    allocated += THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore;
-    cpuNanos += THREADS.getCurrentThreadCpuTime() - cpuBefore;
-    answerBytes += bytes;
     for (int i = 0; i < took.length; i++) {
       searchNanos.recordValue(took[i]);
       byShape.computeIfAbsent(asked.get(i).shape, _ -> new LongSummaryStatistics()).accept(took[i]);
       if (lucene != null && i % checkEvery == 0) {
-        check(shown, PlanCodec.decode(asked.get(i).plan), asked.get(i).shape);
+        check(timed.shown, asked.get(i).plan, asked.get(i).shape);
       }
     }
   }
 
-  /**
-   * As a server does, it decodes a few plans and fetches their terms together. They share that
-   * time.
-   */
-  private static void search(
-      List<ShownSegment> shown, List<Asked> few, AnswerWriter out, long[] took, int first) {
-    long started = System.nanoTime();
-    var plans = new Plan[few.size()];
-    Arrays.setAll(plans, i -> PlanCodec.decode(few.get(i).plan));
-    Kernel.expect(shown, Arrays.asList(plans));
-    long now = System.nanoTime();
-    long share = (now - started) / plans.length;
-    for (int i = 0; i < plans.length; i++) {
-      started = now;
-      out.begin(plans[i]);
-      Kernel.search(shown, plans[i], out);
-      out.end();
-      now = System.nanoTime();
-      took[first + i] = now - started + share;
+  private void answer(byte[] packed, Timed timed) {
+    for (int i = 0; i < otherServers.length; i += 8) {
+      otherServers[i]++;
     }
+    long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
+    long cpuBefore = THREADS.getCurrentThreadCpuTime();
+    answerBytes += frames.answer(packed, timed).bytes().length;
+    cpuNanos += THREADS.getCurrentThreadCpuTime() - cpuBefore;
+    allocated += THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore;
+  }
+
+  /** Notes each search's time in the kernel, which leaves out reading its plan. */
+  private static final class Timed implements ShareIndex.Snapshot {
+    private final long[] took;
+    private List<ShownSegment> shown;
+    private int searches;
+
+    Timed(List<ShownSegment> shown, int most) {
+      this.shown = shown;
+      took = new long[most];
+    }
+
+    @Override
+    public List<Integer> refused() {
+      return List.of();
+    }
+
+    @Override
+    public void expect(List<Plan> plans) {
+      Kernel.expect(shown, plans);
+    }
+
+    @Override
+    public void search(Plan plan, AnswerWriter answer) {
+      long started = System.nanoTime();
+      Kernel.search(shown, plan, answer);
+      took[searches++] = System.nanoTime() - started;
+    }
+
+    @Override
+    public void close() {}
   }
 
   private void check(List<ShownSegment> shown, Plan plan, String shape) {
