@@ -79,8 +79,13 @@ final class FunctionBounds {
       return UNKNOWN;
     }
     Cuts cuts = bins.cuts();
-    double absent = cuts.below(cuts.size()) < segment.size() ? at(formula, formula.missing()) : 0;
+    double absent = cuts.below(cuts.size()) < segment.size() ? withoutValue(formula) : 0;
     return Math.max(absent, most(formula, cuts, 0, cuts.size()));
+  }
+
+  /** What a function of a number gives a slot that has none. */
+  static double withoutValue(Formula formula) {
+    return formula instanceof Formula.FieldValue f ? at(f, f.missing()) : 1;
   }
 
   /** The most that a function of a number gives from one bin up to another. */

@@ -100,7 +100,12 @@ final class FunctionTiers {
     Slots rest = scratch.sets.take();
     Slots tier = scratch.sets.take();
     bins.match(0, cuts.size(), set, rest);
-    int left = count - offerOthers(function, set, rest, tier);
+    int left = rest.count();
+    Slots lacking = scratch.sets.take();
+    lacking.setAndNot(set, rest);
+    double ofLacking = FunctionBounds.withoutValue(formula);
+    boolean lackingFirst = ofLacking >= bounds.values[function];
+    offer(function + 1, lacking, lackingFirst ? count - left : 0);
     int from = bestBin(formula, cuts);
     int to = from;
     for (long span = (long) FIRST_TIER * cuts.below(cuts.size()) / Math.max(1, left) + 1;
@@ -117,6 +122,8 @@ final class FunctionTiers {
               FunctionBounds.most(formula, cuts, 0, from),
               FunctionBounds.most(formula, cuts, to, cuts.size()));
     }
+    bounds.values[function] = ofLacking;
+    offer(function + 1, lacking, lackingFirst ? 0 : count - left);
   }
 
   private static int bestBin(Formula formula, Cuts cuts) {
@@ -142,7 +149,8 @@ final class FunctionTiers {
     for (long runs = set.runs; runs != 0; runs &= runs - 1) {
       rest.runs |= rest.copyRun(set, Slots.lowest(runs), boxes.complete()[Slots.lowest(runs)]);
     }
-    offerOthers(function, set, rest, tier);
+    tier.setAndNot(set, rest);
+    offer(function + 1, tier, tier.count());
     Rescoring.Curve curve = decay.curve();
     for (int ring = 0; ring < RINGS.length && !rest.isEmpty() && !isHopeless(); ring++) {
       double meters = curve.offset() + RINGS[ring] * curve.scale();
@@ -153,14 +161,6 @@ final class FunctionTiers {
       bounds.values[function] = curve.height().applyAsDouble(meters);
     }
     offer(function + 1, rest, rest.count());
-  }
-
-  /** Offers the slots that have no value, and counts them. */
-  private int offerOthers(int function, Slots set, Slots valued, Slots spare) {
-    spare.setAndNot(set, valued);
-    int count = spare.count();
-    offer(function + 1, spare, count);
-    return count;
   }
 
   private void offerTier(int function, Slots tier, Slots rest) {

@@ -16,7 +16,7 @@ final class FuzzyTerms implements TermLetters.Visitor {
   private static final int MOST_TERMS = 16_384;
 
   /** Each of so many is looked up for each slot that is scored. More are read term by term. */
-  private static final int FEW_TERMS = 8;
+  private static final int FEW_TERMS = Node.Words.MOST;
 
   private final Node.Fuzzy node;
   private final int length;

@@ -13,9 +13,14 @@ final class ListedSlots {
     set = scratch.sets.take();
     firstOfWord = scratch.ints.take();
     set.clear();
-    for (int i = count - 1; i >= 0; i--) {
-      set.add(slots[i] >>> 6, 1L << slots[i]);
-      firstOfWord[slots[i] >>> 6] = i;
+    for (int i = 0; i < count; ) {
+      int word = slots[i] >>> 6;
+      firstOfWord[word] = i;
+      long bits = 0;
+      for (; i < count && slots[i] >>> 6 == word; i++) {
+        bits |= 1L << slots[i];
+      }
+      set.add(word, bits);
     }
   }
 

@@ -13,20 +13,29 @@ final class Groups {
   /** The best rank offered so far for each group of the current segment, by its identity there. */
   private final LongLongHashMap bestRanks = new LongLongHashMap();
 
+  private final LongLongHashMap theirTieBreaks = new LongLongHashMap();
+
   private Row.@Nullable Source current;
 
-  /** Whether the segment has offered a better row of the same group, which is quick to tell. */
+  /**
+   * Whether the segment has offered a better row of the same group, which is quick to tell. The
+   * tie-break must be 0 if some other value comes before it.
+   */
   @SuppressWarnings("ReferenceEquality") // Each segment has one source.
-  boolean isOutranked(Row.Source source, int slot, long rank) {
+  boolean isOutranked(Row.Source source, int slot, long rank, long tieBreak) {
     if (source != current) {
       current = source;
       bestRanks.clear();
+      theirTieBreaks.clear();
     }
     long group = source.measures().getLast().identity(slot);
-    if (rank > bestRanks.getOrDefault(group, Long.MAX_VALUE)) {
+    long best = bestRanks.getOrDefault(group, Long.MAX_VALUE);
+    if (rank > best
+        || (rank == best && tieBreak > theirTieBreaks.getOrDefault(group, Long.MAX_VALUE))) {
       return true;
     }
     bestRanks.put(group, rank);
+    theirTieBreaks.put(group, tieBreak);
     return false;
   }
 
