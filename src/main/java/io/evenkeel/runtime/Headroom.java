@@ -36,6 +36,12 @@ public final class Headroom {
   private static final double AMPLY_IDLE = 0.35;
 
   /**
+   * Beyond that, the part rises faster in proportion. Batches and folds come in bursts, and one
+   * crowded reading would otherwise undo five from a machine that is half idle.
+   */
+  private static final double RISE_PER_IDLE = 0.3;
+
+  /**
    * With less, searches queue. Timers may not show it, since a thread that has slept goes first.
    */
   private static final double BARELY_IDLE = 0.2;
@@ -121,7 +127,8 @@ public final class Headroom {
     boolean crowded = idle < BARELY_IDLE || (lateNanos > LATE_NANOS && !amplyIdle);
     double steps = Math.clamp((double) (nowNanos - timerRanNanos) / STEP_NANOS, 1, MOST_STEPS);
     timerRanNanos = nowNanos;
-    part = Math.clamp(part * (float) Math.pow(crowded ? FALL : RISE, steps), LEAST, 1);
+    double rise = RISE + (amplyIdle ? RISE_PER_IDLE * (idle - AMPLY_IDLE) : 0);
+    part = Math.clamp(part * (float) Math.pow(crowded ? FALL : rise, steps), LEAST, 1);
   }
 
   private void readIdle(long nowNanos) {

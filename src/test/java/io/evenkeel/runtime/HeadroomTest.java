@@ -67,6 +67,17 @@ class HeadroomTest {
   }
 
   @Test
+  void shortBurstsDoNotStarveTheJobsOfAMachineThatIsMostlyIdle() {
+    for (int reading = 0; reading < 60; reading++) {
+      idle = reading % 6 == 0 ? 0.1 : 0.6;
+      moving(0);
+      tick(TICKS_A_SECOND / 2, 0);
+    }
+
+    assertThat(moving(0)).isEqualTo(1);
+  }
+
+  @Test
   void idleTimeIsThatOfTheAllowedCoresAndUnknownUnderAQuota(@TempDir Path proc) throws IOException {
     var time = new IdleTime(proc, 2);
     assertThat(time.getAsDouble()).as("with no such files").isNaN();
