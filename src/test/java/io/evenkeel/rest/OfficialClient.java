@@ -9,8 +9,8 @@ import org.opensearch.client.opensearch.OpenSearchClient;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
 /** OpenSearch's official Java client, set up as its guide shows. */
-record OfficialClient(OpenSearchClient api) implements AutoCloseable {
-  static OfficialClient of(URI... urls) {
+public record OfficialClient(OpenSearchClient api) implements AutoCloseable {
+  public static OfficialClient of(URI... urls) {
     return new OfficialClient(
         new OpenSearchClient(
             ApacheHttpClient5TransportBuilder.builder(

@@ -4,12 +4,9 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.HashRange;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.SideBySide;
-import io.evenkeel.snapshot.blob.Blobs;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -24,14 +21,6 @@ import org.jspecify.annotations.Nullable;
  * Has each group's leader do its part of some work, through failures, changes of leader and splits.
  */
 final class Leaders {
-  /**
-   * A repository that fails has been tried several times by its own client, and is often set up
-   * wrongly.
-   */
-  private static final Duration REPOSITORY_PATIENCE = Duration.ofSeconds(30);
-
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
-
   /** One index's listings in a range. */
   record Part(IndexId index, HashRange range) {}
 
@@ -46,15 +35,12 @@ final class Leaders {
 
   private Leaders() {}
 
-  /**
-   * Returns each index's results in order of range, for parts that cover it exactly once. Throws
-   * the last failure once nothing has been done for too long.
-   */
+  /** Returns each index's results in order of range, for parts that cover it exactly once. */
   static <R> Map<IndexId, List<R>> cover(
       Collection<IndexId> indexes, Coordination coordination, Turn turn, Errand<R> errand) {
     List<Part> left = indexes.stream().map(index -> new Part(index, HashRange.ALL)).toList();
     Map<Part, R> done = new ConcurrentHashMap<>();
-    for (long advancedNanos = Platform.nanoTime(); !left.isEmpty(); ) {
+    while (!left.isEmpty()) {
       turn.require();
       ClusterMap map = coordination.map();
       List<Part> parts =
@@ -86,13 +72,9 @@ final class Leaders {
             }
           });
       left = parts.stream().filter(part -> !done.containsKey(part)).toList();
-      advancedNanos = left.size() < parts.size() ? Platform.nanoTime() : advancedNanos;
+
       ApiException trouble = failure.get();
       if (trouble != null) {
-        Duration patience = trouble.type().equals(Blobs.FAILURE) ? REPOSITORY_PATIENCE : PATIENCE;
-        if (Platform.nanoTime() - advancedNanos > patience.toNanos()) {
-          throw trouble;
-        }
         turn.pause(trouble);
       }
     }

@@ -27,11 +27,28 @@ import io.evenkeel.snapshot.blob.Repository;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** The endpoints that start a restore and show how far it has got. */
 record Restores(SnapshotParts parts, Repositories repositories) {
+  private static final String ABANDONED = "its router failed while beginning it";
+
+  /** What OpenSearch's clients require of a shard's recovery. */
+  private static final String SHARD =
+      """
+      {"id": 0, "primary": true, "type": "EXISTING_STORE", "stage": "DONE", "source": {}, "target": {},
+       "start_time_in_millis": 0, "total_time_in_millis": 0,
+       "index": {
+         "files": {"total": 0, "reused": 0, "recovered": 0, "percent": "100.0%"},
+         "size": {"total_in_bytes": 0, "reused_in_bytes": 0, "recovered_in_bytes": 0, "percent": "100.0%"},
+         "total_time_in_millis": 0, "source_throttle_time_in_millis": 0, "target_throttle_time_in_millis": 0},
+       "translog": {"recovered": 0, "total": 0, "percent": "100.0%", "total_on_start": 0, "total_time_in_millis": 0},
+       "verify_index": {"check_index_time_in_millis": 0, "total_time_in_millis": 0}}
+      """;
+
   private static final Set<String> FIELDS =
       Set.of(
           "indices",
@@ -189,8 +206,8 @@ record Restores(SnapshotParts parts, Repositories repositories) {
         renamed(index.id().name(), "rename", options), definition, note);
   }
 
-  private static ObjectNode parse(String definition) {
-    return Json.parseObject(definition.getBytes(UTF_8));
+  private static ObjectNode parse(String json) {
+    return Json.parseObject(json.getBytes(UTF_8));
   }
 
   private static String renamed(String name, String option, Params options) {
@@ -212,7 +229,9 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     List<OpenIndex> unfinished = parts.restored().of(job.id());
     if (!unfinished.isEmpty()) {
       parts.restored().delete(job.id(), client);
-      throw refusal(job, String.valueOf(RestoredIndexes.noteOf(unfinished.getFirst()).failure()));
+      throw refusal(
+          job,
+          requireNonNullElse(RestoredIndexes.noteOf(unfinished.getFirst()).failure(), ABANDONED));
     }
     ObjectNode result = Json.object().put("snapshot", job.snapshot().name());
     ArrayNode names = result.putArray("indices");
@@ -244,18 +263,12 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     List<OpenIndex> selected =
         parts.indexes().selectLatest(IndexExpression.of(request.params()).withUnrestored());
     Collection<Job> jobs = parts.jobs().all();
-    for (OpenIndex index : selected) {
+    // A job is listed before its indexes exist, and until they are open.
+    for (OpenIndex index : Lists.map(selected, parts.indexes()::reopen)) {
       if (!activeOnly || !index.isWhole()) {
         ObjectNode shard =
-            byName
-                .putObject(index.name())
-                .putArray("shards")
-                .addObject()
-                .put("id", 0)
-                .put("primary", true);
-        if (index.isWhole()) {
-          shard.put("type", "EXISTING_STORE").put("stage", "DONE");
-        } else {
+            byName.putObject(index.name()).putArray("shards").addObject().setAll(parse(SHARD));
+        if (!index.isWhole()) {
           describe(shard, RestoredIndexes.noteOf(index), jobs);
         }
       }
@@ -264,20 +277,22 @@ record Restores(SnapshotParts parts, Repositories repositories) {
   }
 
   private void describe(ObjectNode shard, RestoredIndexes.Note note, Collection<Job> jobs) {
-    Turn.Progress progress =
-        jobs.stream()
-            .filter(job -> job.id().equals(note.job()))
-            .findAny()
-            .map(parts.jobs()::progress)
-            .orElse(Turn.Progress.UNKNOWN);
-    shard.put("type", "SNAPSHOT").put("stage", note.failure() == null ? "INDEX" : "FAILED");
+    Optional<Job> job = jobs.stream().filter(each -> each.id().equals(note.job())).findAny();
+    String failure = note.failure() == null && job.isEmpty() ? ABANDONED : note.failure();
+    Turn.Progress progress = job.map(parts.jobs()::progress).orElse(Turn.Progress.UNKNOWN);
+    shard.put("type", "SNAPSHOT").put("stage", failure == null ? "INDEX" : "FAILED");
     shard
         .putObject("source")
         .put("repository", note.repository())
         .put("snapshot", note.snapshot())
         .put("index", note.index());
     shard.putObject("listings").put("recovered", progress.done()).put("total", progress.total());
-    String reason = requireNonNullElse(note.failure(), progress.trouble());
+    String percent =
+        String.format(
+            Locale.ROOT, "%.1f%%", 100.0 * progress.done() / Math.max(1, progress.total()));
+    Stream.of("/index/files", "/index/size")
+        .forEach(part -> shard.withObject(part).put("percent", percent));
+    String reason = requireNonNullElse(failure, progress.trouble());
     if (!reason.isEmpty()) {
       shard.put("reason", reason);
     }

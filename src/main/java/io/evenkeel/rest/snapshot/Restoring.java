@@ -54,6 +54,7 @@ final class Restoring {
   void run() {
     Job job = turn.job();
     List<OpenIndex> targets = restored.of(job.id());
+    turn.giveUpWhen((_, _) -> restored.of(job.id()).isEmpty());
     try {
       Manifest manifest =
           turn.persist(() -> parts.archive(job.repository()).manifest(job.snapshot()));

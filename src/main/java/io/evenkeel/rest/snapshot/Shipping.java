@@ -17,6 +17,7 @@ import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.Stretch;
+import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.snapshot.blob.Repository;
 import io.evenkeel.snapshot.work.Work;
 import java.time.Duration;
@@ -60,6 +61,8 @@ final class Shipping {
   }
 
   void run() {
+    // The next round begins by looking at the repository again.
+    turn.giveUpWhen((trouble, _) -> trouble.type().equals(Blobs.FAILURE));
     long periodNanos = intervalOf(repository).orElseThrow().toNanos();
     for (long dueNanos = Platform.nanoTime();
         turn.state() == Permit.State.HOLDS;

@@ -13,7 +13,9 @@ import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Layer;
 import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.Piece;
+import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.snapshot.work.Work;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +25,16 @@ import java.util.function.Predicate;
 
 /** The job that takes a snapshot. A router that takes it over uploads everything again. */
 record Taking(SnapshotParts parts, Turn turn) {
+  /** A repository's own client has tried several times, and it may well be set up wrongly. */
+  private static final Duration REPOSITORY_PATIENCE = Duration.ofSeconds(30);
+
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
   void run() {
+    turn.giveUpWhen(
+        (trouble, waited) ->
+            waited.compareTo(trouble.type().equals(Blobs.FAILURE) ? REPOSITORY_PATIENCE : PATIENCE)
+                > 0);
     Job job = turn.job();
     Archive archive = parts.archive(job.repository());
     if (job.saved().isEmpty()) {
@@ -35,11 +46,7 @@ record Taking(SnapshotParts parts, Turn turn) {
       turn.save(attempt(archive, snapshot.start()));
     }
     Archive.End end = turn.job().saved(Archive.End.class).orElseThrow();
-    if (end.manifest() == null) {
-      archive.finish(job.snapshot(), end);
-    } else {
-      turn.persistIn(() -> archive.finish(job.snapshot(), end));
-    }
+    turn.persistIn(() -> archive.finish(job.snapshot(), end));
   }
 
   private Archive.End attempt(Archive archive, Archive.Start start) {

@@ -8,6 +8,7 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.Damage;
 import java.time.Duration;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +27,8 @@ final class Turn implements Permit {
   private final Registry<Job> registry;
   private volatile Job job;
   private volatile Progress progress = Progress.UNKNOWN;
+  private volatile long heldUpSinceNanos;
+  private volatile BiPredicate<ApiException, Duration> hopeless = (_, _) -> false;
 
   Turn(Registry<Job> registry, Job job) {
     this.registry = registry;
@@ -64,7 +67,8 @@ final class Turn implements Permit {
       try {
         var _ = registry.set(job.key(), listed, next, Permit.ALWAYS);
       } catch (ApiException e) {
-        pause(e);
+        note(e);
+        Platform.parkNanos(PAUSE.toNanos());
       }
     }
   }
@@ -77,15 +81,26 @@ final class Turn implements Permit {
     progress = new Progress(done, total, "");
   }
 
-  /** Notes why the job cannot go on, and waits a moment. */
+  /** Says when to stop waiting, by the failure and by how long the job has made no progress. */
+  void giveUpWhen(BiPredicate<ApiException, Duration> test) {
+    hopeless = test;
+  }
+
+  /**
+   * Notes why the job cannot go on, and waits a moment, or throws that if it is time to give up.
+   */
   void pause(ApiException trouble) {
     note(trouble);
+    if (hopeless.test(trouble, Duration.ofNanos(Platform.nanoTime() - heldUpSinceNanos))) {
+      throw trouble;
+    }
     Platform.parkNanos(PAUSE.toNanos());
   }
 
   void note(ApiException trouble) {
     Progress before = progress;
     if (before.trouble.isEmpty()) {
+      heldUpSinceNanos = Platform.nanoTime();
       LOG.warn("{} is held up: {}", job.key(), trouble.reason());
     }
     progress = new Progress(before.done, before.total, trouble.reason());

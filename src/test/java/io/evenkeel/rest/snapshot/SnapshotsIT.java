@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Response;
 import io.evenkeel.local.NodeFolder;
+import io.evenkeel.rest.OfficialClient;
 import io.evenkeel.snapshot.blob.S3Server;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.testing.TestCluster;
@@ -191,6 +192,54 @@ class SnapshotsIT {
     assertThat(
             api.send("POST", restore, Backups.as("other", ", 'until': '" + early + "'")).reason())
         .contains("earlier snapshot");
+  }
+
+  @Test
+  void theOfficialClientReadsEveryReply() throws IOException {
+    try (OfficialClient connection = OfficialClient.of(cluster.url())) {
+      var client = connection.api().snapshot();
+      client.createRepository(
+          r ->
+              r.name("backups")
+                  .type("fs")
+                  .settings(s -> s.location(folder.getFileName().toString())));
+      assertThat(client.getRepository().result()).containsOnlyKeys("backups");
+      assertThat(client.verifyRepository(r -> r.repository("backups")).nodes()).hasSize(5);
+      assertThat(
+              client
+                  .create(r -> r.repository("backups").snapshot("one").waitForCompletion(true))
+                  .snapshot()
+                  .state())
+          .isEqualTo("SUCCESS");
+      assertThat(client.get(r -> r.repository("backups").snapshot("o*")).snapshots()).hasSize(1);
+      assertThat(
+              client
+                  .status(r -> r.repository("backups").snapshot("one"))
+                  .snapshots()
+                  .getFirst()
+                  .shardsStats()
+                  .done())
+          .isEqualTo(24);
+      assertThat(
+              client
+                  .restore(
+                      r ->
+                          r.repository("backups")
+                              .snapshot("one")
+                              .renamePattern("jobs")
+                              .renameReplacement("a")
+                              .waitForCompletion(true))
+                  .snapshot()
+                  .indices())
+          .containsExactly("a");
+      assertThat(connection.api().indices().recovery().result()).containsKey("a");
+      assertThat(connection.api().cat().snapshots(r -> r.repository("backups")).valueBody())
+          .hasSize(1);
+      assertThat(client.delete(r -> r.repository("backups").snapshot("one")).acknowledged())
+          .isTrue();
+      assertThat(client.cleanupRepository(r -> r.repository("backups")).results().deletedBlobs())
+          .isZero();
+    }
   }
 
   @Test

@@ -36,7 +36,7 @@ final class WholeNodes implements AutoCloseable {
   /** Otherwise servers would differ on a write or a move too briefly for a search to meet it. */
   private static final Duration SLOW_INDEX = Duration.ofMillis(300);
 
-  private final InstantSource time;
+  final InstantSource time;
   private final Path root;
   private final Map<SimNode, IndexedServer> runs = new LinkedHashMap<>();
   private final Map<ServerProcess, Path> folders = new HashMap<>();
@@ -84,7 +84,7 @@ final class WholeNodes implements AutoCloseable {
         .within(
             () -> {
               runs.put(
-                  node, IndexedServer.of(config, self, host, List::of, new Storage(null), time));
+                  node, IndexedServer.of(config, self, host, List::of, new Storage(root), time));
               runs.get(node).wiring().start();
             });
     return new SimServer(node, self, store, null, runs.get(node).wiring().replication(), null);
@@ -98,7 +98,7 @@ final class WholeNodes implements AutoCloseable {
             node.threads(), node, node.network(), node.calls(), process.maps, memory);
     var api =
         RouterApi.start(
-            config, process.toString(), host, new Departure(node), new Storage(null), time);
+            config, process.toString(), host, new Departure(node), new Storage(root), time);
     return new SimHttp(node.threads(), api.routes(), memory);
   }
 

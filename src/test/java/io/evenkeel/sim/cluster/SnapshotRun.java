@@ -1,0 +1,183 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.http.SimHttp.Call;
+import io.evenkeel.sim.HashOrder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Takes, deletes and restores snapshots under faults. One client writes one bulk at a time, so the
+ * index's contents are known exactly between any two.
+ */
+final class SnapshotRun extends SeededRun {
+  static final String RESTORED = "restores checked";
+  static final String MOMENTS = "moments checked";
+
+  private static final String REPOSITORY = "/_snapshot/r";
+  private static final int IDS = 200;
+  private static final int MOST_RESTORES = 4;
+
+  /** Each id's version at a time. A tombstone's is negative. */
+  private record State(long millis, Map<String, Integer> versions) {}
+
+  private final ApiClient client = new ApiClient(cluster);
+  private final List<State> states = new ArrayList<>(List.of(new State(0, Map.of())));
+
+  /** By name, the state that an index must have exactly, or at least. */
+  private final Map<String, State> expected = new TreeMap<>();
+
+  private final List<String> snapshots = new ArrayList<>();
+  private final Map<String, State> begunAt = new HashMap<>();
+  private boolean writing;
+
+  SnapshotRun(long seed) {
+    super(seed, _ -> {}, WholeNodes::new);
+    HashOrder.follow(world);
+  }
+
+  @Override
+  void play() {
+    cluster.awaitRest(RECOVERY_LIMIT);
+    operator.createIndex("jobs", ApiIndex.DEFINITION, _ -> write());
+    cluster.await(() -> states.size() > 1, RECOVERY_LIMIT, () -> "no write");
+    ok("PUT", REPOSITORY, "{'type': 'fs', 'settings': {'location': 'r', 'log_interval': '2s'}}");
+    ok("PUT", REPOSITORY + "/base?wait_for_completion", "");
+    cluster.repeat(150, () -> loaded(this::write));
+    cluster.await(() -> states.size() > 2, RECOVERY_LIMIT, () -> "no write");
+    cluster.repeat(1_500, () -> loaded(this::operate));
+    sufferFaults();
+    cluster.await(() -> !writing && client.idle(), RECOVERY_LIMIT, () -> "a request has no reply");
+
+    restore("base", states.getLast());
+    restore("base", anyState()); snapshots.reversed().stream().limit(2).forEach(name -> restore(name, begunAt.get(name)));
+    cluster.await(client::idle, RECOVERY_LIMIT, () -> "a restore has no reply");
+    cluster.await(
+        () -> cluster.map().registry().size() == 2,
+        RECOVERY_LIMIT,
+        () -> "jobs are left: " + cluster.map().registry());
+    ok("GET", "/_alias", "").forEachEntry((index, _) -> check(index));
+  }
+
+  @Override
+  void recreateIndex() {}
+
+  private void write() {
+    if (!writing) {
+      writing = true;
+      var next = new TreeMap<>(states.getLast().versions);
+      var bulk = new StringBuilder();
+      random
+          .ints(15, 0, IDS)
+          .distinct()
+          .forEach(
+              id -> {
+                boolean deletes = random.nextInt(5) == 0;
+                next.put("" + id, deletes ? -states.size() : states.size());
+                bulk.append(
+                        "{'%s': {'_id': '%d', 'version_type': 'external_gte', 'version': %d}}\n"
+                            .formatted(deletes ? "delete" : "index", id, states.size()))
+                    .append(deletes ? "" : "{}\n");
+              });
+      send(call("POST", "/jobs/_bulk", bulk.toString()), next);
+    }
+  }
+
+  private void send(Call bulk, Map<String, Integer> next) {
+    Runnable again = () -> world.after(Duration.ofMillis(200), () -> send(bulk, next));
+    client.send(
+        bulk,
+        answer -> {
+          if (answer.json().findValue("error") != null) {
+            again.run();
+          } else {
+            states.add(new State(cluster.whole.time.millis(), next));
+            world.after(Duration.ofMillis(1), () -> writing = false);
+          }
+        },
+        again);
+  }
+
+  private void operate() {
+    int choice = snapshots.isEmpty() ? 0 : random.nextInt(6);
+    if (choice < 2) {
+      String name = "s" + begunAt.size();
+      begunAt.put(name, states.getLast());
+      client.send(
+          call("PUT", REPOSITORY + "/" + name + "?wait_for_completion", "{'indices': 'jobs'}"),
+          answer -> snapshots.addAll(answer.status() == 200 ? List.of(name) : List.of()),
+          () -> {});
+    } else if (choice == 2) {
+      client.send(call("DELETE", REPOSITORY + "/" + snapshots.removeLast(), ""), _ -> {}, () -> {});
+    } else if (expected.size() < MOST_RESTORES) {
+      String name = choice == 3 ? "base" : cluster.any(snapshots);
+      restore(name, begunAt.getOrDefault(name, anyState()));
+    }
+  }
+
+  private State anyState() {
+    return cluster.any(states.subList(2, states.size()));
+  }
+
+  private void restore(String snapshot, State state) {
+    boolean exact = snapshot.equals("base");
+    boolean atRest = !loading;
+    String index = (exact ? "moment-" : "copy-") + expected.size();
+    expected.put(index, state);
+    String body =
+        "{'rename_pattern': '.+', 'rename_replacement': '%s', 'until': %s}"
+            .formatted(index, exact ? state.millis : null);
+    client.send(
+        call("POST", REPOSITORY + "/" + snapshot + "/_restore", body),
+        answer ->
+            Violation.unless(
+                answer.status() == 200
+                    || (!atRest && !answer.toString().matches("(?s).*(damaged|gap).*"))
+                    || answer.toString().contains("does not have the times"),
+                () -> index + ": " + answer),
+        () -> {});
+  }
+
+  private void check(String index) {
+    State state = expected.getOrDefault(index, states.getLast());
+    var found = new TreeMap<String, Integer>();
+    ok("GET", "/" + index + "/_export?deleted=true", "")
+        .path("listings")
+        .forEach(
+            each ->
+                found.put(
+                    each.path("_id").asText(),
+                    (each.has("_source") ? 1 : -1) * each.path("_version").asInt()));
+    if (index.startsWith("copy")) {
+      state.versions.forEach(
+          (id, version) ->
+              assertThat(Math.abs(found.getOrDefault(id, 0)))
+                  .as(index)
+                  .isGreaterThanOrEqualTo(Math.abs(version)));
+      tally.count(RESTORED);
+    } else {
+      assertThat(found).as(index).isEqualTo(state.versions);
+      tally.add(MOMENTS, expected.containsKey(index) ? 1 : 0);
+    }
+  }
+
+  private JsonNode ok(String method, String url, String body) {
+    var last = new AtomicReference<Answer>();
+    client.send(call(method, url, body), last::set, () -> {});
+    cluster.await(() -> last.get() != null, RECOVERY_LIMIT, () -> url + " has no reply");
+    Violation.unless(last.get().status() == 200, () -> url + " got " + last);
+    return last.get().json();
+  }
+
+  private static Call call(String method, String url, String body) {
+    return new Call(method, url, body.replace('\'', '"'));
+  }
+}

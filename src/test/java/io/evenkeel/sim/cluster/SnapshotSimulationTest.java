@@ -1,0 +1,26 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SnapshotSimulationTest {
+  private static final int FIRST = Integer.getInteger("sim.first", 0);
+  private static final int SEEDS = Integer.getInteger("sim.seeds", 5);
+
+  @Test
+  void whatIsRestoredIsWholeWhateverFailsOrSplitsMeanwhile() {
+    var tally = new Tally();
+    assertThat(IntStream.range(FIRST, FIRST + SEEDS))
+        .allSatisfy(
+            seed -> {
+              var run = new SnapshotRun(seed);
+              run.run();
+              tally.addAll(run.tally);
+            });
+    System.out.println(tally);
+    assertThat(tally.of(SnapshotRun.RESTORED)).isGreaterThan(SEEDS / 2);
+    assertThat(tally.of(SnapshotRun.MOMENTS)).isGreaterThan(SEEDS);
+  }
+}
