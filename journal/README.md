@@ -111,6 +111,8 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Rolling upgrades](rolling-upgrades.md)
 - [Starting and stopping nodes](starting-nodes.md)
 - [Loading files](loading-files.md)
+- [Snapshots, and restoring to a moment](snapshots.md)
+- [Changing keys on a running cluster, and stopping a server](rotation-and-stopping.md)
 - [Several indexes, aliases and reindexing](several-indexes.md)
 - [Tasks and scrolls behind stateless routers](long-operations.md)
 - [What a bulk costs a router](cost-of-a-bulk.md)

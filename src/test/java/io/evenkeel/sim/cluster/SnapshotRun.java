@@ -58,7 +58,8 @@ final class SnapshotRun extends SeededRun {
     cluster.await(() -> !writing && client.idle(), RECOVERY_LIMIT, () -> "a request has no reply");
 
     restore("base", states.getLast());
-    restore("base", anyState()); snapshots.reversed().stream().limit(2).forEach(name -> restore(name, begunAt.get(name)));
+    restore("base", anyState());
+    snapshots.reversed().stream().limit(2).forEach(name -> restore(name, begunAt.get(name)));
     cluster.await(client::idle, RECOVERY_LIMIT, () -> "a restore has no reply");
     cluster.await(
         () -> cluster.map().registry().size() == 2,
