@@ -51,7 +51,7 @@ final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--groups",
       paramLabel = "N",
-      description = "Fixed for good. Default: four per server, and at least 24.")
+      description = "To begin with. Default: four per server, and at least 24.")
   private @Nullable Integer groups;
 
   @Option(names = "--group-size", paramLabel = "N", description = "Copies kept. Default: 3.")

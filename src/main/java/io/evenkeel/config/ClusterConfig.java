@@ -9,7 +9,7 @@ import java.util.List;
  * @param clusterId a random name; nodes refuse peers that have another
  * @param coordinators the coordinators' addresses; the i-th is named {@code coordinator-i}
  * @param initialServers how many servers must register before the groups are laid out
- * @param groups how many ranges the id hash is cut into
+ * @param groups how many ranges the id hash is cut into at first
  * @param groupSize how many servers hold each group, where there are that many machines
  * @param placement how a new listing's server is chosen
  */

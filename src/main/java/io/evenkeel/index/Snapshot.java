@@ -134,7 +134,11 @@ final class Snapshot {
                 group,
                 id -> {
                   Mark mark = mark(id, backlog);
-                  return mark == null ? null : new Copy(id, mark);
+                  // A group that was dropped keeps an empty mark, which says nothing of its later
+                  // halves.
+                  return mark == null || (id != group && mark.position() == 0)
+                      ? null
+                      : new Copy(id, mark);
                 },
                 copy -> copy.mark.depth());
     long generation = asOf.group(group).generation();

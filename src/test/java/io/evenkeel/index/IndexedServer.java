@@ -165,14 +165,19 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   /** Splits the next group, in the map and the store. */
   synchronized void split() {
     Ranges before = map.ranges();
-    Group whole = map.group(before.nextToSplit());
-    var groups = new ArrayList<>(map.groups());
-    groups.add(whole.half(before.count()));
-    positions[before.count()] = positions[whole.id()];
-    publish(groups);
+    int whole = before.nextToSplit();
+    positions[before.count()] = positions[whole];
+    splitElsewhere();
     if (index != null) {
-      index.split(whole.id(), before.depth(whole.id()), before.count());
+      index.split(whole, before.depth(whole), before.count());
     }
+  }
+
+  /** Splits it in the map alone. */
+  void splitElsewhere() {
+    var groups = new ArrayList<>(map.groups());
+    groups.add(map.group(map.ranges().nextToSplit()).half(groups.size()));
+    publish(groups);
   }
 
   private void publish(List<Group> groups) {

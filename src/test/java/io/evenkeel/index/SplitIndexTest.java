@@ -69,6 +69,20 @@ class SplitIndexTest extends OneIndexedServer {
         .isEqualTo(server.live().stream().filter(each -> each.owner().server() == 0).count());
   }
 
+  @Test
+  void aGroupThatWasDroppedDoesNotAnswerForAHalfOfIt() {
+    server.start();
+    server.replaceGroup(0, List.of(), 0);
+    server.refresh();
+
+    server.splitElsewhere();
+
+    try (View view =
+        server.index().open(server.current(), List.of(new Share(IndexedServer.GROUPS, 0)))) {
+      assertThat(view.refused()).containsExactly(IndexedServer.GROUPS);
+    }
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(Seeds.SOURCE)
   void splitsMayComeAtAnyMomentOfWritesFoldsAndRestarts(long seed) {

@@ -142,7 +142,15 @@ public final class PreloadedDisk implements Disk {
       case Step.DeleteRange(var table, var from, var to) -> {
         rowsOf(table).subMap(from, to).clear();
         if (table == Table.RECORDS) {
-          preloadedBySlot.keySet().removeIf(slot -> Arrays.equals(Keys.slot(slot), from));
+          preloadedBySlot.keySet().removeIf(each -> Arrays.equals(Keys.slot(each), from));
+          int slot = Keys.slotOf(from);
+          Preload.Rows rows = preloadedBySlot.get(slot);
+          for (int row = 0; rows != null && row < rows.size(); row++) {
+            byte[] key = keyOf(slot, rows, row);
+            if (!precedes(key, from) && precedes(key, to)) {
+              records.put(key, new Plain(null));
+            }
+          }
         }
       }
     }

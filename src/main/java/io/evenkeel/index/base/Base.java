@@ -16,8 +16,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.util.BytesRef;
@@ -41,6 +43,7 @@ public final class Base extends Segment {
   private final Map<String, VectorField> vectors = new HashMap<>();
   private final Map<String, List<Children>> children = new HashMap<>();
   private final Map<Integer, Long> newestGenerations = new HashMap<>();
+  private final Set<Integer> owners = new HashSet<>();
   private final Map<Selection, Sight> sights = new ConcurrentHashMap<>();
 
   /** Those of the file, which the segments of its nested objects share. */
@@ -54,6 +57,7 @@ public final class Base extends Segment {
     roles = contents.roles();
     roles.forEach(
         role -> newestGenerations.merge(role.range(), role.owner().generation(), Math::max));
+    roles.forEach(role -> owners.add(role.owner().server()));
     idEntries =
         start
             + contents.terms().stream()
@@ -199,7 +203,7 @@ public final class Base extends Segment {
     if (sights.size() >= SIGHTS_KEPT) {
       sights.clear();
     }
-    return sights.computeIfAbsent(selection.limitedTo(newestGenerations), super::sight);
+    return sights.computeIfAbsent(selection.limitedTo(newestGenerations, owners), super::sight);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.evenkeel.index.segment;
 
 import io.evenkeel.map.Ranges;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
@@ -65,11 +66,13 @@ public record Selection(Ranges first, Map<Integer, Owners> groups) {
   }
 
   /**
-   * A selection that sees the same of some roles, and that stays equal as generations pass.
+   * A selection that sees the same of some roles, and that stays equal as generations pass and
+   * covers come and go.
    *
    * @param newest the newest generation among the roles, for each range that has any
+   * @param present the servers that own the roles from those generations on
    */
-  public Selection limitedTo(Map<Integer, Long> newest) {
+  public Selection limitedTo(Map<Integer, Long> newest, Set<Integer> present) {
     Map<Integer, Owners> limited = new HashMap<>();
     groups.forEach(
         (group, owners) -> {
@@ -80,9 +83,14 @@ public record Selection(Ranges first, Map<Integer, Owners> groups) {
               last = Math.max(last, each.getValue());
             }
           }
+          Set<Integer> servers = owners.servers;
+          if (servers.size() > 1 && owners.generation >= last) {
+            servers = new HashSet<>(servers);
+            servers.retainAll(present);
+          }
           if (last >= 0) {
             limited.put(
-                group, new Owners(owners.depth, Math.min(last, owners.generation), owners.servers));
+                group, new Owners(owners.depth, Math.min(last, owners.generation), servers));
           }
         });
     return new Selection(first, limited);

@@ -2,6 +2,7 @@ package io.evenkeel.replication.client;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.ClientMessage.AwaitSearchable;
 import io.evenkeel.replication.ClientMessage.Searchable;
@@ -39,9 +40,11 @@ final class RefreshSender {
   }
 
   /** Gives the names of the servers that are still in sync and have not answered in time. */
-  CompletableFuture<List<String>> await(Collection<Integer> groups, List<String> indexes) {
+  CompletableFuture<List<String>> await(
+      Ranges ranges, Collection<Integer> groups, List<String> indexes) {
     var wait =
         new Wait(
+            ranges,
             groups,
             new AwaitSearchable(indexes),
             loop.nowNanos() + Timing.REFRESH_DEADLINE.toNanos());
@@ -51,6 +54,10 @@ final class RefreshSender {
 
   private final class Wait {
     final CompletableFuture<List<String>> done = new CompletableFuture<>();
+
+    /** Those in which the groups were named. They may have split since. */
+    private final Ranges ranges;
+
     private final Collection<Integer> groups;
     private final AwaitSearchable request;
     private final long deadlineNanos;
@@ -60,7 +67,8 @@ final class RefreshSender {
     private final Set<Integer> missing = new TreeSet<>();
     private long newestMap;
 
-    Wait(Collection<Integer> groups, AwaitSearchable request, long deadlineNanos) {
+    Wait(Ranges ranges, Collection<Integer> groups, AwaitSearchable request, long deadlineNanos) {
+      this.ranges = ranges;
       this.groups = groups;
       this.request = request;
       this.deadlineNanos = deadlineNanos;
@@ -72,7 +80,9 @@ final class RefreshSender {
       }
       ClusterMap map = maps.current();
       missing.clear();
-      groups.forEach(group -> missing.addAll(map.group(group).inSyncServers()));
+      groups.stream()
+          .flatMap(group -> map.ranges().heirsOf(group, ranges.depth(group)).stream())
+          .forEach(group -> missing.addAll(map.group(group).inSyncServers()));
       missing.removeAll(confirmed);
       if ((missing.isEmpty() && map.version() >= newestMap)
           || loop.nowNanos() - deadlineNanos >= 0) {

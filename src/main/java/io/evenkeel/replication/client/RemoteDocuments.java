@@ -211,12 +211,13 @@ public final class RemoteDocuments implements DocumentClient {
     }
     var groups = new TreeSet<Integer>();
     ids.forEach(id -> groups.add(map.groupOf(Hashes.of(id)).id()));
-    return refreshes.await(groups, indexes);
+    return refreshes.await(map.ranges(), groups, indexes);
   }
 
   @Override
   public CompletableFuture<List<String>> refreshAll(List<String> indexes) {
-    return refreshes.await(maps.current().groups().stream().map(Group::id).toList(), indexes);
+    ClusterMap map = maps.current();
+    return refreshes.await(map.ranges(), map.groups().stream().map(Group::id).toList(), indexes);
   }
 
   private static WriteResult.Failed notLaidOut() {

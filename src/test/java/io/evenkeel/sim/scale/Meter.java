@@ -37,7 +37,7 @@ final class Meter {
   private void watchMap() {
     ClusterMap map = cluster.map();
     for (Group group : map.groupsChangedSince(seen)) {
-      seen.group(group.id()).inSyncServers().stream()
+      seen.group(seen.ranges().ancestorOf(group.id())).inSyncServers().stream()
           .filter(id -> group.members().contains(id) && !group.inSyncServers().contains(id))
           .filter(id -> !isCutOff(map.server(id).machine()))
           .forEach(evicted::add);
@@ -55,6 +55,14 @@ final class Meter {
   void moveTo(Map<String, Double> figures, double seconds) {
     figures.put("map wrongly-evicted", (double) evicted.size());
     figures.put("map versions", (double) (seen.version() - firstVersion));
+    figures.put("map groups", (double) seen.groups().size());
+    figures.put(
+        "map servers-with-groups",
+        (double)
+            seen.groups().stream()
+                .flatMap(group -> group.inSyncServers().stream())
+                .distinct()
+                .count());
     figures.put("map whole-groups", (double) Health.of(seen, 0).wholeGroups());
     figures.put(
         "map shares-to-move",

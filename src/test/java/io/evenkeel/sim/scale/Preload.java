@@ -68,6 +68,11 @@ public final class Preload {
     return Hashes.of(Job.id(number));
   }
 
+  /** Those of the first group that had this one's hashes. */
+  Rows firstOf(int group) {
+    return of(map.ranges().ancestorOf(group));
+  }
+
   public Rows of(int group) {
     return byGroup.get(group);
   }

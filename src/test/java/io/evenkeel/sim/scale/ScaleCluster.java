@@ -81,6 +81,8 @@ final class ScaleCluster {
   private final ServedListings forStatistics = new ServedListings(SmallIndex.ofTitles("nurse"), 0);
   private int machines;
 
+  private int added;
+
   /** Returns once the cluster has settled. */
   ScaleCluster(Settings settings, Scheduler scheduler) {
     this.settings = settings;
@@ -123,6 +125,12 @@ final class ScaleCluster {
 
   ClusterMap map() {
     return coordinators.getFirst().map();
+  }
+
+  void growTo(int servers) {
+    while (settings.servers + added < servers) {
+      var _ = registerServer(settings.servers + added++).get();
+    }
   }
 
   /** It gets no more requests. */
@@ -213,7 +221,10 @@ final class ScaleCluster {
   }
 
   private void open(Booted own, Replica run, MapFollower maps, RemoteCoordinators remote) {
-    List<Integer> groups = map().groupsOf(run.server()).stream().map(Group::id).toList();
+    List<Integer> groups =
+        run.server() >= settings.servers
+            ? List.of()
+            : map().groupsOf(run.server()).stream().map(Group::id).toList();
     var disk = new PreloadedDisk(scheduler, own.node.loop("disk"), preload, groups);
     var store = new RecordStore(disk, config.clusterId());
     var headroom = new Headroom(own.node.machine.idlePart());

@@ -89,6 +89,7 @@ public final class ScaleSim {
       for (int i = 0; i < oneZone.size(); i++) {
         oneZone.get(i).cutOff = i < at(step, settings.lost);
       }
+      cluster.growTo(at(step, settings.grownTo));
       Settings.Victim victim = at(step, settings.lostRouter);
       if (victim != Settings.Victim.NONE) {
         cluster.world.after(

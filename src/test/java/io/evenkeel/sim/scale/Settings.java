@@ -69,6 +69,13 @@ final class Settings {
       description = "Machines of one zone that are cut off.")
   List<Integer> lost = List.of(0);
 
+  @Option(
+      names = "--grown-to",
+      split = ",",
+      paramLabel = "LIST",
+      description = "Servers join until there are this many.")
+  List<Integer> grownTo = List.of(0);
+
   /** A router, told by the kind of message of which it has the most. */
   enum Victim {
     NONE(""),
@@ -119,7 +126,7 @@ final class Settings {
   }
 
   int steps() {
-    return Stream.of(seconds, searches, writes, loaders, copies, lost, lostRouter)
+    return Stream.of(seconds, searches, writes, loaders, copies, grownTo, lost, lostRouter)
         .mapToInt(List::size)
         .max()
         .orElseThrow();

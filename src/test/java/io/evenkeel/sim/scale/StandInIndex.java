@@ -123,6 +123,20 @@ final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.
     }
   }
 
+  @Override
+  public void split(int id, int depth, int child) {
+    Group whole = groups.get(id);
+    if (whole.toReconcile > 0) {
+      ChangeListener.super.split(id, depth, child);
+      return;
+    }
+    var half = new Group();
+    half.applied = storedPosition(child);
+    half.searchable = whole.searchable;
+    groups.put(child, half);
+    indexer.execute(() -> show(half));
+  }
+
   /** Rests between slices, for longer on a busy machine. */
   private void reconcile() {
     Group group =

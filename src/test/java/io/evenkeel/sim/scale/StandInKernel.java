@@ -40,7 +40,7 @@ record StandInKernel(
     int start = random.nextInt(1 << 30);
     for (int hits = 0, tries = 0; hits < plan.topN() && tries < 10 * plan.topN(); tries++) {
       Share share = shares.get(random.nextInt(shares.size()));
-      int number = preload.of(share.group()).findable(share.owner(), start, hits);
+      int number = preload.firstOf(share.group()).findable(share.owner(), start, hits);
       if (number >= 0 && !preload.written.get(number)) {
         // The best of many matches arrive as a Poisson process, the faster for more shares.
         rank += 1e-6 + random.nextExponential() / shares.size();
