@@ -67,7 +67,7 @@ final class Servers {
 
   /** Keeps news for the root. */
   void note(News more) {
-    news = fixedList ? news : news.merge(more);
+    news = fixedList ? news : News.merged(List.of(news, more));
   }
 
   /** Tells a server of a write that has reached its counts. */

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 class RedefinedWordIT {
   private static final int SERVERS = 4;
   private static final double PROMISE = 1.3;
+
+  private static final String TAGGED = "{\"tag\": \"late\"}";
 
   private final TestCluster cluster = TestCluster.shared();
 
@@ -55,7 +58,11 @@ class RedefinedWordIT {
     cluster.send("PUT", "/jobs", "{\"mappings\": {\"dynamic\": false}}").orThrow();
     write(IntStream.range(0, 800).mapToObj(Integer::toString).toList(), "{}");
     JsonNode hits = on(server, "_search", "{\"size\": 800}").at("/hits/hits");
-    write(hits.findValuesAsText("_id"), "{\"tag\": \"late\"}");
+    write(hits.findValuesAsText("_id"), TAGGED);
+    mapTheTag();
+  }
+
+  private void mapTheTag() {
     String mapped = "{\"mappings\": {\"properties\": {\"tag\": {\"type\": \"keyword\"}}}}";
     cluster.send("POST", "/jobs/_redefine", mapped).orThrow();
   }
@@ -63,6 +70,24 @@ class RedefinedWordIT {
   @Test
   void itIsLevelFromTheSwitch() {
     redefine(serverOfAllGroups());
+
+    assertThat(ratio()).isLessThanOrEqualTo(PROMISE);
+  }
+
+  /** A router's analysis is by the old edition, so the new one's words must be found apart. */
+  @Test
+  void itIsLevelFromTheSwitchThoughWritesKeepAddingItToOneServer() {
+    int server = serverOfAllGroups();
+    cluster.send("PUT", "/jobs", "{\"mappings\": {\"dynamic\": false}}").orThrow();
+    write(IntStream.range(0, 4_000).mapToObj(Integer::toString).toList(), "{}");
+    List<String> ids = on(server, "_search", "{\"size\": 2000}").findValuesAsText("_id");
+    write(ids.subList(0, 200), TAGGED);
+
+    var switched = CompletableFuture.runAsync(this::mapTheTag);
+    for (int next = 200; !switched.isDone() && next + 5 < ids.size(); next += 5) {
+      write(ids.subList(next, next + 5), TAGGED);
+    }
+    switched.join();
 
     assertThat(ratio()).isLessThanOrEqualTo(PROMISE);
   }

@@ -24,8 +24,11 @@ public final class Bank {
   /** A server that is late is left out of the means once writes have waited this long. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** The old figures of fewer late servers than one in this many hardly keep a cap from rising. */
-  private static final int NOTICED_ONE_IN = 16;
+  /**
+   * Among more servers than this, a late one's old figures hardly keep a cap from rising. It is
+   * then left out only for the sake of deletes.
+   */
+  private static final int FEW_SERVERS = 16;
 
   /** Every server indexes a new list, and its reports go by it. */
   private static final long LISTED_EVERY_NANOS = Duration.ofSeconds(2).toNanos();
@@ -117,10 +120,7 @@ public final class Bank {
     Outlook before = children.outlook;
     boolean pressed =
         before.version() == 0
-            || any(
-                NOTICED_ONE_IN * summary.late() < open.servers().length
-                    ? Policy::isStarved
-                    : Policy::isPressed);
+            || any(open.servers().length > FEW_SERVERS ? Policy::isStarved : Policy::isPressed);
     if (summary.late() > 0) {
       lapse = new Lapse(summary.laggards());
     } else if (earlier.late() > 0) {
@@ -160,7 +160,7 @@ public final class Bank {
     if (lapse != null && summary.late() == 0 && isSound()) {
       lapse = null;
     }
-    pressure.see(summary, any(Policy::isPressed), children.totals.get(totalRow, Figures.SUM), now);
+    pressure.see(summary, isPressed(), children.totals.get(totalRow, Figures.SUM), now);
     if (granted
         || version != before.version()
         || hurried != before.hurried()
@@ -221,6 +221,11 @@ public final class Bank {
 
   private boolean any(Predicate<Policy> test) {
     return Arrays.stream(policies).anyMatch(test);
+  }
+
+  /** Whether some server is refusing claims. */
+  public boolean isPressed() {
+    return any(Policy::isPressed);
   }
 
   /** Returns null until the servers have been heard. */

@@ -70,7 +70,7 @@ final class Children {
   private final Beat bulletins;
   private Child[] counted = {};
   private @Nullable List<Child> inTurn;
-  private News news = News.NONE;
+  private final List<News> news = new ArrayList<>();
   private int totalled;
 
   /** Shares out the servers of a node that is on {@code self}. */
@@ -119,7 +119,9 @@ final class Children {
     if (accepted) {
       child.summary = statement.summary();
       child.figures.take(statement.figures(), child.link, changed::set);
-      news = news.merge(statement.news());
+      if (!statement.news().isEmpty()) {
+        news.add(statement.news());
+      }
     }
     if (child.link.needsRepair() || (first && outlook.version() > 0)) {
       bulletins.after(Beat.QUICK);
@@ -133,8 +135,8 @@ final class Children {
   }
 
   News takeNews() {
-    News taken = news;
-    news = News.NONE;
+    News taken = news.isEmpty() ? News.NONE : News.merged(news);
+    news.clear();
     return taken;
   }
 

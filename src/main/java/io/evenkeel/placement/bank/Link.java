@@ -14,6 +14,9 @@ public final class Link {
   /** Each end answers within a heartbeat. */
   static final long LATE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** One that goes on sending is only busy, unless its answers take this long. */
+  private static final long BEHIND_NANOS = Duration.ofSeconds(7).toNanos();
+
   /** How long after being late a link stays in doubt. */
   private static final long DOUBT_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -49,7 +52,9 @@ public final class Link {
   private long timed;
   private long timedAtNanos;
   private long stampedAtNanos;
-  private boolean wasLate;
+  private long tookNanos;
+
+  private long heardAtNanos;
   private long doubtedUntilNanos;
 
   /** A parent gives a {@code run} of 0, and learns the child's. */
@@ -59,6 +64,7 @@ public final class Link {
     this.run = run;
     this.clock = clock;
     timedAtNanos = clock.nowNanos();
+    heardAtNanos = timedAtNanos;
     doubtedUntilNanos = timedAtNanos;
   }
 
@@ -100,13 +106,14 @@ public final class Link {
       return false;
     }
     taken = stamp.edition;
+    heardAtNanos = clock.nowNanos();
     ownRows.resize(stamp.rows - stamp.words.length);
     for (long word : stamp.words) {
       ownRows.add(book.rowOf(word));
     }
     if (timing && stamp.taken >= timed) {
       timing = false;
-      wasLate = clock.nowNanos() - timedAtNanos > LATE_NANOS;
+      tookNanos = heardAtNanos - timedAtNanos;
     }
     return true;
   }
@@ -140,12 +147,16 @@ public final class Link {
   }
 
   boolean isLate() {
-    return wasLate || (timing && clock.nowNanos() - timedAtNanos > LATE_NANOS);
+    return clock.nowNanos() - heardAtNanos > LATE_NANOS || answersAfter(BEHIND_NANOS);
+  }
+
+  private boolean answersAfter(long nanos) {
+    return tookNanos > nanos || (timing && clock.nowNanos() - timedAtNanos > nanos);
   }
 
   void send(Post post, BankMessage message) {
     long now = clock.nowNanos();
-    doubtedUntilNanos = isLate() ? now + DOUBT_NANOS : doubtedUntilNanos;
+    doubtedUntilNanos = answersAfter(LATE_NANOS) ? now + DOUBT_NANOS : doubtedUntilNanos;
     post.send(peer, message, doubtedUntilNanos - now > 0);
   }
 }

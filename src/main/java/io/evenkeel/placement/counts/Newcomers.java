@@ -13,8 +13,8 @@ import org.apache.datasketches.frequencies.FrequentLongsSketch;
  */
 final class Newcomers {
 
-  /** So many writes a second are sample enough to spot risers by. */
-  private static final int MOST_SKETCHED = 64;
+  /** So many writes a second, over all servers, are sample enough to spot risers by. */
+  private static final int MOST_SKETCHED = 500;
 
   private final Supplier<SteeredWords> steered;
   private long sketched;
@@ -25,9 +25,9 @@ final class Newcomers {
     this.steered = steered;
   }
 
-  /** Notes the words that a write has added. */
-  void written(long[] gained) {
-    if (sketched < MOST_SKETCHED) {
+  /** Notes the words that a write has added to one of so many servers. */
+  void written(long[] gained, int servers) {
+    if (sketched * servers < MOST_SKETCHED) {
       sketched++;
       SteeredWords list = steered.get();
       Arrays.stream(gained).filter(word -> list.slotOf(word) < 0).forEach(written::update);

@@ -299,7 +299,7 @@ public final class ShareCounter implements Ledger.Counts {
       } else {
         ledger.written(difference, part.group, latest.owner().generation());
         if (after != null) {
-          newcomers.written(difference.gained());
+          newcomers.written(difference.gained(), counted.servers().size());
         }
       }
       if (latest.owner().generation() > share.generation) {

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntObjectHashMap;
 import io.evenkeel.placement.steering.Growth;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -247,6 +248,8 @@ public final class Loads {
 
   /** Whether this leader has a part in fast {@link Growth}. */
   public synchronized boolean isLoading(long nowNanos) {
-    return growth.isFast(levels().mean[SteeredWords.TOTAL], nowNanos) && isAdding();
+    // The bank's means stand still while it is behind, and moves would only put it further behind.
+    Duration within = Duration.ofSeconds(watched.size() >= servers ? 2 : 15);
+    return growth.isFast(levels().mean[SteeredWords.TOTAL], within, nowNanos) && isAdding();
   }
 }

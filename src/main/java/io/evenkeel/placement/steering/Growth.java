@@ -6,24 +6,22 @@ import java.time.Duration;
  * Tells whether new listings come so fast that they make room for a word sooner than moves would.
  */
 public final class Growth {
-  /** That is so while the listings grow by this part within that time. */
+  /** That is so while the listings grow by this part within a few seconds. */
   private static final double PART = 0.005;
-
-  private static final long WITHIN_NANOS = Duration.ofSeconds(2).toNanos();
 
   private double grownTo = Double.POSITIVE_INFINITY;
   private boolean fast;
   private long grownAtNanos;
 
   /** Takes the number of listings now. */
-  public boolean isFast(double listings, long nowNanos) {
+  public boolean isFast(double listings, Duration within, long nowNanos) {
     if (listings > (1 + PART) * grownTo) {
       grownTo = listings;
       grownAtNanos = nowNanos;
       fast = true;
     }
     grownTo = Math.min(grownTo, listings);
-    fast &= nowNanos - grownAtNanos < WITHIN_NANOS;
+    fast &= nowNanos - grownAtNanos < within.toNanos();
     return fast;
   }
 }

@@ -16,13 +16,23 @@ public record News(long writes, Sketch written, List<Long> stuck) {
 
   public static final News NONE = new News(0, Sketch.EMPTY, List.of());
 
-  public News merge(News other) {
-    return other.writes == 0 && other.stuck.isEmpty()
-        ? this
-        : new News(
-            writes + other.writes,
-            written.merge(other.written),
-            inTurn(List.of(stuck, other.stuck)));
+  /** The root's thread must keep up, however many writes wait. Other words come later. */
+  private static final int MOST_STUCK = 512;
+
+  public News {
+    stuck = stuck.size() > MOST_STUCK ? List.copyOf(stuck.subList(0, MOST_STUCK)) : stuck;
+  }
+
+  public boolean isEmpty() {
+    return writes == 0 && stuck.isEmpty();
+  }
+
+  /** Merging many at once costs far less than one by one. */
+  public static News merged(List<News> all) {
+    return new News(
+        all.stream().mapToLong(News::writes).sum(),
+        Sketch.merged(all.stream().map(News::written).toList()),
+        all.stream().flatMap(each -> each.stuck.stream()).distinct().limit(MOST_STUCK).toList());
   }
 
   /** The first word of each list, then the second of each, up to {@link #MOST_COMMON} in all. */

@@ -2,6 +2,7 @@ package io.evenkeel.placement.steering;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Set;
@@ -48,14 +49,15 @@ final class Risers {
 
   private long[] spot() {
     long writes = 0;
-    Sketch pooled = Sketch.EMPTY;
+    var pooled = new ArrayList<Sketch>();
     for (Round round : window) {
       if (writes * LEAST_SHARE >= LEAST_SIGHTINGS) {
         break;
       }
       writes += round.news().writes();
-      pooled = pooled.merge(round.news().written());
+      pooled.add(round.news().written());
     }
-    return pooled.wordsFrom(Math.max(LEAST_SIGHTINGS, (long) (LEAST_SHARE * writes)), MAX_RISERS);
+    return Sketch.merged(pooled)
+        .wordsFrom(Math.max(LEAST_SIGHTINGS, (long) (LEAST_SHARE * writes)), MAX_RISERS);
   }
 }

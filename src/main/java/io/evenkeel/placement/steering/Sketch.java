@@ -2,6 +2,7 @@ package io.evenkeel.placement.steering;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.datasketches.frequencies.ErrorType;
 import org.apache.datasketches.frequencies.FrequentLongsSketch;
 
@@ -21,11 +22,15 @@ public record Sketch(byte[] bytes) {
     return filled.isEmpty() ? EMPTY : new Sketch(filled.toByteArray());
   }
 
-  public Sketch merge(Sketch other) {
-    if (bytes.length == 0 || other.bytes.length == 0) {
-      return bytes.length == 0 ? other : this;
-    }
-    return of(read().merge(other.read()));
+  static Sketch merged(List<Sketch> all) {
+    List<Sketch> filled = all.stream().filter(each -> each.bytes.length > 0).toList();
+    return filled.size() == 1
+        ? filled.getFirst()
+        : filled.stream()
+            .map(Sketch::read)
+            .reduce(FrequentLongsSketch::merge)
+            .map(Sketch::of)
+            .orElse(EMPTY);
   }
 
   /** Up to {@code limit} words that certainly reach the count, the most frequent first. */

@@ -223,7 +223,9 @@ public final class Steward {
       long[] unwanted =
           list.unwanted(state.means(), state.tally()).filter(current::mayDrop).toArray();
       if (unwanted.length
-          > (age < USUAL_TERM_NANOS ? Math.max(MANY_WORDS, state.means().words().size() / 3) : 0)) {
+          > (age < USUAL_TERM_NANOS || current.isPressed()
+              ? Math.max(MANY_WORDS, state.means().words().size() / 3)
+              : 0)) {
         open(unwanted);
       }
     }

@@ -58,6 +58,8 @@ final class StuckWords {
    */
   private static final long RISING_WITHIN_NANOS = Duration.ofMillis(1_500).toNanos();
 
+  private static final Duration GROWN_WITHIN = Duration.ofSeconds(2);
+
   /** In a longer gap between two reviews, the root or a server stood still. */
   private static final long LONGEST_STEP_NANOS = Duration.ofMillis(1_500).toNanos();
 
@@ -88,6 +90,11 @@ final class StuckWords {
           .filter(slot -> tally.max()[slot] > limit(slot))
           .mapToObj(slot -> counted().hashes()[slot])
           .toList();
+    }
+
+    boolean isNearItsLimit(long word) {
+      int slot = counted().slotOf(word);
+      return slot >= 0 && tally.max()[slot] >= limit(slot) - 2 - limit(slot) / 50;
     }
 
     long sum(long word) {
@@ -171,7 +178,10 @@ final class StuckWords {
         .forEach(word -> listed(word).holds(loop.nowNanos()));
   }
 
-  /** The same, but for those that a load is making room for: it has just raised their sums. */
+  /**
+   * The same, but for those that a load has just raised, and those whose caps only trail their
+   * limits.
+   */
   void holdUnlessRising(Collection<Long> holders, State state) {
     if (last == null || loop.nowNanos() - lastAtNanos >= RISING_WITHIN_NANOS) {
       before = last;
@@ -179,8 +189,16 @@ final class StuckWords {
       lastAtNanos = loop.nowNanos();
     }
 
-    loading = growth.isFast((double) state.tally().sums()[SteeredWords.TOTAL], loop.nowNanos());
-    hold(holders.stream().filter(word -> !isRising(word, state)).toList());
+    loading =
+        growth.isFast(
+            (double) state.tally().sums()[SteeredWords.TOTAL], GROWN_WITHIN, loop.nowNanos());
+    hold(
+        holders.stream()
+            .filter(
+                word ->
+                    !isRising(word, state)
+                        && (words.containsKey(word) || state.isNearItsLimit(word)))
+            .toList());
     if (!holders.isEmpty() && !loading) {
       // An untracked word that is over its limit keeps the floor up, and so holds the others'
       // credit.

@@ -67,9 +67,33 @@ class LedgerTest {
   }
 
   @Test
-  void oneLateServerAmongManyStaysInTheMeansWhileOnlyCapsAreShort() {
+  void aServerThatIsSecondsBehindButGoesOnSendingIsNotLate() {
+    Servers servers = withCounts(100, 100, 100, 100);
+    for (int tenth = 0; tenth < 200; tenth++) {
+      servers.all.getLast().lag = Duration.ofMillis(Math.min(4_000, 50 * tenth));
+      servers.world.runFor(Duration.ofMillis(100));
+      assertThat(servers.bank.lapse()).isNull();
+    }
+  }
+
+  @Test
+  void aServerThatHasJustStartedTakesNoCapsFromAReplacedRoot() {
+    Servers servers = withCounts(100, 100, 100, 125);
+    servers.node(3).crash(/* silently= */ false);
+    servers.open(0);
+    servers.open(1);
+    servers.settle();
+    servers.world.cut(Servers.address(1), Servers.address(3));
+    servers.restart(3);
+    servers.world.runFor(Duration.ofMillis(2_900));
+
+    assertThat(servers.claimAll(3, GAIN)).isZero();
+  }
+
+  @Test
+  void lateServersOfALargeClusterStayInTheMeansWhileOnlyCapsAreShort() {
     Servers servers = withCounts(IntStream.range(0, 20).map(_ -> 100).toArray());
-    servers.world.isolate(Servers.address(19));
+    IntStream.range(12, 20).forEach(id -> servers.world.isolate(Servers.address(id)));
     servers.settle();
     claimedInTenRounds(servers, 1, GAIN);
 

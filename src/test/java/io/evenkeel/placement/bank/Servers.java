@@ -101,12 +101,22 @@ public final class Servers {
     final Office office;
     long departedBy;
 
+    /** How long its messages are held up. */
+    Duration lag = Duration.ZERO;
+
     private final int[] byWord;
 
     Server(int id) {
       byWord = counts[id];
       node = world.boot(address(id));
-      Post post = (to, message, _) -> node.send(address(to), message);
+      Post post =
+          (to, message, _) -> {
+            if (lag.isZero()) {
+              node.send(address(to), message);
+            } else {
+              node.schedule(lag, () -> node.send(address(to), message));
+            }
+          };
       teller = new Teller(node, post, ledger, this);
       office = new Office(id, node, post);
       node.listen(

@@ -23,7 +23,8 @@ import java.util.regex.Pattern;
 /**
  * Loads the product afresh, and makes it count its own {@link Steps}. So work of any kind has a
  * cost, without anyone having to foresee it, and unlike CPU time that cost is the same in each run.
- * A call into a library counts as a fixed number of steps, however long it takes.
+ * So does the library of sketches. A call into any other counts as a fixed number of steps, however
+ * long it takes.
  */
 final class MeteringLoader extends ClassLoader {
   private static final int LIBRARY_CALL_STEPS = 20;
@@ -37,11 +38,16 @@ final class MeteringLoader extends ClassLoader {
   /** A method as short as an accessor costs nothing once it is inlined. */
   private static final int FREE_STEPS = 3;
 
-  /** The libraries among them have global state: a registry, and a seed for their tables' order. */
+  /**
+   * The unmetered libraries among them have global state: a registry, and a seed for their tables'
+   * order.
+   */
   private static final List<String> RELOADED =
-      List.of("io.evenkeel.", "io.prometheus.", "com.carrotsearch.hppc.");
+      List.of(
+          "io.evenkeel.", "io.prometheus.", "com.carrotsearch.hppc.", "org.apache.datasketches.");
 
-  private static final Pattern METERED = Pattern.compile("io\\.evenkeel\\.(?!sim\\.|corpus\\.).*");
+  private static final Pattern METERED =
+      Pattern.compile("io\\.evenkeel\\.(?!sim\\.|corpus\\.).*|org\\.apache\\.datasketches\\..*");
 
   /** How often tables call these depends on identity hashes, which differ between runs. */
   private static final Set<String> UNMETERED_METHODS = Set.of("equals", "hashCode", "<clinit>");
@@ -116,7 +122,7 @@ final class MeteringLoader extends ClassLoader {
     @Override
     public void accept(CodeBuilder code, CodeElement element) {
       if (element instanceof InvokeInstruction call
-          && !call.owner().asInternalName().startsWith("io/evenkeel/")) {
+          && !call.owner().asInternalName().matches("io/evenkeel/.*|org/apache/datasketches/.*")) {
         steps += LIBRARY_CALL_STEPS;
       } else if (element instanceof Instruction) {
         steps++;

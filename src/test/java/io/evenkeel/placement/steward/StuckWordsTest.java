@@ -1,0 +1,108 @@
+package io.evenkeel.placement.steward;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.placement.report.Questions.Count;
+import io.evenkeel.placement.report.Questions.CountGroups;
+import io.evenkeel.placement.report.Questions.Counted;
+import io.evenkeel.placement.report.Questions.CountsBy;
+import io.evenkeel.placement.steering.Means;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One word on five servers. */
+class StuckWordsTest {
+  private static final long WORD = 1;
+  private static final SteeredWords LIST =
+      SteeredWords.NONE.revised(new long[] {WORD}, new long[0]);
+  private static final Duration TIMEOUT = Duration.ofMillis(500);
+
+  private final SimWorld world = new SimWorld(1);
+  private final List<SimNode> nodes =
+      Layout.example(5, 5, 3, 1).servers().stream()
+          .map(each -> world.boot(each.address()))
+          .toList();
+  private final LocalCoordinator maps =
+      new LocalCoordinator(Layout.example(5, 5, 3, 1), nodes.getFirst());
+  private final Tree tree = IntStream.range(0, 5).mapToObj(this::counting).toList().getFirst();
+  private final StuckWords stuck = new StuckWords(tree, nodes.getFirst(), TIMEOUT, () -> true);
+  private final Drains drains = new Drains(tree, nodes.getFirst(), TIMEOUT, stuck);
+  private int[] counts = {};
+
+  @Test
+  void aWordWhoseCapOnlyTrailsItsLimitIsNotStuck() {
+    counts = new int[] {115, 100, 100, 100, 85};
+    stuck.holdUnlessRising(List.of(WORD), state());
+    assertThat(stuck.aims()).isEmpty();
+
+    counts = new int[] {128, 100, 100, 100, 72};
+    stuck.holdUnlessRising(List.of(WORD), state());
+    assertThat(stuck.aims()).containsKey(WORD);
+  }
+
+  @Test
+  void aDrainStartsAtOnceIfAnyServerCouldLeave() {
+    counts = new int[] {115, 100, 100, 100, 85};
+    assertThat(drains.mayStart(1, state())).isTrue();
+  }
+
+  @Test
+  void aDrainWaitsForTheMovesThatKeepAWordLevelWithoutItsServer() {
+    counts = new int[] {126, 126, 83, 83, 82};
+    assertThat(drains.mayStart(1, state())).isFalse();
+    review();
+    assertThat(drains.mayStart(1, state())).isFalse();
+    assertThat(stuck.aims().get(WORD).full()).isEqualTo(120);
+
+    counts = new int[] {119, 119, 88, 87, 87};
+    review();
+    assertThat(drains.mayStart(1, state())).isTrue();
+  }
+
+  private void review() {
+    assertThat(world.runUntil(drains.review(state())::isDone, Duration.ofSeconds(2))).isTrue();
+  }
+
+  private Tree counting(int id) {
+    SimNode node = nodes.get(id);
+    var own = new Tree(node.self(), maps, node.calls());
+    own.register(
+        Count.class,
+        node,
+        count ->
+            CompletableFuture.completedFuture(
+                counted(count.without().contains(id) ? Tally.NONE : tallyOf(id))),
+        (one, other) -> counted(one.tally().merge(other.tally())));
+    own.register(
+        CountGroups.class,
+        node,
+        _ -> CompletableFuture.completedFuture(new CountsBy(Map.of())),
+        (one, _) -> one);
+    return own;
+  }
+
+  private static Counted counted(Tally tally) {
+    return new Counted(tally, 0, 0, List.of(), List.of(), List.of());
+  }
+
+  private Tally tallyOf(int id) {
+    return Tally.of(id, new int[] {1_000, counts[id]});
+  }
+
+  private StuckWords.State state() {
+    Tally all = IntStream.range(0, 5).mapToObj(this::tallyOf).reduce(Tally.NONE, Tally::merge);
+    return new StuckWords.State(all, Means.of(LIST, all.means(), Set.of()), true, maps.current());
+  }
+}
