@@ -94,14 +94,15 @@ public final class HttpServer implements AutoCloseable {
   }
 
   /** For a {@link Rehearsal}: on a free port of loopback, and without credentials. */
-  static HttpServer startPrivate(@Nullable HttpSecurity security, Route route) throws IOException {
+  static HttpServer startPrivate(@Nullable HttpSecurity security, Route... routes)
+      throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     HttpLimits limits = HttpLimits.of(MemoryBudget.ofHeap());
     return start(
         address,
         security,
         /* needsLogin= */ false,
-        List.of(route),
+        List.of(routes),
         Thread::startVirtualThread,
         limits,
         new Departure(Clock.SYSTEM));

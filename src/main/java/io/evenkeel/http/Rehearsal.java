@@ -20,7 +20,8 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -29,10 +30,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends made-up requests through a server of its own, so that the JVM has loaded and compiled the
  * code for TLS, HTTP and the route before the first client needs it. That server listens on
- * loopback, has only the one route, and is gone when this ends. Confined to its client's thread.
+ * loopback, has only that route and one that does nothing, and is gone when this ends. Confined to
+ * its client's thread.
+ *
+ * <p>Java throws a compiled method away when it first takes a new branch. So the requests differ as
+ * clients' do, and connections come and go.
  */
 public final class Rehearsal {
   private static final int CONNECTIONS = 64;
+  private static final int REQUESTS_PER_CONNECTION = 40;
+
+  /** Takes the steps of a write through the HTTP server. Its status keeps it out of the count. */
+  private static final Route IDLE =
+      Route.blocking("rehearsal", Role.WRITE, _ -> RestResponse.object(202, _ -> {}))
+          .on("GET PUT", "/idle")
+          .body(1 << 20);
+
+  private static final String LISTING = " ".repeat(10_000);
+
+  // The two lists' lengths share no factor, so counting up meets every combination.
+  private static final List<String> PARAMETERS = List.of("", "?error_trace=false");
+  private static final List<String> HEADERS =
+      List.of(
+          "Host: localhost\r\nContent-Type: application/json\r\nContent-Length: ",
+          "host: localhost\r\ncontent-type: application/json\r\ncontent-length: ",
+          "Host: localhost\r\nAccept: */*\r\nConnection: keep-alive\r\nUser-Agent: rehearsal\r\n"
+              + "Content-Type: application/json; charset=UTF-8\r\nContent-Length: ");
 
   /**
    * What to send: {@code count} numbered bodies to a path of the route. The route is served without
@@ -45,6 +68,8 @@ public final class Rehearsal {
 
   private final Script script;
   private final long deadlineNanos;
+  private final CountDownLatch running = new CountDownLatch(CONNECTIONS);
+  private final Bootstrap client = new Bootstrap();
   private int sent;
   private volatile int answered;
 
@@ -65,15 +90,11 @@ public final class Rehearsal {
                 .build();
     var rehearsal = new Rehearsal(script, limit);
     EventLoopGroup thread = Sockets.threads("rehearsal", 1);
-    try (HttpServer server = HttpServer.startPrivate(security, script.route())) {
-      Bootstrap client = rehearsal.client(thread, tls);
-      var channels = new ArrayList<Channel>();
-      for (int i = 0; i < CONNECTIONS; i++) {
-        channels.add(client.connect(InetAddress.getLoopbackAddress(), server.port()).channel());
-      }
-      for (Channel channel : channels) {
-        channel.closeFuture().awaitUninterruptibly(rehearsal.nanosLeft(), TimeUnit.NANOSECONDS);
-      }
+    try (HttpServer server = HttpServer.startPrivate(security, script.route(), IDLE)) {
+      rehearsal.start(thread, tls, server.port());
+      var _ = rehearsal.running.await(rehearsal.nanosLeft(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     } finally {
       thread.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
@@ -84,8 +105,9 @@ public final class Rehearsal {
     return Math.max(0, deadlineNanos - System.nanoTime());
   }
 
-  private Bootstrap client(EventLoopGroup thread, @Nullable SslContext tls) {
-    return new Bootstrap()
+  private void start(EventLoopGroup thread, @Nullable SslContext tls, int port) {
+    client
+        .remoteAddress(InetAddress.getLoopbackAddress(), port)
         .group(thread)
         .channel(Sockets.clientChannel())
         .handler(
@@ -98,26 +120,58 @@ public final class Rehearsal {
                 channel.pipeline().addLast(new HttpResponseDecoder(), new Sender());
               }
             });
+    for (int i = 0; i < CONNECTIONS; i++) {
+      connect();
+    }
   }
 
-  private ByteBuf nextRequest() {
-    byte[] body = script.bodies().apply(sent++).getBytes(UTF_8);
+  private void connect() {
+    client
+        .connect()
+        .addListener(
+            attempt -> {
+              if (!attempt.isSuccess()) {
+                running.countDown();
+              }
+            });
+  }
+
+  /** Takes how many requests its connection has yet to send. */
+  private ByteBuf nextRequest(int left) {
+    return switch (left) {
+      case 0 -> request("PUT /idle", LISTING);
+      case 1 -> Unpooled.copiedBuffer("GET /idle HTTP/1.1\r\nHost: localhost\r\n\r\n", UTF_8);
+      default ->
+          request(
+              "POST " + script.path() + PARAMETERS.get(sent % PARAMETERS.size()),
+              script.bodies().apply(sent++));
+    };
+  }
+
+  private ByteBuf request(String start, String text) {
+    byte[] body = text.getBytes(UTF_8);
     String head =
-        "POST "
-            + script.path()
-            + " HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
-            + "Content-Length: "
-            + body.length
-            + "\r\n\r\n";
+        start + " HTTP/1.1\r\n" + HEADERS.get(sent % HEADERS.size()) + body.length + "\r\n\r\n";
     return Unpooled.buffer().writeBytes(head.getBytes(UTF_8)).writeBytes(body);
   }
 
   /** Sends a request whenever the last is answered. */
   private final class Sender extends SimpleChannelInboundHandler<HttpObject> {
+    private int left = REQUESTS_PER_CONNECTION;
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      if (left == 0 && nanosLeft() > 0) {
+        connect();
+      } else {
+        running.countDown();
+      }
+    }
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      if (sent < script.count() && !script.needless().getAsBoolean()) {
-        context.writeAndFlush(nextRequest(), context.voidPromise());
+      if (left > 0 && sent < script.count() && !script.needless().getAsBoolean()) {
+        context.writeAndFlush(nextRequest(--left), context.voidPromise());
       } else {
         context.close();
       }

@@ -47,7 +47,7 @@ public final class DressRehearsal {
 
   private static final int SEARCHES = 30_000;
   private static final Duration LONGEST = Duration.ofSeconds(20);
-  private static final int DISTINCT_SEARCHES = 2_000;
+  private static final int DISTINCT_SEARCHES = 4_000;
 
   /** More searches than this within a pause are clients' load, and not just a look. */
   private static final int FEW_SEARCHES = 200;

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class LikelySearches {
   private static final int MOST_TEXTS = 2;
   private static final int MOST_SHOWN = 6;
+  private static final int SHOWN_CHARS = 200;
 
   /** Words are taken from the start of a text, so that a long one costs no more. */
   private static final int MOST_CHARS = 3000;
@@ -46,7 +47,8 @@ final class LikelySearches {
     body.set("query", query());
     body.put("size", oneIn(30) ? 0 : oneIn(10) ? 20 : 10).put("track_total_hits", true);
     ArrayNode shown = body.putArray("_source");
-    values(listing, type -> !(type instanceof FieldType.Text)).stream()
+    values(listings.getFirst(), _ -> true).stream()
+        .filter(value -> value.json.isValueNode() && value.json.asText().length() < SHOWN_CHARS)
         .limit(MOST_SHOWN)
         .forEach(value -> shown.add(value.field));
     Value order =
@@ -55,8 +57,9 @@ final class LikelySearches {
     if (sorted && order != null) {
       body.putArray("sort").addObject().put(order.field, "desc");
     }
-    if (sorted && order != null && oneIn(6) && order.json.isNumber()) {
-      body.putArray("search_after").add(order.json);
+    if (sorted && order != null && oneIn(6)) {
+      body.putArray("search_after")
+          .add(order.json.isNumber() ? order.json : body.numberNode(random.nextLong(1L << 41)));
     } else if (oneIn(10)) {
       body.put("from", 10 * random.nextInt(1, 5));
     }
@@ -71,11 +74,13 @@ final class LikelySearches {
       return oneIn(4) ? clause("match_all", Json.object()) : text(oneIn(8));
     }
     ObjectNode bool = Json.object();
-    if (!oneIn(8)) {
+    boolean must = !oneIn(6);
+    if (must) {
       bool.putArray("must").add(text(oneIn(8)));
     }
-    if (oneIn(12)) {
-      bool.putArray("should").add(text(true)).add(text(oneIn(2)));
+    if (oneIn(must ? 12 : 3)) {
+      bool.putArray("should").add(text(oneIn(2))).add(text(oneIn(2)));
+      bool.put("minimum_should_match", must ? 0 : 1);
     }
     addFilters(bool.putArray("filter"));
     if (oneIn(15)) {
@@ -150,10 +155,10 @@ final class LikelySearches {
   private void addFacets(ObjectNode facets) {
     for (int left = random.nextInt(1, 4); left > 0; left--) {
       Value keyword = value(listing, FieldType.Keyword.class::isInstance);
-      // A field in which nearly every listing has its own value makes no facet that anyone wants.
+      // A field in which every listing has its own value makes no facet that anyone wants.
       if (keyword != null
           && listings.stream().map(each -> at(each, keyword.field)).distinct().count()
-              < 0.9 * listings.size()) {
+              < listings.size()) {
         facets
             .putObject("top" + left)
             .putObject("terms")
