@@ -32,7 +32,7 @@ record PercentilesAggregation(FacetField field, List<Double> percents, boolean k
         || percents.getLast() > 100) {
       throw options.error("needs from 1 to " + MOST_PERCENTS + " [percents], each from 0 to 100");
     }
-    List.of("tdigest", "hdr").forEach(options::object); // These tune OpenSearch's estimates.
+    options.object("tdigest"); // It tunes OpenSearch's estimate.
     return new PercentilesAggregation(
         FacetField.of(context, options, "percentiles"), percents, options.flag("keyed", true));
   }

@@ -82,7 +82,8 @@ public final class HitFields {
             ParseContext.options(
                 entry.isTextual() ? StrictJson.newObject().set("field", entry) : entry, form.key());
         var names = new Glob(own.text("field"));
-        String format = form == Form.STORED_FIELDS ? null : own.optionalText("format");
+        String given = form == Form.STORED_FIELDS ? null : own.optionalText("format");
+        String format = "use_field_mapping".equals(given) ? null : given;
         own.finish();
         for (Mapped.Leaf field : matching(context, names, form)) {
           // Only doc values can be shown in several formats at once.

@@ -143,6 +143,9 @@ public record Explanations(Searcher searcher) {
       } catch (ApiException e) {
         if (e.status() != 400) {
           throw e;
+        } else if (e.type().equals("parsing_exception")) { // It would fail in any index.
+          ObjectNode malformed = Json.object().put("valid", false);
+          return RestResponse.ok(explains ? malformed.put("error", e.reason()) : malformed);
         }
         answer.put("valid", false);
         verdict.put("valid", false).put("error", e.reason());
