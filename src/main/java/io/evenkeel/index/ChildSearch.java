@@ -29,7 +29,7 @@ public final class ChildSearch implements AutoCloseable {
             new Listing(0, 0, id, NO_SOURCE, 0, false, place, 0, 0, Owner.of(0)),
             objects.get(place));
       }
-      segments.add(new ShownSegment(delta.view(), Slots.range(0, delta.size()), new int[1]));
+      segments.add(new ShownSegment(delta.view(), Slots.range(0, delta.size()), _ -> 0));
     }
   }
 

@@ -23,7 +23,7 @@ public final class LoneListing implements Probe {
   private final ShownSegment shown;
 
   private LoneListing(Delta delta) {
-    shown = new ShownSegment(delta.view(), Slots.range(0, 1), new int[1]);
+    shown = new ShownSegment(delta.view(), Slots.range(0, 1), _ -> 0);
   }
 
   public static Explanation explain(Explainer explainer, String id, AnalysedListing values) {

@@ -96,10 +96,7 @@ final class Rehearsal {
     List<ShownSegment> shown =
         served.stream()
             .filter(live -> live.liveCount() > 0)
-            .map(
-                live ->
-                    ShownSegment.searchable(
-                        live.segment(), live.slots(), new int[live.segment().roles().size()]))
+            .map(live -> ShownSegment.searchable(live.segment(), live.slots(), _ -> 0))
             .toList();
     if (shown.isEmpty()) {
       return;

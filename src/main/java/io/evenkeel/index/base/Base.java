@@ -1,6 +1,7 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Children;
+import io.evenkeel.index.segment.Cohorts;
 import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.NumberField;
@@ -35,6 +36,7 @@ public final class Base extends Segment {
   private final MappedFile file;
   private final int size;
   private final List<Role> roles;
+  private final Cohorts cohorts;
   private final long idEntries;
   private final long rows;
   private final TieLeaders tieLeaders;
@@ -44,7 +46,7 @@ public final class Base extends Segment {
   private final Map<String, List<Children>> children = new HashMap<>();
   private final Map<Integer, Long> newestGenerations = new HashMap<>();
   private final Set<Integer> owners = new HashSet<>();
-  private final Map<Selection, Sight> sights = new ConcurrentHashMap<>();
+  private final Map<Object, Sight> sights = new ConcurrentHashMap<>();
 
   /** Those of the file, which the segments of its nested objects share. */
   private final AtomicInteger holders;
@@ -55,6 +57,9 @@ public final class Base extends Segment {
     long start = file.address();
     size = contents.size();
     roles = contents.roles();
+    var grouping = new Cohorts.Builder();
+    roles.forEach(grouping::add);
+    cohorts = grouping.build();
     roles.forEach(
         role -> newestGenerations.merge(role.range(), role.owner().generation(), Math::max));
     roles.forEach(role -> owners.add(role.owner().server()));
@@ -184,6 +189,11 @@ public final class Base extends Segment {
   }
 
   @Override
+  public Cohorts cohorts() {
+    return cohorts;
+  }
+
+  @Override
   public int role(int slot) {
     return Rows.role(row(slot));
   }
@@ -203,7 +213,13 @@ public final class Base extends Segment {
     if (sights.size() >= SIGHTS_KEPT) {
       sights.clear();
     }
-    return sights.computeIfAbsent(selection.limitedTo(newestGenerations, owners), super::sight);
+    return Sight.of(
+        this,
+        selection,
+        (byCohort, looking) ->
+            sights.computeIfAbsent(
+                byCohort != null ? byCohort : selection.limitedTo(newestGenerations, owners),
+                _ -> looking.get()));
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.evenkeel.index.base.GrowingTerms;
 import io.evenkeel.index.base.GrowingVectorField;
 import io.evenkeel.index.base.Region;
 import io.evenkeel.index.segment.Children;
+import io.evenkeel.index.segment.Cohorts;
 import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Role;
@@ -59,18 +60,23 @@ public final class Delta implements AutoCloseable {
   private static final int TIE_BREAK = 0;
   private static final int SEQ_NO = 1;
   private static final int STAMP = 2;
-  private static final int ROLE = 3;
-  private static final int PRIMARY_TERM = 4;
-  private static final int DIGEST = 5;
-  private static final int ROW = 6;
+
+  private static final int PRIMARY_TERM = 3;
+  private static final int DIGEST = 4;
+  private static final int ROW = 5;
 
   private final Map<String, GrowingTerms> terms = new HashMap<>();
   private final Map<String, GrowingNumbers> numbers = new HashMap<>();
   private final Map<String, GrowingVectorField> vectors = new HashMap<>();
   private final Map<String, GrowingChildren> children = new HashMap<>();
   private final Map<Role, Integer> rolePlaces = new HashMap<>();
+  private final Cohorts.Builder cohorts = new Cohorts.Builder();
   private Role[] roles = {};
   private long[] rows = {};
+
+  /** Apart from the rows, since each new cover reads all of it. */
+  private int[] roleBySlot = {};
+
   private int size;
   private int invertedSlots;
   private boolean halfInverted;
@@ -100,13 +106,14 @@ public final class Delta implements AutoCloseable {
     int slot = size++;
     int rowsBefore = rows.length;
     rows = ArrayUtil.grow(rows, ROW * size);
-    commons.takeHeap(8L * (rows.length - rowsBefore));
+    commons.takeHeap(8L * (rows.length - rowsBefore) + Integer.BYTES);
     rows[ROW * slot + TIE_BREAK] = Hashes.tieBreak(listing.hash());
     rows[ROW * slot + SEQ_NO] = listing.seqNo();
     rows[ROW * slot + PRIMARY_TERM] = listing.term();
     rows[ROW * slot + STAMP] = Identity.stamp(listing);
     rows[ROW * slot + DIGEST] = Identity.digest(values);
-    rows[ROW * slot + ROLE] = placeOf(new Role(group, listing.owner()));
+    roleBySlot = ArrayUtil.grow(roleBySlot, size);
+    roleBySlot[slot] = placeOf(new Role(group, listing.owner()));
     add(slot, FieldTokens.exact(LuceneLayout.ID, listing.id()));
     for (FieldTokens tokens : values.tokens()) {
       add(slot, tokens);
@@ -154,6 +161,7 @@ public final class Delta implements AutoCloseable {
       rolePlaces.put(role, place);
       roles = ArrayUtil.grow(roles, place + 1);
       roles[place] = role;
+      cohorts.add(role);
       commons.takeHeap(BYTES_PER_ROLE);
     }
     return place;
@@ -243,6 +251,8 @@ public final class Delta implements AutoCloseable {
         vectorViews,
         childViews,
         known,
+        cohorts.build(),
+        roleBySlot,
         rows);
   }
 
@@ -255,6 +265,8 @@ public final class Delta implements AutoCloseable {
       Map<String, VectorField> vectors,
       Map<String, List<Children>> children,
       List<Role> roles,
+      Cohorts cohorts,
+      int[] roleBySlot,
       long[] rows) {}
 
   private final class StoredView extends View implements Uninverted {
@@ -277,6 +289,8 @@ public final class Delta implements AutoCloseable {
     private final Map<String, VectorField> vectors;
     private final Map<String, List<Children>> children;
     private final List<Role> roles;
+    private final Cohorts cohorts;
+    private final int[] roleBySlot;
     private final long[] rows;
     private TieLeaders tieLeaders = TieLeaders.NONE;
 
@@ -289,6 +303,8 @@ public final class Delta implements AutoCloseable {
       numbers = parts.numbers;
       vectors = parts.vectors;
       roles = parts.roles;
+      roleBySlot = parts.roleBySlot;
+      cohorts = parts.cohorts;
       rows = parts.rows;
     }
 
@@ -323,8 +339,13 @@ public final class Delta implements AutoCloseable {
     }
 
     @Override
+    public Cohorts cohorts() {
+      return cohorts;
+    }
+
+    @Override
     public int role(int slot) {
-      return (int) rows[ROW * slot + ROLE];
+      return roleBySlot[slot];
     }
 
     @Override

@@ -39,6 +39,8 @@ public abstract class Segment {
   /** The distinct roles of its listings. */
   public abstract List<Role> roles();
 
+  public abstract Cohorts cohorts();
+
   /** The place of a listing's role in {@link #roles}. */
   public abstract int role(int slot);
 
@@ -85,7 +87,7 @@ public abstract class Segment {
   public void release() {}
 
   public Sight sight(Selection selection) {
-    return Sight.of(this, selection);
+    return Sight.of(this, selection, (_, looking) -> looking.get());
   }
 
   public final @Nullable TermField terms(String field) {

@@ -2,6 +2,7 @@ package io.evenkeel.index.segment;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The listings of one segment that a search sees: those that are live, and in its shares.
@@ -9,7 +10,7 @@ import java.util.List;
  * @param slots which must not be changed
  * @param owners for each role, the server whose share its listings are in
  */
-public record ShownSegment(Segment segment, Slots slots, int[] owners) {
+public record ShownSegment(Segment segment, Slots slots, IntUnaryOperator owners) {
   /** What a selection sees of some segments, leaving out those of which it sees nothing. */
   public static List<ShownSegment> of(List<LiveSegment> segments, Selection selection) {
     List<ShownSegment> shown = new ArrayList<>(segments.size());
@@ -29,7 +30,7 @@ public record ShownSegment(Segment segment, Slots slots, int[] owners) {
   }
 
   /** Some slots of a segment, which is inverted first if it has to be. */
-  public static ShownSegment searchable(Segment segment, Slots slots, int[] owners) {
+  public static ShownSegment searchable(Segment segment, Slots slots, IntUnaryOperator owners) {
     if (!(segment instanceof Uninverted delta)) {
       return new ShownSegment(segment, slots, owners);
     }
@@ -40,6 +41,6 @@ public record ShownSegment(Segment segment, Slots slots, int[] owners) {
   }
 
   public int owner(int slot) {
-    return owners[segment.role(slot)];
+    return owners.applyAsInt(segment.role(slot));
   }
 }
