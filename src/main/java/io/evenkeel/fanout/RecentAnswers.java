@@ -11,7 +11,6 @@ import io.evenkeel.wire.ByteWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -113,7 +112,7 @@ final class RecentAnswers {
       }
       List<Entry> twins =
           earlier.stream()
-              .filter(each -> Arrays.stream(each.jobIds).anyMatch(places::containsKey))
+              .filter(each -> each.hasAnyOf(places) && each.asked.equals(asked))
               .toList();
       return Futures.all(twins.stream().map(each -> each.ended).toList())
           .thenApply(
@@ -122,6 +121,15 @@ final class RecentAnswers {
                 twins.forEach(each -> each.addTo(known, places));
                 return known;
               });
+    }
+
+    private boolean hasAnyOf(LongIntHashMap ids) {
+      for (long id : jobIds) {
+        if (ids.containsKey(id)) {
+          return true;
+        }
+      }
+      return false;
     }
 
     private void addTo(Known known, LongIntHashMap places) {
@@ -172,7 +180,7 @@ final class RecentAnswers {
   private synchronized List<Entry> register(Entry entry) {
     List<Entry> earlier = new ArrayList<>();
     for (Entry other : entry.repeat ? entries : repeats) {
-      if (entry.mapVersion == other.mapVersion && entry.asked.equals(other.asked)) {
+      if (entry.mapVersion == other.mapVersion) {
         earlier.add(other);
       }
     }
