@@ -36,6 +36,22 @@ each search, and one server of 12 reads four times as many hits as one of 48. At
 | Read a message's hits with one `multiGet` | 11.0 → 10.4 µs a hit, in a loop of 40 hits at a time over 100,000 listings, with the processor's nearest caches emptied between them. Not worth a second way to read. |
 | Map the store's files instead of reading them | 11.0 → 10.1 in the same loop, and the files would count as the server's memory. Dropped. |
 
+## Fewer reads of hits, in fewer messages
+
+Twelve servers spent 45 µs a search on reading hits. One read is near its floor in RocksDB, so the gains are in how many there are.
+These runs had four servers of 40,000 listings and a router on five cores of a busy machine. Figures are µs a search, summed over the servers.
+
+| Change | Alone |
+|---|---|
+| The cache's table has twice the places in the same memory, in sets of eight (c2c9809b). It had been up to full, in sets of four. | Entries lost from a ring with room for them: 20% → under 0.1%. Reading, after 200,000 searches: 65 → 36. |
+| A frame's hits go to as few members as have them all (f782f202) | With no cache, at 1,000 a second, in three turns: reading 368 → 244, the network thread 435 → 378. In a model, 60 hits among 288 servers take 36 messages and not 55, and 20 among 12 take 4.6 and not 10. |
+| A router handles a short reply on its network thread | Its network and reads' threads: 336 → 317, at 300 a second, in one run |
+
+The first was a bug that no figure showed: servers of a tiny index were still being asked for hits after 700,000 searches.
+The second has a price. Followers now read listings too, so up to three times as much of a server's store is in its page cache. Past six hits a server, all still go to leaders.
+
+Fetching through relays was not built. By a count of messages at 288 servers and 50 routers, it saves routers no more than the second row does, and it adds a tick.
+
 ## Allocation
 
 A search allocated 8.5 kB: 5.3 in the kernel's clauses, 1.3 for the plan, 1.2 for reading hits and 0.6 for copies of the frame and the

@@ -119,7 +119,23 @@ The longest were `Parked.Entry.tryNow` (92 kB of code), `Groups.tick` and `Delta
 | `FreqInlineSize=120`, `-UseProfiledLoopPredicate`, over 120 s | 29 | 40 |
 
 The swap shows that the other rows flatter the option by about a tenth. Lower thresholds do not end the compiling sooner, and the list of methods gains about 7%, which is within the noise.
-The last row is the one to follow up. Its searches took 4% longer, and it was not tried on a full index. None is used.
+The last row's searches took 4% longer. None of these is used as it stands.
+
+### Smaller methods only (f9372e78)
+
+Nodes of one cluster got different options and the same load: four servers of 40,000 listings, or three routers. Each row is one run on a busy machine.
+*Less* is `FreqInlineSize=70` with `MaxRecursiveInlineLevel=0`.
+
+| Options | The optimizing compiler's CPU | A warm search |
+|---|--:|--:|
+| Server: less | -34% | +4% |
+| That, with trap limits of 0, so that nothing is compiled twice | -34% | +6% |
+| Less, with no profiled loop predicates, unswitching or peeling | About -40% | +13 to 15% |
+| `FreqInlineSize=60`, `InlineSmallCode=500` and fewer loop passes | -45% | Up to +50%, and far more collections; probably vectors became objects |
+| **Router: less, and no copies of loops' bodies** | -45% | +5% |
+| That, with trap limits of 0 | -44% | +20% |
+
+Routers take the row in bold. A server's searches are most of a cluster's CPU, so its limit is 150.
 
 ## Class-data sharing: not used
 

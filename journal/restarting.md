@@ -64,7 +64,7 @@ So 12 cores need about 12 s to start, and 15 s more to compile. A server's optim
 Longer rehearsals hardly helped the first seconds, though the kernel was then down to 85 µs. They miss frames, merging and the reading of hits.
 
 **The AOT cache** was the best single change, and is not used. With `--add-modules=jdk.incubator.vector`, Java 25 writes a cache without linked classes, and we found
-no profiles in use. The vectors make every search 14% cheaper. The cache also needs a training run on a loaded cluster after every build, and 56 MB a role. Try it again when the Vector API is final.
+no profiles in use. The vectors make every search 14% cheaper. The cache also needs a training run on a loaded cluster after every build, and 56 MB a role. It was [tried again](#why-searches-were-shed-and-what-is-left) with profiles.
 
 ## Rehearsing through the whole cluster (96753dd)
 
@@ -87,6 +87,34 @@ repairing and folding. So the rehearsal's own gain after a restart is not known,
 
 Two leads remain. Less inlining cut compiling by a third, but [made searches 4% slower](jvm-options.md#inlining-less-702b5c6). A class-data archive
 had servers listening after 2.8 s and not 4.5, and the router after 4.0 s and not 8.2, but is written at a clean stop, which it delays.
+
+## Why searches were shed, and what is left
+
+After a restart, twelve servers shed 44 to 61% of half their peak for 10 s, where the release had shed 35%.
+
+**Method.** Four servers of 40,000 listings and a router on five cores were killed and started again. From green they got 5,000 searches a second, about half their peak, and 80 edits.
+The machine's load average was 50 to 125, and each row is one run.
+
+**The likely cause is one search thread against two compiler threads.** At green a search already cost what it does later, but the optimizing compiler took 40% of the servers' CPU, for code that runs once a frame or a write.
+Since the release, each server searches only on its part of the cores, where eight threads had outweighed the compiler's. Capacity is measured by the clock, so routers shed.
+
+| Each server on a core of its own | Shed | A search thread's wait for its core, s | p99 ms in seconds 1, 3, 6 and 10 |
+|---|--:|--:|---|
+| The compiler keeps its priority until it is quiet | 16% | 4.2 to 4.8 | 1,050; 727; 195; 197 |
+| **It gives way when the rehearsal ends** | 0 | 2.1 to 2.3 | 1,346; 712; 130; 82 |
+
+**The rehearsal took too few branches.** Java's log of deoptimizations showed the HTTP decoder, the JSON reader and a dozen methods of the kernel thrown away in the first second.
+Real clients spelled headers in lower case, closed connections, sent long numbers, and asked for facets of many values. The rehearsal now does too (5b67ba03). Without writes, the first second's p99 fell from 377 and 475 ms to 125.
+
+**The first writes still stall searches.** With all this and [less compiling](jvm-options.md#smaller-methods-only-f9372e78), the cluster was green after 25 to 37 s and shed nothing. Its p99 was 1.2 s in the first second, and under 100 ms from the seventh.
+A server's first edit loads or makes 300 classes over half a second, and frames wait for edits. To rehearse that would take an index that no client sees.
+
+| Tried and dropped | Result |
+|---|---|
+| The AOT cache, trained on this very load | Green no sooner, and as much compiling. At 7,000 a second, the first 10 s had a p99 of 950 ms and not 2,320. It still needs a loaded cluster after every build. |
+| All nodes in one session, so that priorities count between processes | No better in four runs, and two shed more |
+
+The vector module need not rule that cache out. Its classes can go on `-Xbootclasspath/a`, with five `--add-exports` and the three experimental `EnableVector` options. Classes are then linked ahead, and vectors are as fast.
 
 ## One server
 

@@ -110,6 +110,37 @@ The parallel collector, default inlining and a longer allocation prefetch, all t
 Not built, for their small parts of the profile: a cache of parsed aggregations and `_source` (2.6%, and an aggregation can depend on the time, the query and the statistics),
 asking the kernel for a request's age only for writes (1.9%, and it must be asked before the first read), and counting memory by thread (0.7%).
 
+## A fourth pass (b3457e1a)
+
+**The target of 50 µs is still missed.** A router took 72 to 75 µs a search at 20,000 a second, and 78 at 14,000. The pass before this one was not run beside it, and the machine's load alone moves these figures by a third.
+
+**Method.** Two servers with 16,000 listings in all, no writes and no TLS. An open-loop client replayed 600,000 of the benchmark's searches. Routers ran side by side on five cores, of a machine at a load average of 50 to 175.
+
+| Part | Of the profile | Floor |
+|---|--:|---|
+| System calls: a write, a read, a request's age, and waking | 23% | The same, or about 17 µs. On loopback the write includes delivery to the client. |
+| Parsing, planning and packing | 24% | In a loop on that machine they took 14 µs. |
+| Rendering | 14% | Perhaps half |
+| Frames, merging and cached hits | 17% | Perhaps half |
+| HTTP, routing and the rest | 22% | Perhaps half |
+
+So the floor of this design is near 50 there, and no method in Java is over 3%.
+
+| Change | Alone |
+|---|---|
+| Objects of few keys are lists (`SmallMap`), and the tree is built straight from tokens | Parsing and packing: 16.0 → 14.0 µs in a loop. The I/O thread: 70 → 67.5, at 7,000 a second. |
+| A cached hit has a layout of its own | The reads' thread: 5.9 → 4.6 |
+| A source is copied into the generator's buffer, with no flush | 1.7% → 0.5% of the profile |
+
+| Tried and dropped | Result |
+|---|---|
+| All threads on one core, to see what handing over between cores costs | 55 µs on the I/O thread, against 56 and 59 for two routers beside it. So one thread for a whole search was not built. |
+| Rendering on the I/O thread | 1 to 4% less in all, and a worse p99 at 20,000 a second |
+| The serial collector with a young generation of 12 MiB, to stay in cache | No cheaper, and 13 µs of collecting |
+| Inlining 12 levels deep | Within 1% |
+| A cache of whole parsed searches | Not built: the 4,096 commonest are 3% of the benchmark's. |
+| A larger part of the machine for the router's scheduling group | No better p50 in any of four pairs at 70% load |
+
 ## Threads
 
 A small page is rendered on a render thread, and anything else on a [virtual thread that takes turns](request-costs.md). So no
