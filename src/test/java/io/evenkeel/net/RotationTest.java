@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,19 +35,27 @@ class RotationTest {
     try (NettyNetwork renewed = open("renewed", next, List.of(old, next));
         NettyNetwork stale = open("stale", old, List.of(old, next));
         var loop = new ThreadLoop("calls")) {
-      new Calls(renewed, loop).serve(Ping.class, loop, CompletableFuture::completedFuture);
+      var heard = new AtomicBoolean();
+      new Calls(renewed, loop)
+          .serve(
+              Ping.class,
+              loop,
+              ping -> {
+                heard.set(true);
+                return CompletableFuture.completedFuture(ping);
+              });
       var calls = new Calls(stale, loop);
-      BooleanSupplier answered =
+      BooleanSupplier getsThrough =
           () ->
               calls
-                  .call(renewed.self(), new Ping(), PATIENT)
-                  .handle((reply, _) -> reply != null)
+                  .call(renewed.self(), new Ping(), PATIENT.dividedBy(4))
+                  .handle((_, _) -> heard.getAndSet(false))
                   .join();
-      assertThat(answered.getAsBoolean()).isTrue();
+      assertThat(getsThrough.getAsBoolean()).isTrue();
 
       Authority.writeTrusted(dir.resolve("renewed-ca.pem"), List.of(next));
 
-      assertThat(Wait.until(PATIENT, () -> !answered.getAsBoolean())).isTrue();
+      assertThat(Wait.until(PATIENT, () -> !getsThrough.getAsBoolean())).isTrue();
     }
   }
 
