@@ -52,6 +52,9 @@ import java.util.stream.Stream;
 final class OneGroup implements AutoCloseable {
   static final IndexId INDEX = new IndexId("jobs", 1, 0);
 
+  /** Fixed, so that how often tests write between pages does not depend on the pace of scans. */
+  private static final int PAGE_LISTINGS = 100;
+
   private static final Replica SELF = new Replica(0, 1);
   private static final Repository REPOSITORY = new Repository("r", "fs", Map.of());
 
@@ -123,7 +126,7 @@ final class OneGroup implements AutoCloseable {
   private CompletableFuture<ScanPage> page(ClientMessage.ScanGroup request) {
     betweenPages.run();
     List<Listing> page =
-        listings.tailMap(request.fromHash()).values().stream().limit(request.limit()).toList();
+        listings.tailMap(request.fromHash()).values().stream().limit(PAGE_LISTINGS).toList();
     return completedFuture(
         new ScanPage(page, page.isEmpty() ? null : listings.higherKey(page.getLast().hash())));
   }
