@@ -93,7 +93,7 @@ had servers listening after 2.8 s and not 4.5, and the router after 4.0 s and no
 After a restart, twelve servers shed 44 to 61% of half their peak for 10 s, where the release had shed 35%.
 
 **Method.** Four servers of 40,000 listings and a router on five cores were killed and started again. From green they got 5,000 searches a second, about half their peak, and 80 edits.
-The machine's load average was 50 to 125, and each row is one run.
+The machine's load average was 50 to 125, and each row is one run. Unless each server was held to one core, this small cluster queued for 2 to 3 s in place of shedding.
 
 **The likely cause is one search thread against two compiler threads.** At green a search already cost what it does later, but the optimizing compiler took 40% of the servers' CPU, for code that runs once a frame or a write.
 Since the release, each server searches only on its part of the cores, where eight threads had outweighed the compiler's. Capacity is measured by the clock, so routers shed.
@@ -106,13 +106,14 @@ Since the release, each server searches only on its part of the cores, where eig
 **The rehearsal took too few branches.** Java's log of deoptimizations showed the HTTP decoder, the JSON reader and a dozen methods of the kernel thrown away in the first second.
 Real clients spelled headers in lower case, closed connections, sent long numbers, and asked for facets of many values. The rehearsal now does too (5b67ba03). Without writes, the first second's p99 fell from 377 and 475 ms to 125.
 
-**The first writes still stall searches.** With all this and [less compiling](jvm-options.md#smaller-methods-only-f9372e78), the cluster was green after 25 to 37 s and shed nothing. Its p99 was 1.2 s in the first second, and under 100 ms from the seventh.
+**The first writes still stall searches.** With all this and [less compiling](jvm-options.md#smaller-methods-only-f9372e78), the cluster was green after 25 to 37 s and shed nothing. Its p99 was 1.2 s in the first second, and about 100 ms or less from the seventh.
+With `bench` on the same cores, at 4,000 a second, it stayed at 70 to 180 ms. Twelve servers were not measured again.
 A server's first edit loads or makes 300 classes over half a second, and frames wait for edits. To rehearse that would take an index that no client sees.
 
 | Tried and dropped | Result |
 |---|---|
 | The AOT cache, trained on this very load | Green no sooner, and as much compiling. At 7,000 a second, the first 10 s had a p99 of 950 ms and not 2,320. It still needs a loaded cluster after every build. |
-| All nodes in one session, so that priorities count between processes | No better in four runs, and two shed more |
+| All nodes in one session, so that priorities count between processes | At 5,000 a second, all four runs shed 20% or more |
 
 The vector module need not rule that cache out. Its classes can go on `-Xbootclasspath/a`, with five `--add-exports` and the three experimental `EnableVector` options. Classes are then linked ahead, and vectors are as fast.
 
