@@ -69,7 +69,7 @@ final class Planner {
         commands.add(new Command.DeclareLost(server.id()));
       }
     }
-    if (SplitPlan.shouldDouble(map, cluster)) {
+    if (SplitPlan.shouldDouble(map, cluster, disks::isFull)) {
       commands.add(new Command.WantGroups(2 * map.groups().size()));
       return commands;
     }

@@ -4,6 +4,7 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo.State;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /** Decides when a growing cluster doubles its groups. All split, so they stay equal in size. */
 final class SplitPlan {
@@ -12,9 +13,11 @@ final class SplitPlan {
 
   private SplitPlan() {}
 
-  static boolean shouldDouble(ClusterMap map, ClusterConfig cluster) {
+  /** A split takes room before it frees any, so full servers are relieved first. */
+  static boolean shouldDouble(ClusterMap map, ClusterConfig cluster, IntPredicate full) {
     return !map.isSplitting()
         && isShortOfGroups(map, cluster)
+        && map.servers().stream().noneMatch(server -> server.live() && full.test(server.id()))
         && mostGroupsOfAServer(map) <= MOST_GROUPS_BEFORE_A_ROUND;
   }
 

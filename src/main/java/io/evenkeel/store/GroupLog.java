@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.evenkeel.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -186,19 +185,7 @@ public final class GroupLog {
 
   /** The servers that own a listing or tombstone, or will when the whole log is applied. */
   public List<Integer> owners() {
-    var owners = new TreeSet<Integer>();
-    state.shares().values().forEach(shares -> owners.addAll(shares.keySet()));
-    for (Entry entry : unapplied()) {
-      for (Edit edit : entry.edits()) {
-        switch (edit) {
-          case Edit.Write write -> owners.add(write.listing().owner().server());
-          case Edit.Reown move -> owners.add(move.owner().server());
-          case Edit.Touch _, Edit.Forget _ -> {}
-        }
-      }
-    }
-    owners.remove(Owner.NOBODY);
-    return List.copyOf(owners);
+    return state.ownersThrough(unapplied());
   }
 
   /** The position before the first entry that can still be read. */

@@ -1,9 +1,11 @@
 package io.evenkeel.store;
 
 import io.evenkeel.wire.Since;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * What a group's listings amount to. It is written in the same batch as they are.
@@ -44,6 +46,23 @@ public record GroupState(
     if (owners.isEmpty()) {
       shares.remove(listing.indexId());
     }
+  }
+
+  /** The servers that own a listing or tombstone now, or are given one by those entries. */
+  List<Integer> ownersThrough(List<Entry> later) {
+    var owners = new TreeSet<Integer>();
+    shares.values().forEach(shares -> owners.addAll(shares.keySet()));
+    for (Entry entry : later) {
+      for (Edit edit : entry.edits()) {
+        switch (edit) {
+          case Edit.Write write -> owners.add(write.listing().owner().server());
+          case Edit.Reown move -> owners.add(move.owner().server());
+          case Edit.Touch _, Edit.Forget _ -> {}
+        }
+      }
+    }
+    owners.remove(Owner.NOBODY);
+    return List.copyOf(owners);
   }
 
   /** Whether the server owns a listing or a tombstone of any index. */

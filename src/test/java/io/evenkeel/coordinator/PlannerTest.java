@@ -266,6 +266,18 @@ class PlannerTest {
     assertThat(map().groups()).hasSize(96);
   }
 
+  @Test
+  void noRoundOfSplitsBeginsWhileADiskIsFull() {
+    start(6);
+    report(Level.FULL, server -> server == 0);
+    apply(IntStream.range(6, 12).<Command>mapToObj(Layout::exampleServer).toList());
+    settle();
+    assertThat(map().groups()).hasSize(24);
+
+    report(Level.AMPLE, server -> server == 0);
+    assertThat(map().groups()).hasSize(48);
+  }
+
   private void start(int servers) {
     state = new MapState(3, MapState.Snapshot.of(Layout.example(servers, 4 * servers, 3, 1)));
     var cluster = SimCoordinators.cluster(3, servers, 4 * servers, 3);

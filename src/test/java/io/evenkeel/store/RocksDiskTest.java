@@ -434,7 +434,7 @@ class RocksDiskTest {
       sync(disk, List.of(RecordStore.put(Keys.STAMP, new byte[] {0, 0, 0, 99})));
     }
     assertThatThrownBy(() -> RecordStore.open(folder(), "ours"))
-        .hasMessage("the record store has format 99, and this release reads only formats 1 to 6");
+        .hasMessage("the record store has format 99, and this release reads only formats 1 to 7");
   }
 
   @Test

@@ -1,0 +1,66 @@
+# Splitting groups
+
+## The problem
+
+The number of groups was fixed when a cluster was founded. Three servers got 24 groups, which is 72 copies, so a 73rd server could hold nothing. Well before that, a server with one or two groups
+has too few partners to cover for it or to level its words. The only way out was to export everything into a new cluster.
+
+## The options
+
+Only the last was built, so the others have estimates and no measurements.
+
+| Design | Against it |
+|---|---|
+| Found every cluster with thousands of groups | Each of three servers would be in all of them. A group costs a byte of counts for each word, 32 kB of recent edits, and a share in every frame. |
+| Move a range between two logs, as replicated writes | It needs a commit across two groups, and each listing is in one index twice meanwhile. |
+| Log a seal in the whole, and then publish the halves in the map | The upper half takes no writes between the two. If the coordinators fail then, that lasts until they are back. |
+| Publish first, and have the leader log the split | The new group has members and holders before it has data. Each eviction, copy and recovery in between needs a rule of its own. |
+| Let both halves share the whole's keys in the store | Nothing is copied, but the rescue of a damaged store tells a row's group from its key. |
+| Give both halves fresh ids and explicit ranges | Coordinators that go back in time can give one id to two ranges, and the list of groups gets holes. |
+| **Split each copy where it stands, and begin a new epoch** | Half of the data is written again. Groups split in a fixed order. |
+
+## Why the last
+
+It adds no step to the protocol. A copy of the whole, at any position, *is* a copy of each half at that position. So whatever was true of the whole's copies is true of each half's: the holders have every commit,
+the coordinators' note of commits still binds, and an old disk is merely old. A new epoch already lets a leader commit or drop the entries in flight, and each half now does that by itself.
+
+What it does need is that nobody mixes up a half with the whole. So a part, a poll of commits, a promise about an index, a scan and a slice of the scrub each say which range they mean, and any other copy refuses them.
+A member's fence, commits and promises are handed to both halves in memory. Opening them as after a restart would have forgotten those, and then a single failure could have made searches partial.
+
+Linear hashing makes the ranges a function of two numbers. Merging two maps is then splitting the smaller until they are of one size.
+
+The index could have relabelled its listings, by indexing half of them again or by wrapping each segment. It was less code to leave each role naming the range that it was indexed in, and to fall back on the id's hash.
+That also answers searches that name the map from before, which would otherwise have been started again at each of a round's splits.
+
+## Planted faults
+
+Each was put into a copy of the build. The first four ran on 100 seeds of replication, and the last two on whole nodes.
+
+| Fault | Seeds that failed | As |
+|---|---|---|
+| The upper half gets no receipts | 4 | A write applied twice |
+| Edits made while the upper half is copied are not copied | 24 | An older version after a newer |
+| A leader admits a part that was cut for the whole | 1 | A listing in the wrong group |
+| A search of the whole checks only the lower half's leases | 1 | A wrong search |
+| The index shows all of a role when half is wanted | 2 of 2 | A listing counted twice |
+| A scan stops at the end of the lower half | 4 of 7 | A listing missing from an export |
+
+Without them, 750 seeds of replication made 2,825 splits and 36 of whole nodes made 155, and none failed. Two faults were found by reading, and not by any seed. A dropped group's empty mark in the index
+could stand in for one of its halves. A refresh did not follow a half to its new servers.
+
+A round at first began whatever the disks held. A test of full servers failed on that, and a split does take room before it frees any, so a round now waits.
+
+## From 3 servers to 48
+
+Real processes, with 24,000 listings, under `verify --url --clients 1`. They were raised to 12 and then to 48, with only Java's first compiler. The 53 processes took 12 GB, and had five cores for seven minutes and otherwise three.
+
+| | |
+|---|---|
+| Splits | 168 in eight minutes, all under `verify`'s clients |
+| The end | Green after 18 minutes, with 12 groups on every server and the worst word at 1.23x |
+| Promises | All held |
+| Searches | 2 of 8,654 named a missing server, and none failed |
+| The slowest write | 3.2 s on the way to 12 servers, 13 s with 48 on five cores, and 49 s once they had three |
+
+So that run shows right answers, and not the limit of 3 s. The cores were full throughout. The partial searches and the 169 writes of unknown outcome came after the last split, when the two cores were taken away.
+[The manual](../docs/splits.md#cost) has the cost of a split with some time to spare.
