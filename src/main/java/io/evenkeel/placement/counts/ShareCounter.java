@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a server's counts equal to the listings that searches find on it, by applying the log. So a
  * move counts from when the map publishes it, and not from its commit.
  */
-public final class ShareCounter implements Ledger.Counts {
+public final class ShareCounter {
   /** Lends out those of the editions' search indexes that exist. */
   public interface Holdings {
     void read(Collection<Edition> editions, Consumer<Map<Edition, HeldListings>> reading);
@@ -62,7 +62,7 @@ public final class ShareCounter implements Ledger.Counts {
   private final Map<Integer, Share> shares = new HashMap<>();
   private final Recounts recounts;
   private final WordCounts counts;
-  private final Ledger ledger = new Ledger(this);
+  private final Ledger ledger;
 
   /** The map whose indexes are counted. */
   private ClusterMap counted = ClusterMap.EMPTY;
@@ -91,6 +91,7 @@ public final class ShareCounter implements Ledger.Counts {
       Scratch scratch,
       Supplier<SteeredWords> steered) {
     counts = new WordCounts(scratch);
+    ledger = new Ledger(counts);
     this.self = self;
     this.loop = loop;
     this.maps = maps;
@@ -110,26 +111,6 @@ public final class ShareCounter implements Ledger.Counts {
   /** The room that these counts leave. */
   public Ledger ledger() {
     return ledger;
-  }
-
-  @Override
-  public int count(long word) {
-    return counts.count(word);
-  }
-
-  @Override
-  public int atMost(SteeredWords list, long word, int slot) {
-    return counts.atMost(list, word, slot);
-  }
-
-  @Override
-  public int[] counts(SteeredWords list) {
-    return counts.counts(list);
-  }
-
-  @Override
-  public int[] mostOutside(SteeredWords list) {
-    return counts.mostOutside(list);
   }
 
   /** Completes, on the loop, when no group is waiting to be recounted. */

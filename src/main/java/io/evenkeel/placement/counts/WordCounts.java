@@ -4,6 +4,7 @@ import static io.evenkeel.placement.counts.WordRows.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import io.evenkeel.placement.bank.Ledger;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * most of a listing's words are <em>listed</em>: on the steered list that was last asked about.
  * Their totals are in an array by slot, and their rows say 0.
  */
-public final class WordCounts {
+public final class WordCounts implements Ledger.Counts {
   /** Only a word this common on some server can be tracked, and so be named in a report. */
   private static final int NAMED_FROM = Means.FLOOR;
 
@@ -174,18 +175,20 @@ public final class WordCounts {
     change(of(group), numberOf(SteeredWords.EVERY_LISTING), amount);
   }
 
+  @Override
   public int count(long word) {
     int slot = listed.slotOf(word);
     return slot >= 0 ? listedTotals[slot] : rows.total(rows.find(word));
   }
 
   /** A bound on the count of a word with that slot, or with -1. It reads no row. */
-  int atMost(SteeredWords list, long word, int slot) {
+  @Override
+  public int atMost(SteeredWords list, long word, int slot) {
     follow(list);
     return slot >= 0 ? listedTotals[slot] : unlisted.bound(WordKeys.spaceOf(word));
   }
 
-  /** The counts by slot. */
+  @Override
   public int[] counts(SteeredWords list) {
     follow(list);
     return listedTotals.clone();
@@ -238,8 +241,8 @@ public final class WordCounts {
     return WordKeys.spaceOf(rows.word(number));
   }
 
-  /** By word space, the highest count of a word that the list lacks. */
-  int[] mostOutside(SteeredWords list) {
+  @Override
+  public int[] mostOutside(SteeredWords list) {
     follow(list);
     return unlisted.highest();
   }
