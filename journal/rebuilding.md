@@ -76,3 +76,34 @@ These are for each live listing of 3.2 kB, in one run on a real store. A drain m
 | 12, ownerless | 5,287 | 43 µs | 30 µs |
 
 Indexing the copy costs over 100 µs more in every row. The scrub's slices count 24 old tombstones as one listing, so a pass takes about 1.5 times as long, where it took 13.
+
+## Filling at the pace of the spare CPU
+
+A server that joined three others with 300,000 listings was a third full after 90 s, while half of the cores stood idle. Each row adds one more cold server to that cluster, on three cores with no searches, once.
+So later rows have fewer listings to gain, and more processes on the cores.
+
+| Build | Servers | Its listings after 90 s | Idle or at low priority |
+|---|--:|---|--:|
+| Before | 4 | 26,100 of 75,000 | 53% |
+| Max-min fair shares, and the analysis travels with the move | 5 | 21,000 of 60,000 | 49% |
+| The headroom rises faster the more is idle | 6 | 47,000 of 50,000, and green 4 s later | 36% |
+
+We blamed the equal division first: every group that levelled a little took as large a part as one that was being handed over. Curing that gained nothing by itself.
+Batches and folds come in bursts, so about one reading of the idle time in seven was crowded, and each such reading undid five good ones. Nothing changed for a machine that is less than 35% idle.
+
+In the last row, 730 moves a second and the copies beside them took 2.1 cores. Twelve simulated servers of two cores, a quarter busy with searches, moved a lost server's listings at 2,400 to 2,600 a second before these changes.
+That is a million in under seven minutes, against a target of five. Reading on between batches made no difference there, perhaps because a simulated read never runs out of time.
+
+## Analysing a moved listing once
+
+Spelling a listing out of the index cost each member as much as analysing it, and two members analysed it as well, for their word counts. The leader has just analysed it to choose its server,
+and now sends that with the move, as a router does with a write. A move of another version, or of a listing whose words were already known, goes without.
+
+| Samples in a fill, for each one of adding a moved listing to a delta | Before | After |
+|---|--:|--:|
+| Spelling it out of the index | 1.26 | 0.44 |
+| Analysing it for the counts | 0.86 | 0.32 |
+| Analysing at the leader | 0.44 | 0.66 |
+
+That is about a seventh of a move without its folds. The target of 200 µs is still missed several times over: each member reads the listing, gives it a new slot and folds it.
+Renaming a whole share would avoid that only for the listings that stay with the new member. If it ends with a third of the share, as the other two do, the rest must still move.

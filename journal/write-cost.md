@@ -185,3 +185,54 @@ At `fc36c889`, three servers and three OpenSearch 3.5 nodes (three shards, three
 |---|--:|--:|--:|
 | First | 1,038 | 1,229 | 2,289; 781 |
 | Second | 1,247 | 3,180 | 953; 157 |
+
+## A third round: the work that follows a write
+
+The profile of a write itself was still flat, so this round looked for work that writes set off. Two clusters of three servers with 40,000 listings ran side by side on three busy cores, at 20 writes a second for each server.
+The later build also has other work's changes, among them [less inlining](jvm-options.md). Figures are % of a core, with wake-ups a second, from one window each.
+
+| | `3d8b16bd` | `048a46ff`, with the headroom of `a49b1aa3` |
+|---|---|---|
+| All, from 40 to 70 s after the load | 19.4 (963) | 15.2 (830) |
+| All, from 100 to 160 s | 17.2 (940) | 15.3 (812) |
+| Of that: the optimizing compiler | 2.8 | 1.7 |
+| The loop and reads | 1.7 (96) | 1.6 (79) |
+| Word counts and analysis | 1.3 (74) | 1.2 (52) |
+| Store, network and indexer | 7.1 (619) | 7.1 (541) |
+| Map versions a second | 7.6 | 2.9 |
+| Idle, 20 s after the writes | 1.8 | 2.4, still tidying tombstones |
+
+The targets of 4% and 1% are missed by far. The first two changes below should gain more with larger groups, which was not measured on real processes.
+
+| Change | By itself |
+|---|---|
+| A group [publishes a few deletes](../docs/replication.md#moves) up to 20 times less often. It did so every second or two, in case an id came back. | Twelve simulated servers of 60,000 listings make 3 map versions a second. By the old rule's formula they made about 20. Handling maps was about 3% of a server's samples. |
+| A checkpoint is due by the bytes of the log, which keeps twice as much. Analyses and replaced listings had been counted too, so four edits made one due. | Checkpoints were 1.1% of the samples. With four times the log they were under 0.45%, but a load then seemed to compact more. |
+| The optimizing compiler gives up on the write path's control code. | On two of four servers in one cluster, it took 3.4% of a core against 7.0% a minute after the load, and 30 s against 34 in the load. No thread of writes was over 0.1% of a core slower. That trial named a few more classes, and lowered their thresholds. |
+| The thread that analyses a replaced listing counts it too. | About 17 fewer wake-ups a second |
+| A short headroom no longer makes the loop tick 20 times a second, and tidying a few tombstones is no job. | Reading the idle time was 0.5% of the samples. The ticks were not measured. |
+
+We had expected code without profiling counters to be quicker. It was not: a write's time goes to the kernel and to cache misses.
+
+An edit now takes 13 messages, three syncs and six batches, and about 33 wake-ups: 15 of the network's thread, 10 of the store's, and 8 of the loop, the indexer, reads and counts.
+
+| Not built | Why |
+|---|---|
+| Carrying the notice that an edit is cleared on a heartbeat | It is 2 of the 13 messages, but most covers would then wait for a round of their own. |
+| Telling a leader of several counted writes at once | It is one message. A pass would stay out for seconds, and a write that finds none costs two. |
+
+### Where a load's time goes
+
+Three warm servers took 300,000 listings at 2,215 a second, on three cores that they shared with the router and the client. The target of 700 µs a listing is still missed.
+
+| Part | % of the servers' samples |
+|---|--:|
+| Folds | 21 |
+| Word counts, of which half is the ledger | 19 |
+| RocksDB | 19 |
+| Indexer | 15 |
+| Loop | 7 |
+| Network | 6 |
+| Compilers | 6 |
+
+Checkpoints were 2 of the indexer's 15, and now rest in a load. A listing's words are looked up in the steered list about nine times, which is 6% in all.
