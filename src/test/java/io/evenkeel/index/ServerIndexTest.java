@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A running index follows its store's writes, copies and definitions. */
@@ -210,7 +211,13 @@ class ServerIndexTest extends OneIndexedServer {
     server.start().refresh();
     server.addIndex(IndexedServer.indexInfo(2, Sample.MAPPINGS));
     int group = IndexedServer.groupOf("a");
-    var ahead = new Listing(2, Hashes.of("a"), "a", source("cook"), 1, false, 1, 1, 2, Owner.of(0));
+    // The write below must not replace it, or a scan that came late would find nothing amiss.
+    String id =
+        Stream.iterate("b", text -> text + "b")
+            .filter(text -> IndexedServer.groupOf(text) == group)
+            .findFirst()
+            .orElseThrow();
+    var ahead = new Listing(2, Hashes.of(id), id, source("cook"), 1, false, 1, 1, 2, Owner.of(0));
     server.replaceGroup(group, List.of(ahead), 1);
     ServerIndexes indexes = server.indexes();
     long version = server.current().version();
