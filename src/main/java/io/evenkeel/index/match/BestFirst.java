@@ -133,7 +133,7 @@ final class BestFirst {
     int[] slots = scratch.ints.take();
     for (int words = Math.min(collector.wanted, Slots.WORDS / 2 - 1) + 1;
         blocks.mayReach(collector.bar());
-        words *= 5) {
+        words *= 3) {
       int listed = 0;
       for (long runs = blocks.take(words, collector.bar()); runs != 0; ) {
         listed = blocks.list(Slots.lowest(runs), slots, listed);
