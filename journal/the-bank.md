@@ -23,7 +23,7 @@ waited for its slowest server, and was repeated for all while any one write wait
 | A restart | The server has paid in all that it counts, and has no room until every word that needs a bank is listed. |
 | An added server | Its filling ends when each word's bounds have been seen to hold, in a term that has it. |
 | A move | The old server takes the listing out of the bank at once. The new one pays it in when the root has seen that. |
-| A late server | Its old figures stay true. It is left out of the means, which suspends the bound, only after writes have waited for 2 s. |
+| A late server | Its old figures stay true. It is left out of the means, which suspends the bound, only after writes have waited for 2 s. Health is yellow by then. |
 
 `PromiseUnderFaultsTest` checks what servers could do with their room, after every step. It found three holes in the first version. After a restart of all servers, deletes were free until the words were listed.
 A restarted server took its whole count as credit. And a term that had heard from nobody called itself sound.
@@ -51,22 +51,48 @@ On 36 simulated servers of 50,000 listings at 20 writes a second each, passes cu
 
 ## On real processes
 
-`bin/balance-cost` on four cores, one run, before the last change above. The machine's load average was over 100, and varied between the two clusters. CPU is in µs a write.
+`bin/balance-cost` with four servers on three shared cores, one run. CPU is in µs a write. Since then a deleted listing is analysed once and not twice, and a claim goes through its words once.
 
 | Phase | Hashing | Two choices |
 |---|---|---|
-| First bulk of 500 | 0.4 s | 1.7 s |
-| First load of 120,000 | 51 s; 868 | 94 s; 1,729 |
-| 20,000 near-copies, none refused | 7.0 s; 619 | 15.4 s; 1,422 |
-| Expiry of 30% | 8.3 s; 533 | 21.6 s; 1,343 |
+| First bulk of 500 | 0.4 s | 1.9 s |
+| First load of 80,000 | 56 s; 1,038 | 81 s; 1,524 |
+| 20,000 near-copies, none refused | 18.1 s; 1,157 | 16.9 s; 1,155 |
+| Expiry of 30% | 8.7 s; 581 | 16.2 s; 1,194 |
 
-The aim of 1.25 times hashing is missed. A third of the load's difference was in folds, which the quicker run had not caught up with. Counting and the network threads had another third.
+The aim of 1.25 times hashing is missed. Of the load's 39 more seconds of CPU, counts and claims had 11, folds 8, the network 5 and the replication loop 5. No one method had more than two.
+
+## A load on starved machines
+
+The simulator had hidden [the crawl](bugs/first-load-crawls.md) in three ways. Its machines were quick, and work inside libraries was nearly free. And on 48 servers a bulk's parts had five listings each, where on 288 they have one.
+These runs have 2,083 listings in flight for each server, or 833 on 72, and `--cost THOUSAND_STEPS=1.5 --cost STOLEN=350000`. Hashing then stores about 310 a second for each server, in parts of five to eight.
+
+| Change | Servers | Listings a second for each: before, after |
+|---|---|---|
+| A waitlist. Renewals had taken 30% of a server's CPU. | 48, then 32 | 23, 73 |
+| Leaders survey only stuck words in a load | 32 | 65, 85 |
+| A teller rests 20 times as long as it works | 32 | 85, 91 |
+| Gaps between statements double until one is answered | 72, of uneven speeds | 15, 18 |
+| Refused claims stay in the window. Four in five had been refused. | The same | 18, 23 |
+
+With the first three changes, 288 cold servers of one core took 135 s for their first 1.56M listings, and then reached 25,000 to 35,000 a second. When the load was resumed, it fell to 10,000 for good.
+The root's thread spent half of its time merging sketches, and later nearly all of it merging lists of 5,700 stuck words. Its rounds came up to 16 s apart, so caps trailed, so more words were stuck. It left out half of the servers as late.
+
+| Now | Reason |
+|---|---|
+| The cluster samples 500 writes a second for risers, and reports at most 512 stuck words. Each is merged once. | The root's work must not grow with servers or waits. |
+| A word is stuck only near its limit. | No move helps a cap that trails. |
+| A server that goes on sending is late only at 7 s, and a large cluster leaves none out for caps. | The delay may be the root's own. |
+| Only ten stuck words are judged at once on 288 servers. | Each takes a maximum flow over all groups, on the root's thread. |
+
+Those have not been run on machines. `WideBankTest` runs the bank alone on 2,000 servers: its busiest node has 22% fewer messages than among 288, since the tree is deeper and narrower, and a load gets 7% less far in 2 s.
 
 ## What failed
 
 - **We took a first load to be bound by rounds.** At 50 rounds a second it grew by 0.4% a round. Listings went wherever they still fitted, 250 words came to rest at their caps, and over nine claims in ten were refused.
 - **A window alone was worse.** A part that was woken twice left its first grants unused for a second, and they filled the window.
 - **Plans that ended with their attempt** gave back up to 60% of their grants on busy cores. A plan now outlives its router's renewal.
+- **A waitlist for turns alone** did nothing on 288 servers, where five waiting writes in six had their turn and then lacked room.
 - **Keeping the last three listings of room,** and not one, had 70% of claims refused and halved the load.
 - **Wider ties in the rule,** of six listings, changed nothing.
 - **Credit that stayed with a server for a second after its refusal** made `simulate employer` (6 servers of 6,000) take 11.2 s to delete, and asking for more made it 18.8 s. Giving unused credit back at once makes it 5.6 to 7.5 s in three seeds. The census took about 3 s.

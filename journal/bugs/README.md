@@ -214,10 +214,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Partly fixed |
+| [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Fixed |
 | [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Partly fixed |
 | [Edits crawl if their word can only just be levelled](uneven-edits-crawl.md) | Not a bug |
-| [A word that a redefinition makes is above 1.3x just after the switch](unlevel-after-a-redefinition.md) | Partly fixed |
+| [A word that a redefinition makes is above 1.3x just after the switch](unlevel-after-a-redefinition.md) | Fixed |
 | [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | No fix is possible |
 | [Health is green with a word above 1.3x after a lost server is replaced](green-after-loss-above-limit.md) | Fixed |
 | [A recount left out the words of nested fields](nested-words-uncounted.md) | Fixed |
@@ -274,9 +274,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [An update that was refused stopped a delete by query](refused-update-stops-delete-by-query.md) | Fixed |
 | [A radius that just missed the other pole matched it](radius-to-the-other-pole.md) | Fixed |
 | [Routers ran out of memory in an overload](routers-run-out-of-memory.md) | Fixed |
-| [The balance report counted too few listings just after a rebuild](balance-undercounts-after-a-loss.md) | Open |
+| [The balance report counted too few listings just after a rebuild](balance-undercounts-after-a-loss.md) | Fixed |
+| [A replaced root gave high caps to a server that had just started](replaced-root-gives-caps.md) | Fixed |
 | [A large cluster's first load crawls](first-load-crawls.md) | Partly fixed |
-| [A server's overhead still grows with servers](overhead-grows.md) | Open |
+| [A server's overhead grew with servers](overhead-grows.md) | Fixed |
 | [Groups were given to full servers, and a full server never got its room back](plan-ignores-disks.md) | Fixed |
 | [Once the reserve was spent, servers' own writes failed their stores](spent-reserve-ends-searches.md) | Fixed |
 | [A load just after an index's deletion gave one server too few listings](deleted-index-skews-the-next-load.md) | Fixed |

@@ -1,6 +1,6 @@
 # The balance report counted too few listings just after a rebuild
 
-Status: open
+Status: fixed
 Kind: balance
 
 **Found by** a record of clients under faults, in one run.
@@ -10,4 +10,7 @@ Facets were right, and no word was seen above 1.3x.
 
 **Cause.** A lost server's listings are in no server's count until they move, and health is green before they all have. Moves now wait for the copies, so the gap was 8.7 s, against 1.5 s on `ed300521`, in one run each.
 
-**Test.** None yet.
+**Fix.** Health is yellow while any group has an owner that does not serve it. The same kind of gap lay in the bank, which could leave a late server out of the means on green.
+The root now tells roll calls of a `Lapse`, from when a server is late until every word's bounds have been seen to hold with it.
+
+**Tests.** `LeavingServersIT.afterALossHealthIsGreenOnlyOnceAWordThatCameMeanwhileIsLevelOrNamed` sums the counts at the first green. `LedgerTest.aLapseLastsFromWhenAServerIsLateUntilTheWordsAreLevelWithIt`.

@@ -14,12 +14,11 @@ The scale simulator, with 100 bulks in flight, fell from 40,000 listings a secon
 |---|---|
 | The steward compared sums 100 ms apart, which move in steps. It took rising words for stuck ones, and forced moves for hundreds. Those moves took the room that the load needed. | Fixed. It compares over 1.5 to 3 s, and a rising word's patience does not run. |
 | A listing that had moved counted twice on its new server, by its claim and by its count, until the move had passed. Words then showed 42 against a limit of 41, and 62 of them were excused, with caps from 46. That began 18 s before the first high reading, so both were probably real. | Fixed. The claim ends when the listing is counted. |
-| A leader may have only 6% of a server's listings in flight, so a small index grows by at most that much for each trip through the bank. Trips are slow on cold, busy servers. | Open |
-| With 600,000 listings in flight, each leader had some 1,400 parts waiting, and routers renew each every 0.8 s. The replication loop took 23% of a server's CPU. | Open. Waiting parts should need no renewal, or routers should hold them. |
-| A bulk ends with its slowest listing, and parts take turns. So all bulks near their ends together, and then nothing raises the means. | Open. Serving the oldest request first was not tried. |
+| A leader may have only 6% of a server's listings in flight, so a small index grows by at most that much for each trip through the bank. Trips are slow on cold, busy servers. | Open. The bound needs it. Trips are kept shorter by sending less when they are slow. |
+| With 600,000 listings in flight, each leader had some 1,400 parts waiting, and routers renew each every 0.8 s. The replication loop took 23% of a server's CPU. | Fixed by the waitlist. |
+| A bulk ends with its slowest listing, and parts take turns. So all bulks near their ends together, and then nothing raises the means. | Partly fixed. The rest of a part keeps its place. |
+| The root's thread was full with merging news, and took its own backlog for late servers. A later run on 288 machines showed it. | Fixed, but not yet seen on machines |
 
-The fixes have not been run on machines. [The simulator's figures](../the-bank.md#what-each-change-gained) are in the journal.
+[The journal](../the-bank.md#a-load-on-starved-machines) has the figures.
 
-**To avoid it,** keep about 100 listings in flight for each server, until each holds some 5,000. That figure is a guess from the simulator's runs.
-
-**Tests.** `LedgerTest.aListingThatHasMovedHereIsCountedHereOnce`. `MoreWaitingTest.aFirstLoadIsNearlyAsQuickAsHashing` is expected to fail. The first cause has no test.
+**Tests.** `WaitlistTest`, `StuckWordsTest`, `LedgerTest.aListingThatHasMovedHereIsCountedHereOnce`. `MoreWaitingTest.aFirstLoadIsNearlyAsQuickAsHashing` is expected to fail. The first cause has no test.

@@ -1,6 +1,6 @@
 # The start of a drain puts a word above 1.3x while health is green
 
-Status: partly fixed
+Status: fixed
 Kind: balance
 
 **Found by** a tester of the fix for [green after a loss](green-after-loss-above-limit.md).
@@ -11,8 +11,11 @@ Kind: balance
 
 **Fix.** The exception is gone from `UncheckedWords`. Health is yellow, and names the word, until a count finds it level, or named and near its best. A drain that leaves the words level stays green.
 
-The ratio still jumps, and while groups are handed over the census forces no moves for a word that holds nothing up. Listing such words then was not tried: it would judge them by groups that are about to change, and could raise caps that need no raising.
+That left the jump itself. Now a router first asks the root, which reviews the words as they would stand without the server, until each is level or named.
+The tester's word cannot be levelled: three of four servers must hold it, which is 1.33x. So it is named before the drain starts.
+Counting the draining server's listings in the mean would have removed the jump too, but only by changing what the promise means.
 
-**Test.** `UncheckedWordsTest.aDrainChangesTheMeansSoTheWordsAreCountedUntilTheyAreLevel`. `nothingIsCountedWhileClaimsGoOn` asked for no count at a drain, which was the bug, and now asks for none at another change of a group. The tester's script saw no green above 1.3x with no word named. `LeavingServersIT.theStartOfADrainPutsNoWordAboveTheLimit` is expected to fail.
+**Test.** `UncheckedWordsTest.aDrainChangesTheMeansSoTheWordsAreCountedUntilTheyAreLevel`. `nothingIsCountedWhileClaimsGoOn` asked for no count at a drain, which was the bug, and now asks for none at another change of a group. The tester's script saw no green above 1.3x with no word named. 
+`StuckWordsTest.aDrainWaitsForTheMovesThatKeepAWordLevelWithoutItsServer` and `LeavingServersIT.aWordThatADrainMustPutAboveTheLimitIsNamedBeforeItStarts` show the rest.
 
-**Cost.** Each router takes a balance report at its next check of health. Yellow lasted 7 to 22 s in six runs, and can last as long as the drain.
+**Cost.** Each router takes a balance report at its next check of health. A word that cannot be levelled delays the drain by the 8 s that naming it takes.

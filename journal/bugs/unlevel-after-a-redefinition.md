@@ -1,11 +1,11 @@
 # A word that a redefinition makes is above 1.3x just after the switch
 
-Status: partly fixed
+Status: fixed
 Kind: balance
 
 A tester of balance gave 600 listings of one of six servers an unmapped value, and mapped it by `_redefine`. The word was at 6x with health green, for up to 7.7 s. Earlier runs had taken a minute.
 
-Words are counted only from the switch. On an idle cluster the census then took up to 10 s to notice the new word, and nothing pressed the planner to finish.
+Words were counted only from the switch. On an idle cluster the census then took up to 10 s to notice the new word, and nothing pressed the planner to finish.
 
 A change of any index now brings two counts at once, and a word over its limit gets [forced moves](stuck-words.md), or is named. The same case was level 2.5 s after the switch.
 
@@ -14,11 +14,12 @@ That is now [one rule for all unchecked writes](green-after-loss-above-limit.md)
 
 `RedefinedWordIT.healthIsGreenOnlyOnceItIsLevel` shows it. It costs one balance report for each check of health while an index is in doubt.
 
-The excess at the switch itself remains. To prevent it, servers would have to count the next definition's words beside the present ones, and every write would have to claim room under both until the switch. That was not attempted.
-No smaller design was found. Holding all writes before the switch spares the claims, but not the second counts, census and planning, and would stop writes for as long as the moves take.
+The excess at the switch itself went when the next edition got a word space of its own, once it is built. The bank, claims and moves then treat it as they would another index, and the index keeps that space after the switch.
+The two search indexes stand at different positions of the log, so each edition's counts have their own starting point. It costs one more recount.
+Holding all writes before the switch spares the claims, but not the second counts, census and planning, and would stop writes for as long as the moves take.
 Marking the servers as filling was rejected: in a large cluster it turns off the claims of all indexes.
 
-`RedefinedWordIT.itIsLevelFromTheSwitch` is expected to fail.
+`RedefinedWordIT.itIsLevelFromTheSwitch` and `ShareCounterTest` show it.
 
 A tester of that fix saw green at about 3x for under a second, for a word whose best is 1.34x: the census names it as unlevelable before its moves, and a named word is excused.
 A named word now ends the doubt only once it is within its raised cap. Words are matched by their keys, where a name in one index had excused the same text in another.

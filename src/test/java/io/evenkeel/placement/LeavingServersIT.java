@@ -120,6 +120,9 @@ class LeavingServersIT {
               .filter(each -> !each.equals(lost))
               .map(each -> count(cluster, each, LATE))
               .toList();
+      assertThat(counts.stream().mapToInt(each -> each).sum())
+          .as("served by the living")
+          .isEqualTo(300);
       if (!health[0].path("unlevelable_words").toString().contains("tag=late")) {
         assertThat(counts).as("with a mean of 100, at %s", health[0]).allMatch(each -> each <= 130);
       }

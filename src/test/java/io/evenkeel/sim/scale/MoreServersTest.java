@@ -1,6 +1,5 @@
 package io.evenkeel.sim.scale;
 
-import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,9 +54,7 @@ class MoreServersTest {
     writing.spares("server messages/s");
   }
 
-  /** The bytes that balance takes have varied by commit. */
   @Test
-  @KnownBug(value = "overhead-grows", sometimes = true)
   void writesCostTheMeanServerNoMoreBytesOrWork() {
     writing.sparesTheMeanServer();
   }
