@@ -106,8 +106,7 @@ final class Ask {
       HEDGED.inc();
       peers.times.count(Event.HEDGED, 1);
       second = new Attempt(gather, this);
-      // About half of a request's cost is fixed, and half follows its shares.
-      double cost = weight * (1 + second.start(shares)) / 2.0 / gather.relief.hedgeDiscount();
+      double cost = gather.relief.costOfCovers(weight, second.start(shares));
       if (stuck) {
         peers.budget.spendOnStuck(cost);
       } else {
@@ -133,8 +132,6 @@ final class Ask {
   private void ended(@Nullable Reply got) {
     if (got != null) {
       peers.get(server).heard(got.load(), peers.loop.nowNanos());
-      // If this node is behind with its messages, every pong is late, and covers would add more.
-      peers.lateness.heard(address);
     }
     if (got != null && (!got.isRefusal() || (overdue && gather.done))) {
       peers

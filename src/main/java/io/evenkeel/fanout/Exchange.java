@@ -104,6 +104,8 @@ final class Exchange {
     }
     if (got != null) {
       peers.maps.heard(to, got.newestMap());
+      // If this node is behind with its messages, every pong is late, and asking others adds more.
+      peers.lateness.heard(to);
       travelNanos = peers.loop.nowNanos() - leftAtNanos - got.heldNanos();
       peers.times.took(Stage.TRAVEL, travelNanos);
       peers.heard(link, regular ? got.load() : Load.UNKNOWN);

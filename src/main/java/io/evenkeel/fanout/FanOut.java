@@ -29,6 +29,10 @@ public final class FanOut {
   private static final int LARGE_ANSWER_BYTES = 64 << 10;
   private static final Duration CHECK_PERIOD = Duration.ofMillis(5);
 
+  // A relay is behind if about that many of its last frames have waited this long.
+  private static final int FRAMES_AVERAGED = 16;
+  private static final long BEHIND_NANOS = 2 * Pace.TICK_NANOS;
+
   enum Role {
     ROUTER,
     ROOT,
@@ -47,6 +51,7 @@ public final class FanOut {
   private final List<Gather> out = new ArrayList<>();
   private volatile int lastOwners = 1;
   private volatile int lastTiers;
+  private long usualWaitNanos;
   private volatile Rota.@Nullable Outlook outlook;
   private Loop.@Nullable Timer nextSend;
 
@@ -164,7 +169,8 @@ public final class FanOut {
     Frame relayed = ticket.relayed();
     if (relayed != null
         && !relayed.demand().equals(Demand.NONE)
-        && pace.completesTick(topology.sharedNanos(), lastTiers, peers.credit.relayed.count())) {
+        && pace.completesTick(
+            topology.sharedNanos(), lastTiers, relayed.tick(), peers.credit.relayed.count())) {
       loop.execute(this::sendWhatWaits);
     } else if (before == 0 || (before < lane.jobs && before + ticket.jobs().size() >= lane.jobs)) {
       loop.execute(this::sendSoon);
@@ -217,12 +223,12 @@ public final class FanOut {
       lastTiers = cut.tiers();
       lastOwners = Math.max(1, cut.owners().size());
     }
-    long tick = Pace.tickOfFrame(topology.sharedNanos(), lastTiers);
-    boolean drill = pace.isDrill(tick);
+    long tick = pace.tickOfFrame(topology.sharedNanos(), lastTiers);
+    boolean drill = batch.searches > 0 && pace.isDrill(tick);
     List<Cover> covers =
         cut.tiers() == 1 ? peers.rota.covers(batch.asOf, cut, tick) : batch.kind.covers();
     Pace.Flight flight =
-        pace.sent(loop.nowNanos(), Math.max(batch.size(), batch.searches), batch.waitNanos());
+        pace.sent(loop.nowNanos(), tick, Math.max(batch.size(), batch.searches), batch.waitNanos());
     var gather =
         new Gather(
             peers, lane, batch, cut.with(batch.kind.scope(), covers), flight, this::sendSoon);
@@ -232,19 +238,23 @@ public final class FanOut {
     out.add(gather);
     gather.start();
     if (isRelay && cut.tiers() == 0) {
-      announce(gather, tick);
+      announce(gather, tick, loop.nowNanos() - batch.arrivedNanos());
     }
     if (drill) {
       gather.drillSpares();
     }
   }
 
-  private void announce(Gather newest, long tick) {
+  private void announce(Gather newest, long tick, long waitedNanos) {
+    usualWaitNanos += (Math.min(waitedNanos, 2 * BEHIND_NANOS) - usualWaitNanos) / FRAMES_AVERAGED;
     long from = (Math.floorDiv(tick, Rota.TICKS_PER_OUTLOOK) + 1) * Rota.TICKS_PER_OUTLOOK;
     Rota.Outlook last = outlook;
     if (last == null || last.fromTick() != from) {
       outlook =
-          new Rota.Outlook(from, newest.cut.owners().stream().map(newest.relief::shiftOf).toList());
+          new Rota.Outlook(
+              from,
+              newest.cut.owners().stream().map(newest.relief::shiftOf).toList(),
+              usualWaitNanos > BEHIND_NANOS);
     }
   }
 

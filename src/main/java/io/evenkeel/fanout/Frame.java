@@ -15,6 +15,7 @@ import java.util.List;
  * @param searches how many searches the jobs stand for, since equal ones travel once
  * @param demand the sender's, or that of the routers that it relays for
  * @param capacity the whole cluster's, as its first asker knows it
+ * @param tick the one for which it was sent
  * @param jobIds one for each job if the frame passes a relay, and otherwise none. Every search that
  *     an id stands for began before the id was made, so any answer to it is new enough
  * @param repeat whether some of its jobs have also been sent by way of another relay
@@ -29,6 +30,7 @@ record Frame(
     int searches,
     Demand demand,
     float capacity,
+    long tick,
     Jobs content,
     long[] jobIds,
     boolean repeat) {
@@ -43,6 +45,7 @@ record Frame(
         searches,
         stated,
         capacity,
+        tick,
         content,
         jobIds,
         repeat);
@@ -59,6 +62,7 @@ record Frame(
         countedSearches,
         demand,
         capacity,
+        tick,
         content,
         jobIds,
         true);

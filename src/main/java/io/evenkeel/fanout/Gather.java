@@ -33,6 +33,8 @@ final class Gather {
   /** A frame that takes a server longer than this counts as several. */
   private static final double USUAL_WORK_SECONDS = 0.01;
 
+  private static final int FRAMES_AVERAGED = 8;
+
   /** So much of a reply takes no room for each job. The limit on waiting searches bounds that. */
   private static final int FREE_BYTES_PER_JOB = 1024;
 
@@ -94,6 +96,7 @@ final class Gather {
                 ? peers.credit.relayed.total()
                 : peers.credit.demand(peers.loop.nowNanos()),
             batch.capacityOr(peers.credit.load().capacity()),
+            flight.tick,
             relayed ? Jobs.compressed(batch.packedJobs()) : Jobs.plain(batch.packedJobs()),
             relayed ? batch.jobIds(peers::newNumber) : new long[0],
             batch.repeat);
@@ -101,7 +104,7 @@ final class Gather {
     leftAtNanos = peers.loop.nowNanos();
     weight = weightOf(batch.searches / peers.credit.load().capacity(), lane);
     relief = new Relief(peers, frame, batch.isRelayed());
-    relieved = relief.toRelieve(cut);
+    relieved = relief.toRelieve(cut, weight);
     root = new Attempt(this, null);
     ranges = cut.ranges().stream().map(range -> new RangeAsk(this, range)).toList();
   }
@@ -125,7 +128,7 @@ final class Gather {
     peers.times.count(Event.RESTED, resting.size());
     peers.times.count(Event.RELIEVED, relieved.size());
     root.await(ranges.size());
-    ranges.forEach(RangeAsk::askNext);
+    ranges.forEach(RangeAsk::start);
     firstRequests = ranges.size() + root.start(cut.shares());
     peers.budget.earn(ranges.isEmpty() ? weight * cut.owners().size() : ranges.size());
   }
@@ -182,6 +185,10 @@ final class Gather {
     return measurable ? ageNanos / allowanceNanos : 0;
   }
 
+  boolean isOvertaken() {
+    return flight.isOvertaken();
+  }
+
   boolean isStuck(long ageNanos) {
     return !frame.costly() && ageNanos >= STUCK_NANOS;
   }
@@ -195,6 +202,7 @@ final class Gather {
   void answered(Exchange exchange, long tookNanos) {
     if (++firstAnswers == Math.ceilDiv(firstRequests, 2)) {
       medianTravelNanos = exchange.travelNanos;
+      peers.usualNanos += (tookNanos - peers.usualNanos) / FRAMES_AVERAGED;
       reachMedian(tookNanos);
     }
   }

@@ -41,7 +41,12 @@ final class Pace {
 
   /** A frame that has left. */
   final class Flight {
+    final long tick;
     private final long number = ++sent;
+
+    private Flight(long tick) {
+      this.tick = tick;
+    }
 
     /** Servers take frames in turn, so this also shows that no earlier frame is in their queues. */
     void mostAnswered() {
@@ -61,10 +66,12 @@ final class Pace {
   private long sentAtNanos;
   private long overlappedAtNanos;
   private long drilledTick;
+  private long sentTick;
 
   // Guarded by this.
   private long arrivalsTick;
   private int arrivals;
+  private long dueTick;
   private long completedTick = Long.MIN_VALUE;
 
   Pace(Lane lane, long nowNanos) {
@@ -85,6 +92,7 @@ final class Pace {
   synchronized long untilTick(long sharedNanos, int tiers) {
     long tick = nextTick(sharedNanos, tiers);
     tick += tick == completedTick ? 1 : 0;
+    dueTick = tick;
     return Math.min(tick * TICK_NANOS - LEAD_NANOS[tiers] - sharedNanos, longestNanos);
   }
 
@@ -92,14 +100,18 @@ final class Pace {
    * Notes a frame that has come to a relay, on any thread. If that makes one from each asker, the
    * relay sends now in the place of its next tick.
    */
-  synchronized boolean completesTick(long sharedNanos, int tiers, int askers) {
+  synchronized boolean completesTick(long sharedNanos, int tiers, long itsTick, int askers) {
     long tick = nextTick(sharedNanos, tiers);
+    if (itsTick < tick) {
+      return false; // Its asker's frame for this tick is still to come.
+    }
     arrivals = tick == arrivalsTick ? arrivals + 1 : 1;
     arrivalsTick = tick;
     if (arrivals < askers || tick == completedTick) {
       return false;
     }
     completedTick = tick;
+    dueTick = tick;
     return true;
   }
 
@@ -114,8 +126,9 @@ final class Pace {
   }
 
   /** The tick of a frame that leaves now, which may be early or on a timer that ran late. */
-  static long tickOfFrame(long sharedNanos, int tiers) {
-    return nextTick(sharedNanos - TICK_NANOS * 2 / 5, tiers);
+  synchronized long tickOfFrame(long sharedNanos, int tiers) {
+    long next = nextTick(sharedNanos, tiers);
+    return dueTick == next - 1 && sentTick != dueTick ? dueTick : next;
   }
 
   private static long nextTick(long sharedNanos, int tiers) {
@@ -134,10 +147,11 @@ final class Pace {
   }
 
   /** Notes a frame whose searches will wait that long. */
-  Flight sent(long nowNanos, int searches, long waitNanos) {
+  Flight sent(long nowNanos, long tick, int searches, long waitNanos) {
     longestNanos = Math.min(LONGEST_GAP_NANOS, waitNanos / GAPS_PER_WAIT);
     sentAtNanos = nowNanos;
     overlappedAtNanos = searches > 1 ? nowNanos : overlappedAtNanos;
-    return new Flight();
+    sentTick = tick;
+    return new Flight(tick);
   }
 }

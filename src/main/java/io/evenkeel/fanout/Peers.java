@@ -25,11 +25,19 @@ final class Peers {
   /** What is kept about a server or a relay. */
   static final class Link {
     long heardAtNanos;
+
+    /** Until then, no more of its frames go to a spare just to see if that does better. */
+    long trialEndsNanos;
+
+    /** Whether a spare has done better since its last reply. */
+    boolean beaten;
+
     private Load load = Load.UNKNOWN;
     private long loadAtNanos;
 
     private Link(long nowNanos) {
       heardAtNanos = nowNanos;
+      trialEndsNanos = nowNanos;
     }
   }
 
@@ -45,6 +53,10 @@ final class Peers {
   final AnswerRoom inbox;
   final AnswerRoom room;
   final Lag lag;
+
+  /** A moving average of the time until most requests of a frame are answered. */
+  long usualNanos;
+
   final Rota rota = new Rota();
 
   /** {@link Load#busy} of the median peer. */
@@ -86,6 +98,7 @@ final class Peers {
 
   void heard(Link link, Load load) {
     link.heardAtNanos = loop.nowNanos();
+    link.beaten = false;
     if (load.isKnown()) {
       link.load = load;
       link.loadAtNanos = link.heardAtNanos;

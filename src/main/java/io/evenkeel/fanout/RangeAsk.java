@@ -1,5 +1,7 @@
 package io.evenkeel.fanout;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.fanout.FanOutTimes.Event;
 import io.evenkeel.fanout.Protocol.AskRange;
 import io.evenkeel.fanout.Protocol.Reply;
@@ -14,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * Gets one range of a frame answered, by the router that has the duty or else by a spare. The last
  * spare is this node itself. Servers answer a spare from their {@link RecentAnswers}, so replacing
  * a relay costs messages and no searching. The first answer counts.
+ *
+ * <p>Each spare in use makes more frames for every server of its range. So when all are slow,
+ * askers must stay with the relay: spares are paid for out of the budget unless it is silent, and
+ * this node stands in only for routers that are gone.
  */
 final class RangeAsk {
   /** A relay that answers pings is mostly waiting for its servers, as a spare would be. */
@@ -21,6 +27,11 @@ final class RangeAsk {
 
   /** A busy relay replies once a tick, so one that has not for this long is pinged. */
   private static final long QUIET_NANOS = Pace.TICK_NANOS * 3 / 2;
+
+  private static final long TRIAL_NANOS = 50 * Pace.TICK_NANOS;
+
+  /** While frames usually take this long, a spare would only add to the trouble. */
+  private static final long TROUBLED_NANOS = 25 * Pace.TICK_NANOS;
 
   private final Gather gather;
   private final Peers peers;
@@ -36,16 +47,20 @@ final class RangeAsk {
     peers = gather.peers;
   }
 
-  void askNext() {
-    Address relay =
-        range.duty().routers().stream()
-            .filter(this::isWorthTrying)
-            .findFirst()
-            .orElse(peers.calls.self());
+  void start() {
+    ask(requireNonNull(next()));
+  }
+
+  private void ask(Address relay) {
     boolean first = tried.isEmpty();
-    peers.times.count(Event.SPARES, relay.equals(range.duty().routers().getFirst()) ? 0 : 1);
+
+    Address onDuty = range.duty().routers().getFirst();
+    if (!relay.equals(onDuty) && !peers.lateness.isSilent(onDuty) && first) {
+      peers.budget.spend(gather.cut.tiers());
+    }
     var exchange = new Exchange(gather, relay);
     tried.add(exchange);
+    peers.times.count(Event.SPARES, relay.equals(onDuty) ? 0 : 1);
     exchange.send(
         first ? gather.frame : gather.frame.asRepeat(gather.frame.searches()),
         first,
@@ -78,7 +93,6 @@ final class RangeAsk {
   }
 
   private AskRange request(Frame frame, Glossary.Known known) {
-
     return new AskRange(
         frame, known, range.duty().number(), range.first(), range.last(), range.covers());
   }
@@ -91,17 +105,48 @@ final class RangeAsk {
     return !tried.isEmpty() && tried.stream().anyMatch(each -> each.to.equals(relay));
   }
 
-  private boolean hasSpare() {
-    return !hasTried(peers.calls.self())
-        || range.duty().routers().stream().anyMatch(this::isWorthTrying);
+  /** Whom to ask next, or null if nobody would do better than those that have been asked. */
+  private @Nullable Address next() {
+    List<Address> left =
+        range.duty().routers().stream()
+            .filter(each -> !hasTried(each) && !peers.lateness.isGone(each))
+            .toList();
+    for (Address relay : left) {
+      if (!peers.lateness.isLate(relay) || (tried.isEmpty() && !mayPassOver(relay))) {
+        return relay;
+      }
+    }
+    if (tried.stream().anyMatch(each -> !each.hasEnded() && !peers.lateness.isGone(each.to))) {
+      return null;
+    }
+    Address self = peers.calls.self();
+    return !left.isEmpty() ? left.getFirst() : hasTried(self) ? null : self;
+  }
+
+  private boolean mayPassOver(Address late) {
+    return isQuiet(late) && (peers.lateness.isSilent(late) || peers.budget.allows(1));
+  }
+
+  /**
+   * The longer all frames take, the less a gap between replies says. Amid many false alarms it says
+   * nothing.
+   */
+  private boolean isQuiet(Address relay) {
+    return peers.lateness.isGone(relay)
+        || (peers.usualNanos < TROUBLED_NANOS
+            && !peers.lateness.hasManyFalseAlarms()
+            && peers.loop.nowNanos() - peers.link(relay).heardAtNanos >= peers.usualNanos / 2);
   }
 
   void check() {
     Exchange last = tried.getLast();
     if (settled || gather.done) {
       return;
-    } else if (hasSpare() && (last.hasEnded() || shouldReplace(last))) {
-      askNext();
+    }
+    pingIfQuiet(last);
+    Address next = next();
+    if (next != null && (last.hasEnded() || shouldReplace(last))) {
+      ask(next);
     } else if (tried.stream().allMatch(each -> each.hasEnded() || peers.lateness.isLost(each.to))) {
       settle();
     }
@@ -113,29 +158,50 @@ final class RangeAsk {
    * queues.
    */
   private boolean shouldReplace(Exchange exchange) {
-    pingIfQuiet(exchange);
-    if (peers.lateness.isSilent(exchange.to)) {
+    boolean quiet = isQuiet(exchange.to);
+    if (quiet && peers.lateness.isSilent(exchange.to)) {
       exchange.holdAgainstReceiver();
       return true;
     }
-    boolean stalled = peers.lateness.isStalled(exchange.to);
-    boolean stuck = gather.isStuck(exchange.ageNanos());
+    boolean stalled = quiet && peers.lateness.isStalled(exchange.to);
+    boolean stuck = gather.isStuck(exchange.ageNanos() - peers.usualNanos);
     double allowances =
         gather.allowancesTaken(exchange.ageNanos(), 1 + gather.cut.tiers(), stalled);
     if (allowances < (stalled || stuck ? 1 : LEEWAY)) {
       return false;
     } else if (stalled) {
       exchange.holdAgainstReceiver();
-    } else if (tried.size() > 1 || peers.areSaturated()) {
+    } else if (tried.size() > 1 || peers.areSaturated() || !(stuck || isMostlyQuiet(exchange))) {
       return false;
+    } else if (!gather.isOvertaken() || isMostlyQuiet(exchange)) {
+      return beginsTrial(exchange.to);
     }
     boolean affordable = stuck ? peers.budget.allowsForStuck() : peers.budget.allows(allowances);
-    peers.budget.spend(affordable ? 1 : 0);
+    peers.budget.spend(affordable ? gather.cut.tiers() : 0);
     return affordable;
   }
 
+  /**
+   * A relay that answers only pings may be cut off from its servers, or they may all be slow. One
+   * frame at a time finds out, and the rest follow once a spare has won.
+   */
+  private boolean beginsTrial(Address relay) {
+    Peers.Link link = peers.link(relay);
+    long now = peers.loop.nowNanos();
+    boolean begins = now - link.trialEndsNanos >= 0;
+    link.trialEndsNanos = begins ? now + TRIAL_NANOS : link.trialEndsNanos;
+    return begins || link.beaten;
+  }
+
+  /** One that keeps replying is waiting for a server, as a spare would be. */
+  private static boolean isMostlyQuiet(Exchange exchange) {
+    return exchange.quietNanos() >= exchange.ageNanos() * 3 / 4;
+  }
+
   private void pingIfQuiet(Exchange exchange) {
-    if (exchange.quietNanos() < QUIET_NANOS || exchange.to.equals(peers.calls.self())) {
+    if (exchange.hasEnded()
+        || exchange.quietNanos() < QUIET_NANOS
+        || exchange.to.equals(peers.calls.self())) {
       return;
     } else if (gather.frame.costly()) {
       peers.lateness.doubt(exchange.to);
@@ -171,8 +237,12 @@ final class RangeAsk {
 
   /** One that answers pings and yet loses to a spare may be cut off from its servers. */
   private void blameIfBeaten(Exchange first) {
-    if (!first.hasEnded() && !first.isHeldAgainstReceiver() && !peers.lateness.isLate(first.to)) {
+    if (!first.hasEnded()
+        && !first.isHeldAgainstReceiver()
+        && !peers.lateness.isLate(first.to)
+        && isMostlyQuiet(first)) {
       peers.lateness.blame(first.to);
+      peers.link(first.to).beaten = true;
     }
   }
 

@@ -1,6 +1,9 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.runtime.Address;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -25,6 +28,9 @@ final class Relief {
   /** A server that is less busy than this has no queue to speak of. */
   private static final double BUSY = 0.7;
 
+  /** One that is busier than this has a queue to work off. */
+  private static final double QUEUING = 0.9;
+
   /** A server that is busier by this part of its time gets 1/e as many covers. */
   private static final double BUSIER = 0.07;
 
@@ -33,14 +39,15 @@ final class Relief {
   private static final double EASY = 0.6;
   private static final double FULL = 0.8;
 
-  /** With it, half-idle servers may spend about a tenth more on asking twice. */
-  private static final double DISCOUNT_PER_SPARE = 12;
+  /** Spare time stretches a relay's budget for asking twice by up to this many times itself. */
+  private static final double DISCOUNT = 3;
 
   private final Peers peers;
   private final boolean asRelay;
   private final long nowNanos;
   private final double capacity;
   private final double rate;
+  private final List<Integer> absent = new ArrayList<>();
 
   Relief(Peers peers, Frame frame, boolean asRelay) {
     this.asRelay = asRelay;
@@ -61,30 +68,53 @@ final class Relief {
    * the slow to the {@link Rota}, as its own covers are mostly outside its range, where each takes
    * a request.
    */
-  Set<Address> toRelieve(Cuts.Cut cut) {
+  Set<Address> toRelieve(Cuts.Cut cut, double weight) {
     if (cut.tiers() > 0) {
       return Set.of();
     }
     int few = affordable() < 1 ? 0 : few(cut.owners().size());
     Set<Address> relieved =
         peers.lateness.toRelieve(cut.owners().stream().map(peers::address), few);
+    if (asRelay) {
+      return affordableOf(relieved, cut, weight);
+    }
     for (int owner : cut.owners()) {
-      if (!asRelay && relieved.size() < few && peers.get(owner).sitsOut(restOf(owner))) {
+      if (relieved.size() < few && peers.get(owner).sitsOut(restOf(owner))) {
         relieved.add(peers.address(owner));
       }
     }
     return relieved;
   }
 
+  /** On starved machines many are silent for a moment, and covering them all would starve more. */
+  private Set<Address> affordableOf(Set<Address> late, Cuts.Cut cut, double weight) {
+    Set<Address> chosen = new HashSet<>();
+    for (int owner : late.isEmpty() ? List.<Integer>of() : cut.owners()) {
+      Address address = peers.address(owner);
+      boolean hasTurn = late.contains(address) && chosen.size() <= few(cut.owners().size());
+      if (peers.lateness.isGone(address) || (hasTurn && peers.lateness.isSilent(address))) {
+        chosen.add(address);
+        absent.add(owner);
+      } else if (hasTurn && peers.budget.allows(1)) {
+        chosen.add(address);
+        peers.budget.spend(costOfCovers(weight, cut.shares().size() / cut.owners().size()));
+      }
+    }
+    return chosen;
+  }
+
+  /** Call it after {@link #toRelieve}. */
   Rota.Shift shiftOf(int owner) {
-    double rest = peers.lateness.isSilent(peers.address(owner)) ? 1 : restOf(owner);
+    double rest = absent.contains(owner) ? 1 : restOf(owner);
     return new Rota.Shift(owner, (float) rest, (float) peers.get(owner).load(nowNanos).busy());
   }
 
   private double restOf(int owner) {
     Peer peer = peers.get(owner);
-    return peer.load(nowNanos).capacity() < capacity
-        ? Math.max(affordable() * peer.restForLateness(nowNanos), restForLoad(peer))
+    Load load = peer.load(nowNanos);
+    double affordable = load.busy() > QUEUING ? 1 : affordable();
+    return load.capacity() < capacity
+        ? Math.max(affordable * peer.restForLateness(nowNanos), restForLoad(peer))
         : 0;
   }
 
@@ -92,9 +122,12 @@ final class Relief {
     return asRelay ? Math.clamp((FULL - peers.medianBusy) / (FULL - EASY), 0, 1) : 1;
   }
 
-  /** By how many times spare time makes asking twice cheaper. */
-  double hedgeDiscount() {
-    return 1 + (asRelay ? DISCOUNT_PER_SPARE * Math.max(0, FULL - peers.medianBusy) : 0);
+  /**
+   * What so many requests in the place of one take of the budget. About half of a request's cost is
+   * fixed, and half follows its shares.
+   */
+  double costOfCovers(double weight, int requests) {
+    return weight * (1 + requests) / 2 / (asRelay ? 1 + DISCOUNT * affordable() : 1);
   }
 
   /** A capacity takes seconds to recover, so the server must still be busy and behind as well. */

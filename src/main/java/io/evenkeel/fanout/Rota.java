@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Decides which owners sit out each tick, and who covers them, for a node that asks relays. A cover
@@ -34,6 +35,10 @@ final class Rota {
    * @param busy as {@link Load#busy}
    */
   record Shift(int server, float rest, float busy) {
+    private Shift allOrNothing() {
+      return new Shift(server, rest > 0.5 ? 1 : 0, 0);
+    }
+
     /** Its frames are evenly spaced, and servers take turns. */
     boolean sitsOut(long tick) {
       double turn = (tick & 0xFFFF) + 0.618 * server;
@@ -41,8 +46,12 @@ final class Rota {
     }
   }
 
-  /** A relay's figures for its range, from that tick on. */
-  record Outlook(long fromTick, List<Shift> shifts) {}
+  /**
+   * A relay's figures for its range, from that tick on.
+   *
+   * @param behind whether frames have been queuing at it
+   */
+  record Outlook(long fromTick, List<Shift> shifts, boolean behind) {}
 
   /** By duty, the last two. */
   private final Map<Integer, List<Outlook>> outlooks = new TreeMap<>();
@@ -57,7 +66,15 @@ final class Rota {
 
   /** The covers of a frame that leaves on that tick. */
   List<Cover> covers(ClusterMap map, Cuts.Cut cut, long tick) {
-    List<Shift> shifts = shiftsAt(tick);
+    List<Outlook> due = outlooksAt(tick);
+    Stream<Shift> shifts = due.stream().flatMap(each -> each.shifts.stream());
+    // A relay catches up by joining many ticks' frames, so their covers must then stay the same.
+    return due.stream().anyMatch(Outlook::behind)
+        ? covers(map, cut, shifts.map(Shift::allOrNothing).toList(), 0)
+        : covers(map, cut, shifts.toList(), tick);
+  }
+
+  private static List<Cover> covers(ClusterMap map, Cuts.Cut cut, List<Shift> shifts, long tick) {
     List<Shift> resting =
         shifts.stream().filter(each -> each.rest > 0 && each.sitsOut(tick)).toList();
     if (resting.isEmpty()) {
@@ -81,15 +98,15 @@ final class Rota {
     return covers;
   }
 
-  private List<Shift> shiftsAt(long tick) {
-    List<Shift> shifts = new ArrayList<>();
+  private List<Outlook> outlooksAt(long tick) {
+    List<Outlook> all = new ArrayList<>();
     for (List<Outlook> held : outlooks.values()) {
       Outlook due = held.getFirst().fromTick <= tick ? held.getFirst() : held.getLast();
       if (due.fromTick <= tick && tick < due.fromTick + TICKS_REMEMBERED) {
-        shifts.addAll(due.shifts);
+        all.add(due);
       }
     }
-    return shifts;
+    return all;
   }
 
   /** The owner, if no other member will do. */

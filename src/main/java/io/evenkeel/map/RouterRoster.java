@@ -1,5 +1,6 @@
 package io.evenkeel.map;
 
+import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,8 +39,11 @@ public final class RouterRoster {
   private static final long WARM_SECONDS = 30;
 
   // A router is slow if it lags by this many times the median, and this much more.
-  private static final double SLOW_TIMES = 1.5;
-  private static final long SLOW_MARGIN_NANOS = Duration.ofMillis(2).toNanos();
+  private static final double SLOW_TIMES = 1.4;
+  private static final long SLOW_MARGIN_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** While the median router lags more, the trouble is not with any one machine. */
+  private static final long TROUBLED_NANOS = Duration.ofMillis(15).toNanos();
 
   /** Moving a duty disturbs searches, so it is long before a slow router is tried again. */
   private static final long SLOW_FOR_NANOS = Duration.ofMinutes(10).toNanos();
@@ -51,7 +54,7 @@ public final class RouterRoster {
    * Routers in no particular order.
    *
    * @param cold those that started well after the rest, and whose code may not be compiled yet
-   * @param slow those that have done much worse at relaying than the rest
+   * @param slow those that have done much worse at relaying than the rest, up to a quarter of all
    */
   public record Routers(Set<Address> all, Set<Address> cold, Set<Address> slow) {
     public Routers(Set<Address> all, Set<Address> cold) {
@@ -59,7 +62,8 @@ public final class RouterRoster {
     }
   }
 
-  record Report(Address router, long upSeconds, long lagNanos, boolean slow)
+  /** A router that has been found slow says by how many times, and any other says 0. */
+  record Report(Address router, long upSeconds, long lagNanos, float slowness)
       implements Request<Reports> {}
 
   record Reports(List<Report> all, long nowNanos) {}
@@ -73,6 +77,7 @@ public final class RouterRoster {
   private final Map<Address, Heard> heardInRound = new HashMap<>();
   private long answeredRounds;
   private long slowUntilNanos;
+  private float slowness;
   private volatile LongSupplier lagNanos = () -> 0;
   private long bestRoundTripNanos = PERIOD.toNanos();
   private volatile long clockOffsetNanos;
@@ -139,7 +144,7 @@ public final class RouterRoster {
             calls.self(),
             Duration.ofNanos(loop.nowNanos() - startNanos).toSeconds(),
             lagNanos.getAsLong(),
-            slowUntilNanos - loop.nowNanos() > 0);
+            slowUntilNanos - loop.nowNanos() > 0 ? slowness : 0);
     var _ =
         Futures.all(coordinators.stream().map(each -> tell(each, report)).toList())
             .thenAcceptAsync(all -> take(all.stream().flatMap(List::stream).toList()), loop);
@@ -175,15 +180,19 @@ public final class RouterRoster {
     var newest =
         new Routers(
             Set.copyOf(heardInRound.keySet()),
-            those(youngestFirst, each -> each.upSeconds < warm),
-            those(youngestFirst, Report::slow));
+            youngestFirst.stream()
+                .filter(each -> each.upSeconds < warm)
+                .map(Report::router)
+                .collect(toSet()),
+            youngestFirst.stream()
+                .filter(each -> each.slowness > 0)
+                .sorted(comparingDouble(each -> -each.slowness))
+                .limit(youngestFirst.size() / ROUTERS_PER_SLOW)
+                .map(Report::router)
+                .collect(toSet()));
     if (!newest.equals(routers)) {
       routers = newest;
     }
-  }
-
-  private static Set<Address> those(List<Report> all, Predicate<Report> test) {
-    return all.stream().filter(test).map(Report::router).collect(toSet());
   }
 
   /** Each router judges only itself, so all agree on who is slow. */
@@ -191,17 +200,19 @@ public final class RouterRoster {
     long[] lags =
         all.stream().mapToLong(Report::lagNanos).filter(lag -> lag > 0).sorted().toArray();
     Heard own = heardInRound.get(calls.self());
-    if (own != null
-        && !own.report.slow
-        && lags.length > 0
-        && own.report.lagNanos > SLOW_TIMES * lags[lags.length / 2] + SLOW_MARGIN_NANOS
-        && those(all, Report::slow).size() < all.size() / ROUTERS_PER_SLOW) {
-      slowUntilNanos = loop.nowNanos() + SLOW_FOR_NANOS;
+    long median = lags.length == 0 ? TROUBLED_NANOS : lags[lags.length / 2];
+    if (own == null
+        || median >= TROUBLED_NANOS
+        || own.report.lagNanos <= SLOW_TIMES * median + SLOW_MARGIN_NANOS) {
+      return;
+    } else if (own.report.slowness == 0) {
       LOG.info(
           "This router adds {} ms to a frame, and the median one {}, so others get its duties",
           own.report.lagNanos / 1_000_000,
-          lags[lags.length / 2] / 1_000_000);
+          median / 1_000_000);
     }
+    slowness = Math.max(own.report.slowness, (float) own.report.lagNanos / (float) median);
+    slowUntilNanos = loop.nowNanos() + SLOW_FOR_NANOS;
   }
 
   /**

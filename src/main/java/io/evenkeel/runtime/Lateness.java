@@ -156,6 +156,11 @@ public final class Lateness {
     return doubt.owesPong && loop.nowNanos() - doubt.pingedAtNanos > 2 * GRACE_NANOS;
   }
 
+  /** Whether it has been silent for a fifth of the patience, as a starved peer seldom is. */
+  public boolean isGone(Address peer) {
+    return is(peer, doubt -> 5L * doubt.silentPeriods * PING_PERIOD.toNanos() >= patienceNanos());
+  }
+
   public boolean isLost(Address peer) {
     return is(peer, this::hasOutlastedPatience);
   }
@@ -177,6 +182,11 @@ public final class Lateness {
    */
   public synchronized long patienceNanos() {
     return (long) (patienceSeconds() * 1e9);
+  }
+
+  /** Whether enough peers have lately been silent, and then answered, to double the patience. */
+  public boolean hasManyFalseAlarms() {
+    return patienceNanos() / 1e9 > 2 * LEAST_PATIENCE_SECONDS;
   }
 
   /** Pings the peer until it answers, and at most once a period. */

@@ -209,6 +209,7 @@ class RelaysTest {
             jobs.size(),
             Demand.NONE,
             1,
+            0,
             Jobs.plain(new byte[0]),
             ids,
             true);

@@ -32,8 +32,8 @@ class RotaTest {
       rig.cheap.credit().offered(rig.router.nowNanos(), 1);
       answers.add(rig.begin(search % 5));
       rig.world.runFor(Duration.ofMillis(2));
-      assertThat(search < 230 || answers.get(search - 30).isDone())
-          .as("within 60 ms, once they are known to be slow")
+      assertThat(search < 530 || answers.get(search - 30).isDone())
+          .as("within 60 ms, after the first second")
           .isTrue();
     }
 

@@ -64,7 +64,7 @@ class RouterRosterTest {
   @Test
   void allAgreeThatARouterWhichLagsIsSlowUntilItIsTriedAgain() {
     rosters.forEach(roster -> roster.reportLag(() -> 5_000_000));
-    rosters.get(1).reportLag(() -> 9_000_000);
+    rosters.get(1).reportLag(() -> 7_000_000);
     rosters.get(2).reportLag(() -> 12_000_000);
     world.runFor(Duration.ofSeconds(5));
     rosters.get(2).reportLag(() -> 0);

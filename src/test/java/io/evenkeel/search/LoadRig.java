@@ -76,7 +76,7 @@ final class LoadRig {
   final SimWorld world = new SimWorld(1);
   final List<SimNode> servers = new ArrayList<>();
   final double[] slowness = new double[SERVERS];
-  private final List<SimNode> routerNodes = new ArrayList<>();
+  final List<SimNode> routerNodes = new ArrayList<>();
   private final List<SearchService> routers = new ArrayList<>();
   private final SearchParser parser =
       new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0);

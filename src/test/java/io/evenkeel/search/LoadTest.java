@@ -1,10 +1,13 @@
 package io.evenkeel.search;
 
 import static io.evenkeel.search.LoadRig.PEAK;
+import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.runtime.MessageTypes;
 import io.evenkeel.search.LoadRig.Outcomes;
 import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -102,6 +105,40 @@ class LoadTest {
     assertAllQuick(rig.offer(0.7, 2, null));
     assertThat(firstSecond.answered()).as("%s", firstSecond).isEqualTo(firstSecond.offered);
     assertThat(firstSecond.p99Millis()).as("%s", firstSecond).isLessThan(200);
+  }
+
+  @Test
+  void twoSecondsAfterAThirdOfTheRoutersHaveStalledAllIsQuickAgain() {
+    rig = new LoadRig(50);
+    rig.offer(0.7, 2, null);
+    List<SimNode> busiest =
+        rig.routerNodes.stream()
+            .sorted(comparingLong(node -> -node.messagesSent()))
+            .limit(16)
+            .toList();
+    busiest.forEach(SimNode::pause);
+    rig.offer(0.7, 2, null);
+    busiest.forEach(SimNode::resume);
+    rig.offer(0.7, 2, null);
+
+    assertAllQuick(rig.offer(0.7, 2, null));
+  }
+
+  @Test
+  void aNetworkThatTurnsSlowStartsNoStormOfSpares() {
+    rig = new LoadRig(50);
+    rig.offer(0.5, 2, null);
+    int[] frames = {0};
+    rig.world.filter(
+        (_, _, message) -> {
+          frames[0] += MessageTypes.of(message).endsWith("AskShares") ? 1 : 0;
+          return false;
+        });
+
+    rig.world.weather(new SimWorld.Weather(Duration.ofMillis(120), 0, Duration.ZERO, 0, 0));
+    rig.offer(0.5, 4, null);
+
+    assertThat(frames[0] / rig.servers.size() / 4).as("a server's frames a second").isLessThan(200);
   }
 
   @Test

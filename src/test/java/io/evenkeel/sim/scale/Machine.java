@@ -82,7 +82,8 @@ final class Machine {
     scheduler.after(
         (long) (random.nextExponential() * scheduler.nanos(Cost.STALL_GAP) / stallsPerGap),
         () -> {
-          long nanos = (long) (random.nextExponential() * scheduler.nanos(Cost.STALL));
+          long nanos =
+              (long) (random.nextExponential() * scheduler.nanos(Cost.STALL) * scheduler.starved);
           stalledUntilNanos = scheduler.nowNanos() + nanos;
           stallLater();
         });

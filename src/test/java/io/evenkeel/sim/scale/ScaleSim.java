@@ -90,6 +90,7 @@ public final class ScaleSim {
         oneZone.get(i).cutOff = i < at(step, settings.lost);
       }
       cluster.growTo(at(step, settings.grownTo));
+      scheduler.starved = at(step, settings.starved);
       Settings.Victim victim = at(step, settings.lostRouter);
       if (victim != Settings.Victim.NONE) {
         cluster.world.after(

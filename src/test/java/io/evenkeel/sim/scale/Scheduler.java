@@ -15,6 +15,10 @@ import java.util.Map;
 public final class Scheduler implements Clock {
   final SimWorld world;
   private final Map<Cost, Double> costs = new EnumMap<>(Cost.class);
+
+  /** See {@link Settings#starved}. */
+  int starved = 1;
+
   private double stepNanos;
 
   /** Null between tasks. */
@@ -62,7 +66,7 @@ public final class Scheduler implements Clock {
   /** Returns the CPU time that the task takes on a core so slow, and collects its effects. */
   long run(Runnable task, double coreSlowness, List<Runnable> itsEffects) {
     effects = itsEffects;
-    slowness = coreSlowness;
+    slowness = starved * coreSlowness;
     chargedNanos = 0;
     stepsAtStart = Steps.count;
     task.run();

@@ -96,6 +96,13 @@ final class Settings {
       description = "One more to cut off, 100 ms into the step: ${COMPLETION-CANDIDATES}.")
   List<Victim> lostRouter = List.of(Victim.NONE);
 
+  @Option(
+      names = "--starved",
+      split = ",",
+      paramLabel = "LIST",
+      description = "How many times as slowly all machines run, and as long they stall.")
+  List<Integer> starved = List.of(1);
+
   @Option(names = "--router-cores")
   int routerCores = 2;
 
@@ -126,7 +133,7 @@ final class Settings {
   }
 
   int steps() {
-    return Stream.of(seconds, searches, writes, loaders, copies, grownTo, lost, lostRouter)
+    return Stream.of(seconds, starved, searches, writes, loaders, copies, grownTo, lost, lostRouter)
         .mapToInt(List::size)
         .max()
         .orElseThrow();
