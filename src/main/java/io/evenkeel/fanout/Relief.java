@@ -28,6 +28,9 @@ final class Relief {
   /** A server that is less busy than this has no queue to speak of. */
   private static final double BUSY = 0.7;
 
+  /** A late server that has sent no reply for this long has stopped, though it may answer pings. */
+  private static final long STOPPED_NANOS = 20 * Pace.TICK_NANOS;
+
   /** One that is busier than this has a queue to work off. */
   private static final double QUEUING = 0.9;
 
@@ -89,18 +92,24 @@ final class Relief {
   /** On starved machines many are silent for a moment, and covering them all would starve more. */
   private Set<Address> affordableOf(Set<Address> late, Cuts.Cut cut, double weight) {
     Set<Address> chosen = new HashSet<>();
-    for (int owner : late.isEmpty() ? List.<Integer>of() : cut.owners()) {
+    for (int owner : cut.owners()) {
       Address address = peers.address(owner);
-      boolean hasTurn = late.contains(address) && chosen.size() <= few(cut.owners().size());
-      if (peers.lateness.isGone(address) || (hasTurn && peers.lateness.isSilent(address))) {
+      boolean hasTurn = chosen.size() <= few(cut.owners().size());
+      if (peers.lateness.isGone(address) || (hasTurn && hasStopped(address))) {
         chosen.add(address);
         absent.add(owner);
-      } else if (hasTurn && peers.budget.allows(1)) {
+      } else if (hasTurn && late.contains(address) && peers.budget.allows(1)) {
         chosen.add(address);
         peers.budget.spend(costOfCovers(weight, cut.shares().size() / cut.owners().size()));
       }
     }
     return chosen;
+  }
+
+  private boolean hasStopped(Address server) {
+    return peers.lateness.isSilent(server)
+        || (peers.lateness.isLate(server)
+            && nowNanos - peers.link(server).heardAtNanos > STOPPED_NANOS + 2 * peers.usualNanos);
   }
 
   /** Call it after {@link #toRelieve}. */

@@ -62,6 +62,18 @@ class RotaTest {
   }
 
   @Test
+  void aServerThatAnswersOnlyPingsIsCoveredHoweverBusyTheOthersAre() {
+    var rig = new FanOutRig(1, 36, WITH_ROOTS);
+    IntStream.range(0, 36).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(8)));
+    rig.searchTimes.put(3, Duration.ofHours(1));
+    List<Answer> answers = new ArrayList<>();
+
+    searchSteadily(rig, rig.askers(), 1500, answers::add);
+
+    assertThat(answers).hasSizeGreaterThan(1350).allSatisfy(rig::assertComplete);
+  }
+
+  @Test
   void whateverRootsAndRelaysBelieveEveryShareIsCountedOnceOrItsOwnerNamed() {
     for (int seed = 0; seed < 4; seed++) {
       var rig = new FanOutRig(seed, 20 + seed, seed % 2 == 0 ? RELAYED : WITH_ROOTS);
