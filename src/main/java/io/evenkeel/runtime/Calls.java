@@ -85,11 +85,7 @@ public final class Calls {
     // A random start keeps a reply meant for an earlier boot from matching a call of this one.
     nextId = loop.random().nextLong() >>> 2;
     lateness = new Lateness(network, loop);
-    var supported = new FeatureLevel.Supported(network.level().newest());
-    serve(
-        FeatureLevel.AskSupported.class,
-        Runnable::run,
-        _ -> CompletableFuture.completedFuture(supported));
+    FeatureLevel.serve(network, this);
     network.listen(Envelope.class, Runnable::run, this::receive);
     network.onUnreachable(Runnable::run, this::unreachable);
   }

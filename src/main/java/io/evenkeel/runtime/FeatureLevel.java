@@ -3,6 +3,7 @@ package io.evenkeel.runtime;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -27,6 +28,12 @@ public final class FeatureLevel {
 
   public record Supported(int newest) {}
 
+  /** Stands for a frame of a level that this node no longer reads. It is never sent. */
+  record Outdated() implements Message {}
+
+  /** Says nothing but its frame's level. */
+  public record Notice() implements Message {}
+
   private final int oldest;
   private final int newest;
 
@@ -40,6 +47,18 @@ public final class FeatureLevel {
   public FeatureLevel(int oldest, int newest) {
     this.oldest = oldest;
     this.newest = newest;
+  }
+
+  /**
+   * Answers for a node's levels. A peer that has just started may speak one that is too old to be
+   * read, and would otherwise never get the reply that raises it.
+   */
+  static void serve(Network network, Calls calls) {
+    var supported = new Supported(network.level().newest());
+    calls.serve(
+        AskSupported.class, Runnable::run, _ -> CompletableFuture.completedFuture(supported));
+    network.listen(Outdated.class, Runnable::run, (from, _) -> network.send(from, new Notice()));
+    Codec.accept(Notice.class);
   }
 
   /** Nothing that a later level adds may be sent, logged or stored. */
@@ -79,9 +98,9 @@ public final class FeatureLevel {
     if (stamp < 0) {
       raise(level);
     }
-    if (level < oldest || level > newest) {
+    if (level > newest) {
       throw new MalformedException("a frame of feature level " + level);
     }
-    return MESSAGES.read(frame, level);
+    return level < oldest ? new Outdated() : MESSAGES.read(frame, level);
   }
 }

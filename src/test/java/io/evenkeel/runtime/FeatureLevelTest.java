@@ -3,11 +3,14 @@ package io.evenkeel.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
 import io.evenkeel.wire.Since;
 import io.evenkeel.wire.Tag;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,23 @@ class FeatureLevelTest {
 
     assertThat(upgraded.current()).isEqualTo(20);
     assertThatThrownBy(() -> pass(tooNew, old)).isInstanceOf(MalformedException.class);
+  }
+
+  @Test
+  void aNodeThatRestartsAmongThoseOfTheNextReleaseIsToldTheLevel() {
+    upgraded.raise(20);
+    var world = new SimWorld(1);
+    SimNode restarted = world.boot(new Address("old", 1));
+    Address peer = world.boot(new Address("upgraded", 1)).calls().self();
+    restarted.listen(
+        FeatureLevel.Notice.class,
+        restarted,
+        (_, notice) -> old.read(new ByteReader(upgraded.encode(notice))));
+
+    restarted.send(peer, pass(old, upgraded));
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(pass(old, upgraded)).isEqualTo(new Greeting("a", null, "c"));
   }
 
   @Test
