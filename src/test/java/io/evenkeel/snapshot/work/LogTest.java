@@ -8,9 +8,11 @@ import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Sweep;
+import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,9 +21,22 @@ class LogTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void aMomentIsRestoredExactlyOrRefused(long seed) {
+    assertThat(refusedShare(seed, _ -> 100)).isLessThanOrEqualTo(0.75);
+  }
+
+  /** One write follows each page, so here most moments can lie within scans. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void soItIsWithPagesOfTheRealSize(long seed) {
+    assertThat(refusedShare(seed, IntUnaryOperator.identity())).isLessThan(1);
+  }
+
+  /** Restores to every moment. Only those of a round that followed a fault may be refused. */
+  private static double refusedShare(long seed, IntUnaryOperator pageSize) {
     boolean faulty = seed > 2;
     var random = new Random(seed);
     try (var group = new OneGroup(seed)) {
+      group.pageSize = pageSize;
       var history = new TreeMap<Long, Set<String>>();
       Runnable write =
           () -> {
@@ -33,9 +48,14 @@ class LogTest {
       SnapshotId id = group.snapshot("base");
       group.betweenPages = write;
       Mark shipped = group.pieceOf(id).mark();
+      var excused = new HashSet<Long>();
+      long shippedMillis = group.millis;
+      boolean forgot = false;
       for (int step = 0; step < 250; step++) {
         write.run();
-        switch (random.nextInt(40)) {
+        long startMillis = group.millis;
+        int event = random.nextInt(40);
+        switch (event) {
           case 0, 1, 2, 3 -> shipped = group.ship(shipped);
           case 4 -> group.ship(shipped); // By a router that was given up for dead.
           case 5 -> group.epoch++;
@@ -43,8 +63,16 @@ class LogTest {
           case 7 -> group.recent.reset(faulty ? 0 : 1);
           default -> group.memoryBytes = Long.MAX_VALUE;
         }
+        boolean forgets = group.memoryBytes < Long.MAX_VALUE || (faulty && event == 7);
+        forgot |= forgets;
+        if (event <= 3) {
+          excused.addAll(forgot ? history.tailMap(shippedMillis).keySet() : Set.of());
+          shippedMillis = startMillis;
+          forgot = forgets;
+        }
       }
       group.ship(shipped);
+      excused.addAll(forgot ? history.tailMap(shippedMillis).keySet() : Set.of());
 
       int refused = 0;
       for (var moment : history.entrySet()) {
@@ -52,10 +80,12 @@ class LogTest {
           assertThat(group.restore(id, moment.getKey())).isEqualTo(moment.getValue());
         } catch (ApiException refusal) {
           assertThat(refusal.status()).isEqualTo(400);
+          assertThat(moment.getKey()).as("a refused moment").isIn(excused);
           refused++;
         }
       }
-      assertThat(refused).isBetween(faulty ? 1 : 0, faulty ? history.size() * 3 / 4 : 0);
+      assertThat(refused > 0).isEqualTo(faulty);
+      return (double) refused / history.size();
     }
   }
 

@@ -45,15 +45,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One group's listings in memory, under the real code of a server's part in snapshots and logs. */
 final class OneGroup implements AutoCloseable {
   static final IndexId INDEX = new IndexId("jobs", 1, 0);
-
-  /** Fixed, so that how often tests write between pages does not depend on the pace of scans. */
-  private static final int PAGE_LISTINGS = 100;
 
   private static final Replica SELF = new Replica(0, 1);
   private static final Repository REPOSITORY = new Repository("r", "fs", Map.of());
@@ -67,6 +65,9 @@ final class OneGroup implements AutoCloseable {
   long epoch = 1;
   long nextSeqNo;
   Runnable betweenPages = () -> {};
+
+  /** The listings in a page, given how many were asked for. It sets the writes within a scan. */
+  IntUnaryOperator pageSize = _ -> 100;
 
   private final ThreadLoop loop = new ThreadLoop("replication");
   private final InstantSource time = () -> Instant.ofEpochMilli(millis);
@@ -126,7 +127,9 @@ final class OneGroup implements AutoCloseable {
   private CompletableFuture<ScanPage> page(ClientMessage.ScanGroup request) {
     betweenPages.run();
     List<Listing> page =
-        listings.tailMap(request.fromHash()).values().stream().limit(PAGE_LISTINGS).toList();
+        listings.tailMap(request.fromHash()).values().stream()
+            .limit(pageSize.applyAsInt(request.limit()))
+            .toList();
     return completedFuture(
         new ScanPage(page, page.isEmpty() ? null : listings.higherKey(page.getLast().hash())));
   }
