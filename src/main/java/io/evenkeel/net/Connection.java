@@ -108,16 +108,20 @@ final class Connection extends ByteToMessageDecoder {
       for (byte[] frame : frames) {
         context.write(Unpooled.copyInt(frame.length), context.voidPromise());
         context.write(Unpooled.wrappedBuffer(frame), context.voidPromise());
+        handedToChannel(Integer.BYTES + frame.length);
       }
     } else if (bytes > 0) {
       ByteBuf joined = context.alloc().directBuffer((int) bytes);
       frames.forEach(frame -> joined.writeInt(frame.length).writeBytes(frame));
       context.write(joined, context.voidPromise());
-    }
-    synchronized (this) {
-      waitingBytes -= bytes; // The channel counts them now.
+      handedToChannel(bytes);
     }
     context.flush();
+  }
+
+  /** The channel counts them now, so a long backlog must not count here as well. */
+  private synchronized void handedToChannel(long bytes) {
+    waitingBytes -= bytes;
   }
 
   @Override
