@@ -64,11 +64,11 @@ server, 33 µs, would leave 6 for the network, hits and writes. Three tenths of 
 
 ## A second pass
 
-Each figure is the thread CPU time of one build over another's, [run at once on one core](vectors.md#method).
+Each figure is the thread CPU time of one build over another's, [run at once on one core](vector-api.md#method).
 
 | Change | Time | |
 |---|---|---|
-| [Vectors](vectors.md) | 0.86 | Kept |
+| [Vectors](vector-api.md) | 0.86 | Kept |
 | Binding with arrays in place of lists, and words before filters (91f399b) | 0.97, 0.96 | Kept. A search allocates 4.7 kB, down from 6.2. |
 | Sorting a frame so that searches with a radius run together | 1.01, 0.97, 0.99, 0.99 | Dropped |
 | Counting a one-byte facet column in the loop that reads it | 0.98 | Dropped: a second path for 2% |
