@@ -25,18 +25,13 @@ final class Expansion extends Clause {
 
   @Override
   public void match(Slots in, Slots out) {
-    int mark = scratch.sets.mark();
-    Slots all = scratch.sets.take();
-    Slots one = scratch.sets.take();
-    all.clear();
+    long[] union = scratch.buffer.emptyBitmap(in.runs);
     terms.accept(
         number -> {
           Postings postings = field.postings(number, scratch.buffer);
           scratch.budget.spend(1 + Long.bitCount(in.runs & postings.runs()));
-          postings.match(in, one);
-          all.or(one);
+          postings.addTo(union, in);
         });
-    out.set(all);
-    scratch.sets.release(mark);
+    out.setAnd(in, union, in.runs);
   }
 }

@@ -1,6 +1,6 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.match.Occurrences.Counted;
+import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.TermField;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,14 +25,13 @@ final class Prefixes {
     if (fits.test(first + most)) {
       return null;
     }
-    List<Counted> terms = new ArrayList<>();
+    List<Postings> terms = new ArrayList<>();
     for (int rank = first; fits.test(rank); rank++) {
-      var term =
-          new PostingsClause(field.postings(field.numberAt(rank), scratch.buffer), field.slots());
-      terms.add(new Counted(term, term));
+      terms.add(field.postings(field.numberAt(rank), scratch.buffer));
     }
     scratch.budget.spend(terms.size());
-    Counted any = AnyOccurrences.of(terms, false, scratch);
-    return any == null ? Clause.NONE : any.matcher();
+    return terms.isEmpty()
+        ? Clause.NONE
+        : AnyTerm.of(terms.toArray(Postings[]::new), field.slots(), scratch);
   }
 }
