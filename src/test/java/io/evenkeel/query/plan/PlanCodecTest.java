@@ -26,6 +26,25 @@ class PlanCodecTest {
           0);
 
   @Test
+  void unscoredWordsOfOneFieldAreJoinedOnlyWhereNoMatchChanges() {
+    Node a = new Node.TermSet("title", List.of("a"));
+    Node b = new Node.TermSet("title", List.of("b"));
+    Node either = new Node.TermSet("title", List.of("b", "c"));
+
+    assertThat(TermPacking.packed(new Node.Bool(List.of(), List.of(), List.of(a, b), List.of(), 0)))
+        .isEqualTo(new Node.Words("title", true, 1, PackedTerms.of(List.of("a", "b"))));
+    assertThat(
+            TermPacking.packed(
+                new Node.Bool(List.of(), List.of(a, either), List.of(), List.of(), 1)))
+        .isEqualTo(new Node.Words("title", false, 1, PackedTerms.of(List.of("a", "b", "c"))));
+    for (Node other : List.of(either, new Node.TermSet("body", List.of("b")))) {
+      Node packed =
+          TermPacking.packed(new Node.Bool(List.of(), List.of(), List.of(a, other), List.of(), 0));
+      assertThat(((Node.Bool) packed).filter()).hasSize(2);
+    }
+  }
+
+  @Test
   void aServerReadsThePlanWithItsTermsPacked() {
     assertThat(PlanCodec.decode(PlanCodec.encode(plan(QUERY, NURSE, "kind"))))
         .isEqualTo(plan(TermPacking.packed(QUERY), TermPacking.packed(NURSE), "kind"));
