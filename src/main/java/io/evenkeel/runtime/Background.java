@@ -9,7 +9,6 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
@@ -116,10 +115,7 @@ public final class Background {
     }
   }
 
-  @SuppressWarnings("restricted")
   private static MethodHandle libc(String function, MemoryLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(function), FunctionDescriptor.of(JAVA_INT, parameters));
+    return Libc.function(function, FunctionDescriptor.of(JAVA_INT, parameters));
   }
 }

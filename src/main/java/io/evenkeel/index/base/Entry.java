@@ -38,7 +38,7 @@ final class Entry {
   /** A key in more than one slot of this many has a bitmap. */
   private static final int BITMAP_FROM = 32;
 
-  /** This makes a base a sixth larger, and a search 4% quicker. */
+  /** This makes a base a sixth larger, and a search 2 to 6% quicker. */
   private static final int BUSY_BITMAP_FROM = 96;
 
   private Entry() {}

@@ -11,8 +11,8 @@ import java.util.concurrent.locks.ReentrantLock;
 /**
  * One segment's {@linkplain JointColumn joint columns}. A mapping does not say which facets a page
  * shows, nor their ranges. So a facet joins a column once it has been counted in other ways for as
- * many matches as the segment has slots, which is about what joining costs. The collector may take
- * the columns back. Thread-safe, and no search waits for another.
+ * many matches as the segment has slots, which is about what joining costs as {@link SideWork}. The
+ * collector may take the columns back. Thread-safe, and no search waits for another.
  */
 public final class JointColumns {
   public static final int MOST_COLUMNS = 3;

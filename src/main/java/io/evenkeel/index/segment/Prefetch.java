@@ -99,7 +99,6 @@ public final class Prefetch {
   /** Null on other processors, or where the system does not let a process make code. */
   @SuppressWarnings("restricted")
   private static @Nullable MethodHandle link(String hex, FunctionDescriptor signature) {
-
     if (!Constants.LINUX || !Constants.OS_ARCH.equals("amd64")) {
       return null;
     }
