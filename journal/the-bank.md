@@ -85,7 +85,10 @@ The root's thread spent half of its time merging sketches, and later nearly all 
 | A server that goes on sending is late only at 7 s, and a large cluster leaves none out for caps. | The delay may be the root's own. |
 | Only ten stuck words are judged at once on 288 servers. | Each takes a maximum flow over all groups, on the root's thread. |
 
-Those have not been run on machines. `WideBankTest` runs the bank alone on 2,000 servers: its busiest node has 22% fewer messages than among 288, since the tree is deeper and narrower, and a load gets 7% less far in 2 s.
+With all of that, the 72 starved servers store 39 to 52 a second each from the 5th second on. But new caps take ever longer, up to 4 s, and after 50 s three or four healthy servers are evicted for silence.
+That happened in each of three runs, and its cause has not been found. On 48 ordinary servers of 20,000 listings, 20,000 copies from 50 routers take 4.7 s, and none is refused.
+
+The changes in that table have not been run on machines. `WideBankTest` runs the bank alone on 2,000 servers: its busiest node has 22% fewer messages than among 288, since the tree is deeper and narrower, and a load gets 7% less far in 2 s.
 
 ## What failed
 
@@ -93,6 +96,7 @@ Those have not been run on machines. `WideBankTest` runs the bank alone on 2,000
 - **A window alone was worse.** A part that was woken twice left its first grants unused for a second, and they filled the window.
 - **Plans that ended with their attempt** gave back up to 60% of their grants on busy cores. A plan now outlives its router's renewal.
 - **A waitlist for turns alone** did nothing on 288 servers, where five waiting writes in six had their turn and then lacked room.
+- **Keeping even the slightest refused claims in the window** cut refusals by a third, stored no more and tripled the moves. Fewer reports on top of that stored 4% more. Neither was kept.
 - **Keeping the last three listings of room,** and not one, had 70% of claims refused and halved the load.
 - **Wider ties in the rule,** of six listings, changed nothing.
 - **Credit that stayed with a server for a second after its refusal** made `simulate employer` (6 servers of 6,000) take 11.2 s to delete, and asking for more made it 18.8 s. Giving unused credit back at once makes it 5.6 to 7.5 s in three seeds. The census took about 3 s.

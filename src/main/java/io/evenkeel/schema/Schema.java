@@ -185,10 +185,7 @@ public final class Schema {
     return definition.deepCopy().put("word_space", space).toString();
   }
 
-  /**
-   * The editions whose words placement counts: this one, and the next from when that is given a
-   * word space of its own.
-   */
+  /** The editions whose words are counted: this one, and the next once it has its own space. */
   public List<Schema> counted() {
     return next != null && next.wordSpace() != wordSpace() ? List.of(this, next) : List.of(this);
   }
@@ -422,9 +419,7 @@ public final class Schema {
     return read(source, mappingVersion, false, Children::new).listing.finishWithSources();
   }
 
-  /**
-   * The hashes of a checked listing's distinct placement words, in all {@link #counted} editions.
-   */
+  /** The hashes of a checked listing's placement words, in all {@link #counted} editions. */
   public long[] wordHashes(byte[] source, int mappingVersion) {
     return wordHashes(analyse(source, mappingVersion), source, mappingVersion);
   }
