@@ -39,13 +39,14 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [The fault simulator](fault-simulator.md)
 - [Checking the promises from outside](verification.md)
 - [Noticing that all of a group's disks went back in time](noticing-rollbacks.md)
+- [Splitting groups](splitting-groups.md)
 
 ## Searches
 
 - [Plans that need nothing from the server](self-contained-plans.md)
 - [Making the kernel the index](kernel-as-index.md), and [the kernel as a cache](search-kernel.md) before it
 - [One base and one delta](one-base-and-one-delta.md)
-- [Vectors in the kernel](vectors.md)
+- [The Vector API in the kernel](vector-api.md)
 - [Packed plans and best-first ranking](best-first.md)
 - [What a cold search waits for](cache-misses.md)
 - [Finding phrases](phrases.md)

@@ -1,4 +1,4 @@
-# Vectors in the kernel
+# The Vector API in the kernel
 
 ## The problem
 
