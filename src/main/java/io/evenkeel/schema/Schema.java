@@ -270,6 +270,11 @@ public final class Schema {
     return edition;
   }
 
+  /** Whether this edition was already the searched one at that version of the mapping. */
+  public boolean wasSearchedAt(int mappingVersion) {
+    return mappingVersion >= searchedSince;
+  }
+
   /** The schema of the edition that is being built, if one is. */
   public @Nullable Schema next() {
     return next;
@@ -401,7 +406,7 @@ public final class Schema {
    * empty or an earlier edition's.
    */
   public AnalysedListing analyse(byte[] source, int mappingVersion, byte[] analysis) {
-    return analysis.length > 0 && mappingVersion >= searchedSince
+    return analysis.length > 0 && wasSearchedAt(mappingVersion)
         ? AnalysedListing.unpack(analysis)
         : analyse(source, mappingVersion);
   }

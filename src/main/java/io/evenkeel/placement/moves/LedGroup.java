@@ -152,13 +152,17 @@ final class LedGroup {
     return words;
   }
 
-  /** Returns its words. A definition that is older than the listing may lack some of its fields. */
+  /**
+   * Returns its words. Members take an analysis for that of the listing's own mapping version, so
+   * none is kept if this definition is older than that, or of a later edition.
+   */
   private long[] analyseToMove(Listing listing, IndexInfo index) {
-    if (listing.mappingVersion() > index.mappingVersion()) {
+    Schema schema = Schema.parse(index.definition());
+    if (listing.mappingVersion() > index.mappingVersion()
+        || !schema.wasSearchedAt(listing.mappingVersion())) {
       return wordsOf(listing, index);
     }
     byte[] source = Objects.requireNonNull(listing.source());
-    Schema schema = Schema.parse(index.definition());
     AnalysedListing read =
         Words.inTurn(listing, () -> schema.analyse(source, listing.mappingVersion()));
     analyses.put(

@@ -26,7 +26,10 @@ import io.evenkeel.replication.Mover;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.schema.Editions;
+import io.evenkeel.schema.Redefinition;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.store.Listing;
@@ -230,6 +233,21 @@ class MoveDriverTest {
     byte[] source = "{\"t\": \"nurse\", \"added\": \"field\"}".getBytes(UTF_8);
     int later = index.mappingVersion() + 1;
     listings.set(0, new Listing(index.id(), 0, "a", source, 1, false, 1, 1, later, Owner.of(0)));
+    var leader = new Leader();
+    evacuating(leader, false);
+
+    assertThat(leader.moves.getFirst().analysisOf(listings.getFirst())).isEmpty();
+  }
+
+  /** A member whose map is behind would take it for the earlier edition's. */
+  @Test
+  void aMoveCarriesNoAnalysisByALaterEditionThanItsListings() {
+    String begun = Editions.begin(Schema.parse(index.definition()), StrictJson.newObject(), 2, 0);
+    var end = new Redefinition.End(Redefinition.Outcome.SWITCHED, 0, 0, "");
+    maps.apply(new Command.UpdateIndex(index.id(), 1, begun));
+    maps.apply(new Command.UpdateIndex(index.id(), 2, Editions.end(Schema.parse(begun), end, 3)));
+    byte[] source = "{\"t\": \"nurse\"}".getBytes(UTF_8);
+    listings.set(0, new Listing(index.id(), 0, "a", source, 1, false, 1, 1, 1, Owner.of(0)));
     var leader = new Leader();
     evacuating(leader, false);
 
