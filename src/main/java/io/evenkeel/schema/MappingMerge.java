@@ -214,4 +214,11 @@ final class MappingMerge {
   static String typeOf(JsonNode mapping) {
     return mapping.path("type").asText("object");
   }
+
+  static boolean changesASearchAnalyzer(JsonNode before, JsonNode after) {
+    return !before.path("search_analyzer").asText().equals(after.path("search_analyzer").asText())
+        || before
+            .propertyStream()
+            .anyMatch(each -> changesASearchAnalyzer(each.getValue(), after.path(each.getKey())));
+  }
 }

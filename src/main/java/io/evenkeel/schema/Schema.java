@@ -239,16 +239,9 @@ public final class Schema {
 
   /** Notes in a definition that follows this one whether it makes such a change. */
   void countSearchAnalyzerChange(ObjectNode changed) {
-    if (changesASearchAnalyzer(definition.get("mappings"), changed.get("mappings"))) {
+    if (MappingMerge.changesASearchAnalyzer(definition.get("mappings"), changed.get("mappings"))) {
       changed.put("search_analyzer_changes", searchAnalyzerChanges() + 1);
     }
-  }
-
-  private static boolean changesASearchAnalyzer(JsonNode before, JsonNode after) {
-    return !before.path("search_analyzer").asText().equals(after.path("search_analyzer").asText())
-        || before
-            .propertyStream()
-            .anyMatch(each -> changesASearchAnalyzer(each.getValue(), after.path(each.getKey())));
   }
 
   /** A copy of the mappings, as {@code GET _mapping} shows them. */

@@ -70,7 +70,7 @@ public record SearchResult(
   }
 
   /**
-   * * What it takes to show the hits that lie within aggregations and collapsed hits.
+   * What it takes to show the hits that lie within aggregations and collapsed hits.
    *
    * @param listings theirs, whole and by id
    * @param ofGroups by the id of a collapsed hit, a result for each of its lists of inner hits

@@ -85,10 +85,6 @@ public final class Memory {
     return Integer.toUnsignedLong(i32(address));
   }
 
-  public static float f32(long address) {
-    return Float.intBitsToFloat(i32(address));
-  }
-
   public static void put8(long address, int value) {
     try {
       PUT_BYTE.invokeExact(address, (byte) value);

@@ -7,7 +7,6 @@ import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
-import io.evenkeel.schema.WordKeys;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +56,6 @@ final class Levels {
 
   /** The floor of the largest index's words that are not pinned. */
   float usualFloor;
-
-  /** The same for each index, by word space. */
-  private final float[] spaceFloors = new float[WordKeys.SPACES];
 
   Levels(int size) {
     mean = new float[size];
@@ -142,16 +138,10 @@ final class Levels {
     return warm;
   }
 
-  /** The floor of a word that is not steered. */
-  float floorOf(long word) {
-    return spaceFloors[WordKeys.spaceOf(word)];
-  }
-
   /** An index's least tracked mean falls as the index shrinks, before the bank says so. */
   private void setUsualFloors(Means told) {
     long[] words = told.words().hashes();
     usualFloor = LEAST_FLOOR;
-    Arrays.fill(spaceFloors, usualFloor);
     for (int from = 1, to; from < words.length; from = to) {
       to = SteeredWords.endOfSpace(words, from);
       float now = 1;
@@ -163,7 +153,6 @@ final class Levels {
       float least = Math.min(1, now / counted) * told.floors().trackedFrom(words[from]);
       float value = Math.max(LEAST_FLOOR, Caps.FLOOR_PART * least);
       Arrays.fill(floor, from, to, value);
-      spaceFloors[WordKeys.spaceOf(words[from])] = value;
       usualFloor = Math.max(usualFloor, value);
     }
     floor[TOTAL] = usualFloor;

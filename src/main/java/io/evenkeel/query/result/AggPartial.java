@@ -118,9 +118,9 @@ public sealed interface AggPartial {
   }
 
   /**
-   * * The smallest hashes of a set of values, in ascending order. Until there are {@code most},
-   * they count the values exactly. Hashes are spread evenly, so from then on the last tells how
-   * many there must be, to within about one part in {@code sqrt(most)}.
+   * The smallest hashes of a set of values, in ascending order. Until there are {@code most}, they
+   * count the values exactly. Hashes are spread evenly, so from then on the last tells how many
+   * there must be, to within about one part in {@code sqrt(most)}.
    */
   record Distinct(long[] hashes, int most) implements Summary {
     /** It takes the array over. */

@@ -33,7 +33,6 @@ import io.evenkeel.sim.SimWorld;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
-import io.evenkeel.store.RecordReader;
 import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Tree;
 import java.lang.management.ManagementFactory;
@@ -75,7 +74,7 @@ class ShareCounterTest {
   private final SimNode loop = world.boot(new Address("counter", 1));
   private final LocalCoordinator maps = new LocalCoordinator(Layout.example(4, GROUPS, 3, 1), loop);
   private final int self = maps.current().group(0).members().getLast();
-  private final Store store = new Store();
+  private final TwoGroups store = new TwoGroups();
   @AutoClose private final Scratch scratch = new Scratch(Path.of("target"));
   private final ShareCounter counter =
       new ShareCounter(
@@ -475,21 +474,6 @@ class ShareCounterTest {
       assertThat(counter.counts().count(schema.keyOf(word)))
           .as(word)
           .isEqualTo(served.stream().filter(text -> text.contains(word + " ")).count());
-    }
-  }
-
-  private static final class Store implements RecordReader {
-    final List<TreeMap<String, Listing>> groups = List.of(new TreeMap<>(), new TreeMap<>());
-    final long[] positions = new long[GROUPS];
-
-    @Override
-    public @Nullable Listing get(int group, long indexId, long hash, String id) {
-      return groups.get(group).get(id);
-    }
-
-    @Override
-    public Scan scanFrom(int group, long indexId, long firstHash) {
-      throw new AssertionError("a recount reads the search index");
     }
   }
 
