@@ -1,5 +1,7 @@
 package io.evenkeel.map;
 
+import java.util.stream.IntStream;
+import java.util.Comparator;
 import io.evenkeel.wire.Since;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,7 +85,7 @@ public final class MapState {
   }
 
   /**
-   * Applies each command on its own: adoptions, then orders, then the rest in turn. Together they
+   * Applies each command on its own: adoptions, then orders, then the rest in turn, and last splits in order of group. Together they
    * make one version.
    */
   public Result apply(List<Command> batch) {
@@ -101,13 +103,7 @@ public final class MapState {
     boolean adopted = map.version() != versionBefore;
     var draft = new Draft(map);
     var rejections = new @Nullable Rejection[batch.size()];
-    for (boolean orders : List.of(true, false)) {
-      for (int i = 0; i < batch.size(); i++) {
-        if (batch.get(i) instanceof Command.AsOf == orders) {
-          rejections[i] = attempt(draft, batch.get(i));
-        }
-      }
-    }
+    IntStream.range(0, batch.size()).boxed().sorted(Comparator.comparingInt(i -> rank(batch.get(i)))).forEachOrdered(i -> rejections[i] = attempt(draft, batch.get(i)));
     MapDelta delta = draft.delta();
     map = delta == null ? map : delta.applyTo(map);
     var outcomes = new ArrayList<Outcome>();
@@ -118,7 +114,11 @@ public final class MapState {
     return new Result(outcomes, adopted ? null : delta);
   }
 
-  private @Nullable Rejection attempt(Draft draft, Command command) {
+  private static int rank(Command command) {
+ return command instanceof Command.Split split ? 1 + split.group() : command instanceof Command.AsOf ? -1 : 0;
+ }
+
+ private @Nullable Rejection attempt(Draft draft, Command command) {
     var servers = new ServerRules(draft, draining, groupSize);
     var groups = new GroupRules(draft, membersChangedAt);
     var index = new IndexRules(draft, recentRequests);

@@ -1,5 +1,6 @@
 package io.evenkeel.tree;
 
+import io.evenkeel.map.Replica;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.ServerInfo;
@@ -24,8 +25,13 @@ public final class Succession {
   public static Succession of(ClusterMap map) {
     int[] ties = IntStream.range(0, map.servers().size()).toArray();
     for (Group group : map.groups()) {
-      List<Integer> serving = map.serving(group);
-      serving.forEach(server -> tie(ties, serving.getFirst(), server));
+      int first = -1;
+for (Replica run : group.inSync()) {
+if (map.serves(run.server(), group)) {
+first = first < 0 ? run.server() : first;
+tie(ties, first, run.server());
+}
+}
     }
     int[] sizes = new int[ties.length];
     map.servers().stream()

@@ -32,7 +32,10 @@ public final class Splitter {
   /** One group in this many gets ready at once, so that a server has about one to copy. */
   private static final int READYING_ONE_IN = 16;
 
-  private enum Phase {
+  /** Every node handles every version, so several splits share one. */
+ private static final int MOST_IN_A_VERSION = 32;
+
+ private enum Phase {
     /** The log goes on. */
     OPEN,
     CLOSING,
@@ -44,14 +47,15 @@ public final class Splitter {
   private final Host host;
   private final Runnable whenSplit;
   private final CopyPace pace;
-  private final Proposer proposer;
+  
   private final StallWatch watch;
   private Phase phase = Phase.OPEN;
   private @Nullable GroupSplit split;
   private boolean ready;
   private boolean working;
   private boolean asking;
-  private long pieces;
+  private int askedWithBefore;
+ private long pieces;
 
   /** It runs the task when the store has the two halves. The member is then of no more use. */
   public Splitter(Member member, Runnable whenSplit) {
@@ -59,7 +63,7 @@ public final class Splitter {
     this.whenSplit = whenSplit;
     host = member.host;
     pace = new CopyPace(member, Headroom.Work.RECEIVING);
-    proposer = new Proposer(host);
+    
     watch = new StallWatch(host.loop, Timing.STALL);
   }
 
@@ -109,24 +113,24 @@ public final class Splitter {
     }
   }
 
-  /** Has a leader propose the split, if it is this group's turn and every member is ready. */
-  public void proposeIfReady() {
-    Group group = member.group();
-    if (!ready || asking || host.map.splitsBefore(member.id) > 0) {
-      return;
-    }
-    asking = true;
-    var _ =
-        Futures.all(member.peers().stream().map(this::ask).toList())
-            .whenCompleteAsync(
-                (answers, _) -> {
-                  asking = false;
-                  if (answers != null && !answers.contains(false)) {
-                    proposer.submit(new Command.Split(group.id(), group.epoch()));
-                  }
-                },
-                host.loop);
-  }
+  /**
+ * Has a leader propose the split, if every member is ready. One whose turn has not come does so
+ * once after each split, in case those before it are in the same version of the map.
+ */
+ public void proposeIfReady() {
+ Group group = member.group();
+ int before = host.map.splitsBefore(member.id);
+ if (!ready || asking || before >= MOST_IN_A_VERSION || (before > 0 && before == askedWithBefore)) {
+ return;
+ }
+ asking = true;
+ askedWithBefore = before;
+ var _ = Futures.all(member.peers().stream().map(this::ask).toList())
+ .thenCompose(answers -> answers.contains(false)
+ ? CompletableFuture.completedFuture(null)
+ : host.parts.coordinators().submit(new Command.Split(group.id(), group.epoch())))
+ .whenCompleteAsync((_, _) -> asking = false, host.loop);
+ }
 
   private CompletableFuture<Boolean> ask(Replica peer) {
     var request = new AskReadyToSplit(member.id, peer.bootId());
