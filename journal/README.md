@@ -33,6 +33,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Leases, and evicting without storms](leases-and-eviction.md)
 - [Reading an id whose write is in flight](reading-writes-in-flight.md)
 - [Rejoining the coordinators with an old or empty disk](coordinator-rejoin.md)
+- [Splitting groups](splitting-groups.md)
 - [Getting the map to 2,000 servers](map-spread.md)
 - [Control work that grew with routers, probes and indexes](asking-every-server.md)
 - [Routers that have missed a change to the index](trailing-routers.md)

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the commands that reach a leader into log entries, one entry at a time. Every entry is a
- * version that every node receives, so entries are spaced, and publications and splits wait for their beat.
- * {@link Command#NOTHING} needs no entry, and is answered by a linearizable read.
+ * version that every node receives, so entries are spaced, and publications and splits wait for
+ * their beat. {@link Command#NOTHING} needs no entry, and is answered by a linearizable read.
  */
 final class Sequencer {
   private static final long URGENT_GAP_NANOS = Duration.ofMillis(20).toNanos();
@@ -50,7 +50,9 @@ final class Sequencer {
     var next = new Waiting(commands, new CompletableFuture<>());
     waiting.add(next);
     boolean wasUrgent = urgent;
-    if (!commands.stream().allMatch(each -> each instanceof Command.PublishGeneration || each instanceof Command.Split)) {
+    if (!commands.stream()
+        .allMatch(
+            each -> each instanceof Command.PublishGeneration || each instanceof Command.Split)) {
       urgent = true;
       lastUrgent = next.reply();
     }

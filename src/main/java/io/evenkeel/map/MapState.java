@@ -1,9 +1,8 @@
 package io.evenkeel.map;
 
-import java.util.stream.IntStream;
-import java.util.Comparator;
 import io.evenkeel.wire.Since;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +10,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,8 +85,8 @@ public final class MapState {
   }
 
   /**
-   * Applies each command on its own: adoptions, then orders, then the rest in turn, and last splits in order of group. Together they
-   * make one version.
+   * Applies each command on its own: adoptions, then orders, then the rest in turn, and last splits
+   * in order of group. Together they make one version.
    */
   public Result apply(List<Command> batch) {
     long versionBefore = map.version();
@@ -103,7 +103,10 @@ public final class MapState {
     boolean adopted = map.version() != versionBefore;
     var draft = new Draft(map);
     var rejections = new @Nullable Rejection[batch.size()];
-    IntStream.range(0, batch.size()).boxed().sorted(Comparator.comparingInt(i -> rank(batch.get(i)))).forEachOrdered(i -> rejections[i] = attempt(draft, batch.get(i)));
+    IntStream.range(0, batch.size())
+        .boxed()
+        .sorted(Comparator.comparingInt(i -> rank(batch.get(i))))
+        .forEachOrdered(i -> rejections[i] = attempt(draft, batch.get(i)));
     MapDelta delta = draft.delta();
     map = delta == null ? map : delta.applyTo(map);
     var outcomes = new ArrayList<Outcome>();
@@ -115,10 +118,12 @@ public final class MapState {
   }
 
   private static int rank(Command command) {
- return command instanceof Command.Split split ? 1 + split.group() : command instanceof Command.AsOf ? -1 : 0;
- }
+    return command instanceof Command.Split split
+        ? 1 + split.group()
+        : command instanceof Command.AsOf ? -1 : 0;
+  }
 
- private @Nullable Rejection attempt(Draft draft, Command command) {
+  private @Nullable Rejection attempt(Draft draft, Command command) {
     var servers = new ServerRules(draft, draining, groupSize);
     var groups = new GroupRules(draft, membersChangedAt);
     var index = new IndexRules(draft, recentRequests);

@@ -1,8 +1,8 @@
 package io.evenkeel.tree;
 
-import io.evenkeel.map.Replica;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import java.util.BitSet;
 import java.util.List;
@@ -26,12 +26,12 @@ public final class Succession {
     int[] ties = IntStream.range(0, map.servers().size()).toArray();
     for (Group group : map.groups()) {
       int first = -1;
-for (Replica run : group.inSync()) {
-if (map.serves(run.server(), group)) {
-first = first < 0 ? run.server() : first;
-tie(ties, first, run.server());
-}
-}
+      for (Replica run : group.inSync()) {
+        if (map.serves(run.server(), group)) {
+          first = first < 0 ? run.server() : first;
+          tie(ties, first, run.server());
+        }
+      }
     }
     int[] sizes = new int[ties.length];
     map.servers().stream()

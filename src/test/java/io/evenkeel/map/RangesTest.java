@@ -55,17 +55,22 @@ class RangesTest {
   }
 
   @Test
- void splitsInOneBatchTakeTheirTurnsUpToTheFirstThatIsMissing() {
- var state = new MapState(3, MapState.Snapshot.of(Layout.example(3, 4, 3, 1)));
- long version = state.map().version();
+  void splitsInOneBatchTakeTheirTurnsUpToTheFirstThatIsMissing() {
+    var state = new MapState(3, MapState.Snapshot.of(Layout.example(3, 4, 3, 1)));
+    long version = state.map().version();
 
- state.apply(List.of(new Command.Split(3, 1), new Command.Split(1, 1), new Command.Split(0, 1), new Command.WantGroups(8)));
+    state.apply(
+        List.of(
+            new Command.Split(3, 1),
+            new Command.Split(1, 1),
+            new Command.Split(0, 1),
+            new Command.WantGroups(8)));
 
- assertThat(state.map().ranges()).isEqualTo(new Ranges(4, 6));
- assertThat(state.map().version()).isEqualTo(version + 1);
- }
+    assertThat(state.map().ranges()).isEqualTo(new Ranges(4, 6));
+    assertThat(state.map().version()).isEqualTo(version + 1);
+  }
 
- private static List<Integer> cover(Ranges ranges, int group, Map<Integer, Integer> depths) {
+  private static List<Integer> cover(Ranges ranges, int group, Map<Integer, Integer> depths) {
     return ranges.cover(group, id -> depths.containsKey(id) ? (Integer) id : null, depths::get);
   }
 }

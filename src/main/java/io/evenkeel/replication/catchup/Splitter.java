@@ -7,7 +7,6 @@ import io.evenkeel.replication.PeerMessage.AskReadyToSplit;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
-import io.evenkeel.replication.member.Proposer;
 import io.evenkeel.replication.member.StallWatch;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Futures;
@@ -33,9 +32,9 @@ public final class Splitter {
   private static final int READYING_ONE_IN = 16;
 
   /** Every node handles every version, so several splits share one. */
- private static final int MOST_IN_A_VERSION = 32;
+  private static final int MOST_IN_A_VERSION = 32;
 
- private enum Phase {
+  private enum Phase {
     /** The log goes on. */
     OPEN,
     CLOSING,
@@ -47,7 +46,7 @@ public final class Splitter {
   private final Host host;
   private final Runnable whenSplit;
   private final CopyPace pace;
-  
+
   private final StallWatch watch;
   private Phase phase = Phase.OPEN;
   private @Nullable GroupSplit split;
@@ -55,7 +54,7 @@ public final class Splitter {
   private boolean working;
   private boolean asking;
   private int askedWithBefore;
- private long pieces;
+  private long pieces;
 
   /** It runs the task when the store has the two halves. The member is then of no more use. */
   public Splitter(Member member, Runnable whenSplit) {
@@ -63,7 +62,7 @@ public final class Splitter {
     this.whenSplit = whenSplit;
     host = member.host;
     pace = new CopyPace(member, Headroom.Work.RECEIVING);
-    
+
     watch = new StallWatch(host.loop, Timing.STALL);
   }
 
@@ -114,23 +113,31 @@ public final class Splitter {
   }
 
   /**
- * Has a leader propose the split, if every member is ready. One whose turn has not come does so
- * once after each split, in case those before it are in the same version of the map.
- */
- public void proposeIfReady() {
- Group group = member.group();
- int before = host.map.splitsBefore(member.id);
- if (!ready || asking || before >= MOST_IN_A_VERSION || (before > 0 && before == askedWithBefore)) {
- return;
- }
- asking = true;
- askedWithBefore = before;
- var _ = Futures.all(member.peers().stream().map(this::ask).toList())
- .thenCompose(answers -> answers.contains(false)
- ? CompletableFuture.completedFuture(null)
- : host.parts.coordinators().submit(new Command.Split(group.id(), group.epoch())))
- .whenCompleteAsync((_, _) -> asking = false, host.loop);
- }
+   * Has a leader propose the split, if every member is ready. One whose turn has not come does so
+   * once after each split, in case those before it are in the same version of the map.
+   */
+  public void proposeIfReady() {
+    Group group = member.group();
+    int before = host.map.splitsBefore(member.id);
+    if (!ready
+        || asking
+        || before >= MOST_IN_A_VERSION
+        || (before > 0 && before == askedWithBefore)) {
+      return;
+    }
+    asking = true;
+    askedWithBefore = before;
+    var _ =
+        Futures.all(member.peers().stream().map(this::ask).toList())
+            .thenCompose(
+                answers ->
+                    answers.contains(false)
+                        ? CompletableFuture.completedFuture(null)
+                        : host.parts
+                            .coordinators()
+                            .submit(new Command.Split(group.id(), group.epoch())))
+            .whenCompleteAsync((_, _) -> asking = false, host.loop);
+  }
 
   private CompletableFuture<Boolean> ask(Replica peer) {
     var request = new AskReadyToSplit(member.id, peer.bootId());
