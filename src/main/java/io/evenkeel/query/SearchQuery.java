@@ -34,6 +34,7 @@ record SearchQuery(Node query, @Nullable Node postFilter, int newestField) {
             ? Node.ALL
             : new QueryParser(context).filter(circumstances.filter());
     context.preliminaries().narrowTo(scope);
+    context.hideFromHits();
     JsonNode postFilterJson = search.get("post_filter");
     Node postFilter =
         postFilterJson == null ? Node.ALL : new QueryParser(context).filter(postFilterJson);

@@ -185,4 +185,53 @@ class HybridIT {
     assertThat(List.copyOf(scores(seeded.formatted("'other'")).keySet()))
         .isNotEqualTo(List.copyOf(first.keySet()));
   }
+
+  @Test
+  void anExampleIsFoundOutsideTheFilterOfAnAliasOrAHybrid() {
+    String swedish = "{'term':{'country':'se'}}";
+    String like =
+        "{'more_like_this':{'fields':['body'],'like':{'_id':'%s'},'min_term_freq':1}}"
+            .formatted(scores("{'term':{'country':'no'}}").keySet().iterator().next());
+    Map<String, Double> expected =
+        scores("{'bool':{'must':%s,'filter':%s}}".formatted(like, swedish));
+    assertThat(scores("/swedish/_search", "'query':" + like)).isNotEmpty().isEqualTo(expected);
+    assertThat(scores("{'hybrid':{'queries':[%s],'filter':%s}}".formatted(like, swedish)))
+        .containsOnlyKeys(expected.keySet());
+  }
+
+  @Test
+  void anAliasAddsNothingToItsHits() {
+    String nested = "{'nested':{'path':'o','query':{'match_all':{}},'inner_hits':{},'_name':'%s'}}";
+    send(
+            "PUT",
+            "/plain",
+            "{'mappings':{'properties':{'o':{'type':'nested'}}},'aliases':{'board':{'filter':%s}}}"
+                .formatted(nested.formatted("board")))
+        .orThrow();
+    send("PUT", "/plain/_doc/1?refresh", "{'o':{'n':1}}").orThrow();
+    JsonNode bare = send("GET", "/board/_search", "").json().at("/hits/hits/0");
+    JsonNode own =
+        send("POST", "/board/_search", "{'query':" + nested.formatted("own") + "}")
+            .json()
+            .at("/hits/hits/0");
+    send("DELETE", "/plain", "").orThrow();
+    assertThat(bare.fieldNames())
+        .toIterable()
+        .containsExactly("_index", "_id", "_score", "_source");
+    assertThat(own.path("matched_queries").toString()).isEqualTo("[\"own\"]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"in-*,-in-no", "in-*,-in-n*", "fixture,in-*,-in-no"})
+  void excludingAFilteredAliasLeavesTheOthers(String names) {
+    for (String country : List.of("no", "se")) {
+      send(
+              "PUT",
+              "/fixture/_alias/in-" + country,
+              "{'filter':{'term':{'country':'%s'}}}".formatted(country))
+          .orThrow();
+    }
+    assertThat(scores("/" + names + "/_search", "'from':0"))
+        .containsOnlyKeys(scores("{'term':{'country':'se'}}").keySet());
+  }
 }

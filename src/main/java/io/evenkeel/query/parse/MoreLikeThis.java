@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
-import io.evenkeel.query.plan.Plan;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Tokens;
@@ -139,11 +138,7 @@ final class MoreLikeThis {
       item.finish();
     }
     if (!examples.ids.isEmpty()) {
-      context
-          .preliminaries()
-          .run(Plan.of(Nodes.ids(examples.ids), examples.ids.size()), true)
-          .listings()
-          .forEach(listing -> sources.add(listing.json()));
+      context.preliminaries().read(examples.ids).forEach(listing -> sources.add(listing.json()));
     }
     for (byte[] source : sources) {
       context

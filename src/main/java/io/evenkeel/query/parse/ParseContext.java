@@ -278,6 +278,12 @@ public final class ParseContext {
     return named;
   }
 
+  /** The queries read so far add no {@code matched_queries} or {@code inner_hits} to a hit. */
+  public void hideFromHits() {
+    named = Map.of();
+    nesting.setInnerHits(List.of());
+  }
+
   /** How many clauses have been counted. */
   int clauses() {
     return clauses;

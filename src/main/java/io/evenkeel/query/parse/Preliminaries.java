@@ -54,6 +54,15 @@ public final class Preliminaries {
 
   /** What a plan finds, or nothing if it has yet to run. */
   public Finding run(Plan plan, boolean fetches) {
+    return run(plan, scope, fetches);
+  }
+
+  /** The listings with those ids. As with any read by id, they need not be in the scope. */
+  List<Source> read(List<String> ids) {
+    return run(Plan.of(Nodes.ids(ids), ids.size()), Node.ALL, true).listings();
+  }
+
+  private Finding run(Plan plan, Node within, boolean fetches) {
     hits += plan.topN();
     if (asked == MOST || hits > MOST_HITS) {
       throw ApiException.badRequest(
@@ -67,7 +76,7 @@ public final class Preliminaries {
       next =
           new Wanted(
               new Plan(
-                  Nodes.filtered(plan.query(), scope),
+                  Nodes.filtered(plan.query(), within),
                   null,
                   plan.sort(),
                   List.of(),

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The indexes that a request names: names, wildcards and exclusions.
@@ -102,7 +103,8 @@ public record IndexExpression(
       boolean barredAlias =
           matched.isEmpty() && catalog.resolve(name).stream().anyMatch(OpenIndex::isWhole);
       if (excludes && !barredAlias) {
-        matched.forEach(index -> selected.remove(index.name()));
+        matched.forEach(
+            index -> selected.computeIfPresent(index.name(), (_, ways) -> without(index, ways)));
       } else if (!excludes && ((wildcard ? allowNone : ignoreUnavailable) || !matched.isEmpty())) {
         matched.forEach(
             index -> selected.computeIfAbsent(index.name(), _ -> new ArrayList<>()).add(index));
@@ -119,6 +121,12 @@ public record IndexExpression(
       throw ApiException.noSuchIndex(String.join(",", parts));
     }
     return selected.values().stream().map(OpenIndex::throughAny).toList();
+  }
+
+  /** Excluding a filtered alias leaves its index's other filters. Null stands for none. */
+  private static @Nullable List<OpenIndex> without(OpenIndex excluded, List<OpenIndex> ways) {
+    ways.removeIf(way -> excluded.filter() == null || way.filter() == null || way.equals(excluded));
+    return ways.isEmpty() ? null : ways;
   }
 
   private List<OpenIndex> matching(Glob pattern, Catalog catalog) {
