@@ -19,14 +19,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A folder that every server and router has mounted at the same path. */
 public record FolderBlobs(Path root) implements Blobs {
+  private static final int WRITE_TRIES = 100;
+
   @Override
   public void write(String name, byte[] bytes) {
     Path file = root.resolve(name);
-    try {
-      DurableFiles.createFolder(requireNonNull(file.getParent()));
-      DurableFiles.replace(file, bytes);
-    } catch (IOException e) {
-      throw failure("write", name, e);
+    for (int tries = 1; ; tries++) {
+      try {
+        DurableFiles.createFolder(requireNonNull(file.getParent()));
+        DurableFiles.replace(file, bytes);
+        return;
+      } catch (IOException e) {
+        // A sweep cannot tell the draft, or its empty folder, from one that a crash left behind.
+        if (!(e instanceof NoSuchFileException) || tries == WRITE_TRIES) {
+          throw failure("write", name, e);
+        }
+      }
     }
   }
 

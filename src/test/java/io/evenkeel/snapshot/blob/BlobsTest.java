@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,5 +77,24 @@ class BlobsTest {
 
   private Blobs folder(String location) {
     return new Storage(dir).open(new Repository("r", "fs", Map.of("location", location)));
+  }
+
+  @Test
+  void aWriteOutlastsTheSweepingOfItsDraft() {
+    var blobs = new FolderBlobs(dir);
+    var sweeps =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int swept = 0; swept < 20; ) {
+                for (String name : blobs.list("a/").keySet()) {
+                  swept += !name.equals("a/b") && dir.resolve(name).toFile().delete() ? 1 : 0;
+                }
+              }
+            });
+    while (!sweeps.isDone()) {
+      blobs.write("a/b", new byte[1 << 16]);
+      assertThat(blobs.read("a/b")).hasSize(1 << 16);
+    }
+    sweeps.join();
   }
 }
