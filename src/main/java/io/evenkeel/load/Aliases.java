@@ -67,7 +67,9 @@ final class Aliases {
       }
     }
     if (!actions.isEmpty()) {
-      new Retry().send(client, Request.post("/_aliases", Map.of("actions", actions))).orThrow();
+      new Retry()
+          .send(client, Request.post("/_aliases?restored=true", Map.of("actions", actions)))
+          .orThrow();
     }
     return doubtful;
   }

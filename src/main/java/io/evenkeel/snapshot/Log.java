@@ -60,7 +60,7 @@ public record Log(Blobs blobs) {
     return String.format(Locale.ROOT, "%013d", millis);
   }
 
-  private static long millisOf(String round) {
+  static long millisOf(String round) {
     return Long.parseLong(round.substring(ROUNDS.length(), round.indexOf('.')));
   }
 

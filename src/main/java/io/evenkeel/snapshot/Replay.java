@@ -26,6 +26,7 @@ public final class Replay {
   private final Manifest.Index base;
   private final long untilMillis;
   private List<Front> fronts;
+  private long deletedMillis = Long.MAX_VALUE;
 
   public Replay(Manifest.Index base, long untilMillis) {
     this.base = base;
@@ -54,11 +55,20 @@ public final class Replay {
       if (part != null) {
         reader.accept(advance(part));
         if (throughMillis() >= untilMillis) {
+          deletedMillis =
+              part.stretches().stream().allMatch(Stretch::isLast)
+                  ? Log.millisOf(round)
+                  : Long.MAX_VALUE;
           return Optional.of(part.definition());
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** When the round began that found the index deleted, or never if the replay ended before it. */
+  public long deletedMillis() {
+    return deletedMillis;
   }
 
   /** How far the rounds so far reach, or 0. */

@@ -28,6 +28,11 @@ public record Stretch(
 
   static final Packing<Writes> WRITES = Packing.of(Writes.class);
 
+  /** Whether the index had been deleted, so that no write can follow. */
+  public boolean isLast() {
+    return throughMillis == Long.MAX_VALUE;
+  }
+
   public void read(Blobs blobs, Consumer<Write> reader) {
     Block.read(blobs, name, blocks, WRITES, block -> block.writes.forEach(reader));
   }

@@ -112,17 +112,21 @@ record AliasChange(
     return options;
   }
 
-  /** Throws a 400 unless a query can be the filter of an alias of that index. */
-  static void checkFilter(String alias, JsonNode filter, String index, Schema schema) {
+  /**
+   * Throws a 400 unless a query can be the filter of an alias of that index. It is not parsed
+   * without a schema.
+   */
+  static void checkFilter(String alias, JsonNode filter, String index, @Nullable Schema schema) {
     String text = Json.object().set("query", filter).toString();
     try {
       if (text.length() > LONGEST_FILTER || Surrogates.hasHalf(text)) {
         throw ApiException.badRequest("it is limited to " + LONGEST_FILTER + " whole characters");
       } else if (QueryParser.nullClause(filter) != null) {
         throw ApiException.badRequest("[" + QueryParser.nullClause(filter) + "] is null");
-      } else if (new SearchParser(index, schema, new NoStatistics(), 0)
-          .count(text.getBytes(UTF_8), Map.of())
-          .awaitsPreliminary()) {
+      } else if (schema != null
+          && new SearchParser(index, schema, new NoStatistics(), 0)
+              .count(text.getBytes(UTF_8), Map.of())
+              .awaitsPreliminary()) {
         throw ApiException.badRequest("its matches cannot depend on other listings");
       }
     } catch (ApiException e) {

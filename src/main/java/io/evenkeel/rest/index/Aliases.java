@@ -27,6 +27,7 @@ public record Aliases(Indexes indexes, Coordination coordination) {
     return List.of(
         Admin.change("update_aliases", this::update)
             .on("POST", "/_aliases")
+            .params("restored")
             .body(Limits.JSON_BODY_BYTES),
         Admin.change("put_alias", this::put)
             .on(
@@ -113,7 +114,15 @@ public record Aliases(Indexes indexes, Coordination coordination) {
   }
 
   private RestResponse apply(RestRequest request, List<AliasChange> actions) {
-    indexes.change(request.permit(), change -> plan(actions, change));
+    boolean restored = request.params().flag("restored", false);
+    indexes.change(
+        request.permit(),
+        change -> {
+          if (restored) {
+            change.restoresAliases();
+          }
+          plan(actions, change);
+        });
     return RestResponse.ok(Json.object().put("acknowledged", coordination.spread()));
   }
 

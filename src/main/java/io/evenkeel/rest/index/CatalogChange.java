@@ -30,6 +30,7 @@ final class CatalogChange {
 
   private final Map<Long, Schema> schemas = new HashMap<>();
   private Command.ChangeIndexes.@Nullable NewIndex created;
+  private boolean restores;
 
   CatalogChange(Catalog before) {
     this.before = before;
@@ -56,6 +57,13 @@ final class CatalogChange {
 
   private int freeWordSpace() {
     return WordKeys.freeSpace(before.all().stream().map(OpenIndex::schema), Platform.random());
+  }
+
+  /**
+   * Its aliases come from a backup, whose mapping may have changed since their filters were set.
+   */
+  void restoresAliases() {
+    restores = true;
   }
 
   void redefine(OpenIndex index, Schema next) {
@@ -120,11 +128,11 @@ final class CatalogChange {
     return touched;
   }
 
-  private static void checkFilters(String index, Schema schema, ObjectNode next) {
+  private void checkFilters(String index, Schema schema, ObjectNode next) {
     next.forEachEntry(
         (alias, options) -> {
           if (options.has("filter") && !options.equals(schema.aliasOptions(alias))) {
-            AliasChange.checkFilter(alias, options.get("filter"), index, schema);
+            AliasChange.checkFilter(alias, options.get("filter"), index, restores ? null : schema);
           }
         });
   }

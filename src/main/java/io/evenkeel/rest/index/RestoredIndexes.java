@@ -113,12 +113,16 @@ public record RestoredIndexes(Indexes indexes) {
     }
   }
 
-  /** Opens all the job's indexes and gives them their aliases, in one step. */
+  /**
+   * Opens all the job's indexes and gives them their aliases, in one step. Of two that cannot share
+   * one, the first gets it.
+   */
   public void open(String job, Permit permit) {
     indexes.change(
         permit,
         change -> {
           List<OpenIndex> all = of(job, change.before());
+          change.restoresAliases();
           for (OpenIndex index : all) {
             Note note = noteOf(index);
             if (all.size() < note.together) {
@@ -133,13 +137,17 @@ public record RestoredIndexes(Indexes indexes) {
   /** As with an export, an index joins an alias only if no search can then find a listing twice. */
   private static void give(Alias alias, OpenIndex index, CatalogChange change) {
 
-    List<OpenIndex> holders = change.before().resolve(alias.name);
+    List<OpenIndex> holders =
+        change.before().all().stream()
+            .filter(
+                other -> other.name().equals(alias.name) || change.aliasesOf(other).has(alias.name))
+            .toList();
     if (alias.sharers.containsAll(OpenIndex.names(holders))) {
       ObjectNode options = alias.options.deepCopy();
       if (holders.stream()
           .anyMatch(
               other ->
-                  other.schema().aliasOptions(alias.name).path("is_write_index").asBoolean())) {
+                  change.aliasesOf(other).path(alias.name).path("is_write_index").asBoolean())) {
         options.remove("is_write_index");
       }
       change.aliasesOf(index).set(alias.name, options);

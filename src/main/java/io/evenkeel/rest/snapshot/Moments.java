@@ -36,12 +36,17 @@ record Moments(SnapshotParts parts, Job job) {
   private static final int MOST_STRETCHES_HELD = 500_000;
   private static final int MOST_STRETCHES_SENT = 20_000;
 
-  /** An index with its definition at a moment, which is 0 for that of the snapshot itself. */
-  record Moment(Manifest.Index index, String definition, long millis) {}
+  /**
+   * An index with its definition at a moment, which is 0 for that of the snapshot itself.
+   *
+   * @param deletedMillis as in {@link Replay}, or 0 if none ran. A deleted index's definition is
+   *     from then instead
+   */
+  record Moment(Manifest.Index index, String definition, long millis, long deletedMillis) {}
 
   /** Throws a 400 unless the log can bring the index to that time, which may be {@code latest}. */
   Moment find(Manifest.Index index, @Nullable String until, Permit client) {
-    var itself = new Moment(index, index.definition(), 0);
+    var itself = new Moment(index, index.definition(), 0, 0);
     if (until == null) {
       return itself;
     }
@@ -53,10 +58,9 @@ record Moments(SnapshotParts parts, Job job) {
             ? Replay.latest(log, rounds(archive), index.id()).orElse(0)
             : parse(until);
     if (millis >= endMillis) {
-      return new Moment(
-          index,
-          awaitLog(new Replay(index, millis), archive, millis <= parts.time().millis(), client),
-          millis);
+      var replay = new Replay(index, millis);
+      String definition = awaitLog(replay, archive, millis <= parts.time().millis(), client);
+      return new Moment(index, definition, millis, replay.deletedMillis());
     } else if (until.equals("latest")) {
       return itself;
     }

@@ -26,10 +26,12 @@ import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.blob.Repository;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The endpoints that start a restore and show how far it has got. */
@@ -107,8 +109,12 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     } catch (Damage damage) {
       throw refusal(job, damage.reason());
     }
+    // An alias goes to the first that had it, so an index comes before any that it outlived.
     List<RestoredIndexes.Plan> plans =
-        Lists.map(moments, moment -> plan(job, moment, manifest, options));
+        moments.stream()
+            .sorted(Comparator.comparingLong(Moments.Moment::deletedMillis).reversed())
+            .map(moment -> plan(job, moment, moments, manifest, options))
+            .toList();
     Permit client = request.permit();
     var _ =
         parts
@@ -165,7 +171,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
   }
 
   private static RestoredIndexes.Plan plan(
-      Job job, Moments.Moment moment, Manifest manifest, Params options) {
+      Job job, Moments.Moment moment, List<Moments.Moment> all, Manifest manifest, Params options) {
     Manifest.Index index = moment.index();
     ObjectNode definition = parse(moment.definition());
     var aliases = new ArrayList<RestoredIndexes.Alias>();
@@ -173,24 +179,12 @@ record Restores(SnapshotParts parts, Repositories repositories) {
       definition
           .path("aliases")
           .forEachEntry(
-              (alias, settings) -> {
-                List<String> sharers =
-                    manifest.indexes().stream()
-                        .filter(
-                            other ->
-                                !other.id().equals(index.id())
-                                    && parse(other.definition()).path("aliases").has(alias))
-                        .flatMap(
-                            other ->
-                                Stream.of(
-                                    other.id().name(),
-                                    renamed(other.id().name(), "rename", options)))
-                        .distinct()
-                        .toList();
-                aliases.add(
-                    new RestoredIndexes.Alias(
-                        renamed(alias, "rename_alias", options), (ObjectNode) settings, sharers));
-              });
+              (alias, settings) ->
+                  aliases.add(
+                      new RestoredIndexes.Alias(
+                          renamed(alias, "rename_alias", options),
+                          (ObjectNode) settings,
+                          sharers(alias, moment, all, manifest, options))));
     }
     var note =
         new RestoredIndexes.Note(
@@ -204,6 +198,36 @@ record Restores(SnapshotParts parts, Repositories repositories) {
             null);
     return new RestoredIndexes.Plan(
         renamed(index.id().name(), "rename", options), definition, note);
+  }
+
+  /**
+   * The other indexes that had an alias at the same time as this one, by any name they may have.
+   */
+  private static List<String> sharers(
+      String alias,
+      Moments.Moment own,
+      List<Moments.Moment> all,
+      Manifest manifest,
+      Params options) {
+    Predicate<String> hasAlias = definition -> parse(definition).path("aliases").has(alias);
+    Stream<String> inSnapshot =
+        manifest.indexes().stream()
+            .filter(
+                other ->
+                    !other.id().equals(own.index().id())
+                        && hasAlias.test(other.definition())
+                        && hasAlias.test(own.index().definition()))
+            .map(other -> other.id().name())
+            .flatMap(name -> Stream.of(name, renamed(name, "rename", options)));
+    Stream<String> atMoment =
+        all.stream()
+            .filter(
+                other ->
+                    !other.index().id().equals(own.index().id())
+                        && other.deletedMillis() == own.deletedMillis()
+                        && hasAlias.test(other.definition()))
+            .map(other -> renamed(other.index().id().name(), "rename", options));
+    return Stream.concat(inSnapshot, atMoment).distinct().toList();
   }
 
   private static ObjectNode parse(String json) {

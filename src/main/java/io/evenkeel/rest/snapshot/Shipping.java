@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.evenkeel.http.Errors;
 import io.evenkeel.http.Params;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Damage;
 import io.evenkeel.snapshot.HashRange;
@@ -215,11 +217,20 @@ final class Shipping {
               own.forEach(part -> done.accept(part, results.next()));
             });
     // So that a definition has every field that these writes brought.
-    parts
-        .coordination()
-        .map()
-        .indexes()
-        .forEach(index -> definitions.put(IndexId.of(index), index.definition()));
+    ClusterMap map = parts.coordination().map();
+    // An index that was deleted during the round has its earlier aliases, and so must the others.
+    boolean keepsAliases =
+        indexes.stream()
+            .filter(index -> map.hasDeleted(index.number()))
+            .flatMap(index -> requireNonNull(stretches.get(index)).stream())
+            .anyMatch(stretch -> !stretch.isLast());
+    for (IndexInfo index : map.indexes()) {
+      definitions.merge(
+          IndexId.of(index),
+          index.definition(),
+          (before, now) ->
+              keepsAliases ? Schema.parse(now).withAliases(Schema.parse(before).aliases()) : now);
+    }
     return Lists.map(
         indexes,
         index ->

@@ -289,4 +289,74 @@ class SnapshotsIT {
         .isEqualTo("one SUCCESS\n");
     assertThat(api.ok("GET", "/_mapping", "").fieldNames()).toIterable().containsExactly("jobs");
   }
+
+  private void snapshotWithAReplacement() {
+    register(", 'log_interval': '1s'");
+    api.ok("POST", "/_reindex", "{'source': {'index': 'jobs'}, 'dest': {'index': 'next'}}");
+    api.ok("PUT", "/_snapshot/backups/first" + WAIT, "");
+  }
+
+  private void changeAliases(String actions) {
+    api.ok("POST", "/_aliases", "{'actions': [" + actions + "]}");
+  }
+
+  private void assertCovers(String alias, String... indexes) {
+    assertThat(api.ok("GET", "/_alias/" + alias, "").fieldNames())
+        .toIterable()
+        .containsExactlyInAnyOrder(indexes);
+  }
+
+  @Test
+  void aDeletedIndexLeavesItsAliasToTheOneThatReplacedIt() {
+    api.ok("PUT", "/other", "");
+    snapshotWithAReplacement();
+    Backups.await(() -> api.send("GET", "/_snapshot/backups/_log", "").text().contains("jobs"));
+    changeAliases(
+        """
+        {'add': {'index': 'next', 'alias': 'live'}}, {'remove_index': {'index': 'jobs'}},
+        {'add': {'indices': ['next', 'other'], 'alias': 'both'}}
+        """);
+    String moment = Backups.moment();
+    api.ok(
+        "POST",
+        "/_snapshot/backups/first/_restore" + WAIT,
+        """
+        {'until': '%s', 'rename_pattern': '$', 'rename_replacement': '-2',
+         'rename_alias_pattern': '$', 'rename_alias_replacement': '-2'}
+        """
+            .formatted(moment));
+    assertCovers("live-2", "next-2");
+    assertCovers("both-2", "next-2", "other-2");
+  }
+
+  @Test
+  void anIndexThatTookOverAnAliasDoesNotJoinItsFormerHolder() {
+    snapshotWithAReplacement();
+    String move =
+        "{'remove': {'index': '%s', 'alias': 'live'}}, {'add': {'index': '%s', 'alias': 'live'}}";
+    changeAliases(move.formatted("jobs", "next"));
+    String more = ", 'indices': 'next', 'until': '" + Backups.moment() + "'";
+    api.ok("POST", "/_snapshot/backups/first/_restore" + WAIT, Backups.as("shipped", more));
+    changeAliases(move.formatted("next", "jobs"));
+    api.ok("POST", "/_snapshot/backups/first/_restore" + WAIT, Backups.as("again", more));
+    assertCovers("live", "jobs");
+  }
+
+  @Test
+  void anAliasWhoseFilterNoLongerFitsStopsNoRestoreOrLoad(@TempDir Path dir) {
+    api.ok("PUT", "/jobs/_alias/acme", "{'filter': {'term': {'customer': 'acme'}}}");
+    api.ok("PUT", "/jobs/_doc/numbered", "{'customer': 17}");
+    JsonNode aliases = api.ok("GET", "/jobs/_alias", "");
+    register("");
+    command("create", "first");
+    Path export = dir.resolve("jobs.jsonl");
+    Launcher.succeed("export", export, "--index", "jobs", "--url", cluster.url());
+
+    api.ok("DELETE", "/jobs", "");
+    command("restore", "first");
+    assertThat(api.ok("GET", "/jobs/_alias", "")).isEqualTo(aliases);
+    api.ok("DELETE", "/jobs", "");
+    Launcher.succeed("load", export, "--index", "jobs", "--url", cluster.url());
+    assertThat(api.ok("GET", "/jobs/_alias", "")).isEqualTo(aliases);
+  }
 }
