@@ -145,6 +145,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A terms facet gave low counts with an error bound of 0](terms-error-bound-zero.md) | Fixed |
 | [`declare-lost` of a coordinator succeeded although no coordinator ran](unheard-declaration.md) | Fixed |
 | [Searches under custom analysis differed from OpenSearch's](analysis-differs-from-opensearch.md) | Fixed |
+| [A partial answer passed for a complete one while a router waited for a spare](own-relay-left-shares-unnamed.md) | Fixed |
 
 ## Security
 

@@ -153,7 +153,7 @@ final class Relief {
    */
   double draw(int server) {
     Load load = peers.get(server).load(nowNanos);
-    double busy = load.isKnown() ? load.busyThreads() / load.threads() : BUSY * rate / capacity;
+    double busy = load.isKnown() ? load.busy() : BUSY * rate / capacity;
     return draw(peers.loop.random(), busy + restOf(server));
   }
 

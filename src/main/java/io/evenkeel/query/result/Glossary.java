@@ -44,7 +44,7 @@ public final class Glossary {
   }
 
   private final long id = Platform.random().nextLong() | 1;
-  private final int serial = SERIALS.incrementAndGet();
+  final int serial = SERIALS.incrementAndGet();
   private final Map<FacetValue, Integer> numbers = new HashMap<>();
   private volatile FacetValue[] values = new FacetValue[64];
   private long bytes;

@@ -29,7 +29,8 @@ public final class PeerGlossary {
   /** By the peer's number: one more than the number in {@link #own}, or 0 if not looked up yet. */
   private int[] translated = new int[0];
 
-  private @Nullable Glossary own;
+  /** The serial number of the asker's glossary. A reference would keep an old one in memory. */
+  private int own;
 
   /** Knows nothing. */
   public PeerGlossary() {
@@ -82,7 +83,7 @@ public final class PeerGlossary {
 
   /** Translates that many numbers in place, and returns the greatest result. */
   int translate(int[] numbers, int count, Glossary into) {
-    int[] known = own == into ? translated : new int[0];
+    int[] known = own == into.serial ? translated : new int[0];
     int greatest = 0;
     for (int i = 0; i < count; i++) {
       int number = numbers[i];
@@ -97,13 +98,13 @@ public final class PeerGlossary {
     if (number >= values.size()) {
       return into.numberOf(new FacetValue(early.get(number)));
     }
-    int known = own == into ? translated[number] : 0;
+    int known = own == into.serial ? translated[number] : 0;
     return known > 0 ? known - 1 : lookUp(number, into);
   }
 
   private int lookUp(int number, Glossary into) {
-    if (own != into) {
-      own = into;
+    if (own != into.serial) {
+      own = into.serial;
       Arrays.fill(translated, 0);
     }
     BytesRef value = BytesRef.deepCopyOf(values.get(new BytesRefBuilder(), number));

@@ -5,8 +5,8 @@ package io.evenkeel.sim.scale;
  * servers on virtual machines, and "the profile" that of writes on six servers. Both are in
  * journal/scale-simulator.md. A fitted figure was chosen to match them, and not measured by itself.
  *
- * <p>A second figure is for {@code --uneven}, and is fitted to the second run on 288 servers: see
- * journal/uneven-machines.md.
+ * <p>A second figure is for {@code --uneven}, and is a guess from the second run on 288 servers:
+ * see journal/uneven-machines.md.
  */
 public enum Cost {
   /** A thousand of the product's {@link Steps}, with garbage collection. Fitted to the profile. */
