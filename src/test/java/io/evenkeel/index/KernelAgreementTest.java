@@ -52,6 +52,32 @@ class KernelAgreementTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(Seeds.SOURCE)
+  void wordsOfEveryRarityInABaseOfManyRuns(long seed) {
+    var random = new Random(seed);
+    Schema schema = Schema.parse(IndexedServer.indexInfo(1, Sample.MAPPINGS).definition());
+    Supplier<String> word = () -> "w" + (int) Math.pow(3_000, random.nextDouble());
+    Supplier<Node> term = () -> new Node.Term("body", word.get(), 1 + random.nextFloat(), 4);
+    Supplier<Node> unscored = () -> new Node.TermSet("body", List.of(word.get()));
+    Supplier<Node> queries =
+        () ->
+            new Node.Bool(
+                List.of(),
+                Sample.some(1 + random.nextInt(3), term),
+                Sample.some(random.nextInt(4) == 0 ? 1 + random.nextInt(2) : 0, unscored),
+                Sample.some(random.nextInt(2), unscored),
+                1);
+    agree(
+        schema,
+        40_000,
+        _ ->
+            ("{\"body\":\"" + String.join(" ", Sample.some(1 + random.nextInt(8), word)) + "\"}")
+                .getBytes(UTF_8),
+        queries,
+        random);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
   void agreesOnPatternsThatStartWithAStar(long seed) {
     var random = new Random(seed);
     Schema schema = Schema.parse(IndexedServer.indexInfo(1, Sample.MAPPINGS).definition());
