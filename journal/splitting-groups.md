@@ -48,7 +48,10 @@ Each was put into a copy of the build. The first four ran on 100 seeds of replic
 Without them, 750 seeds of replication made 2,825 splits and 36 of whole nodes made 155, and none failed. Two faults were found by reading, and not by any seed. A dropped group's empty mark in the index
 could stand in for one of its halves. A refresh did not follow a half to its new servers.
 
-A round at first began whatever the disks held. A test of full servers failed on that, and a split does take room before it frees any, so a round now waits.
+Two more showed on real processes.
+
+- A round at first began whatever the disks held. It writes half of the data again, and at 88% that filled the disks in 20 s and got 65% of writes refused. It now neither begins nor goes on past 85%.
+- Members split at different positions, so each counts a move in flight in a different half. The scrub compared that count, and had sound copies replaced. The seeds passed all the same, since a replaced copy breaks no promise. The count is now left out.
 
 ## From 3 servers to 48
 

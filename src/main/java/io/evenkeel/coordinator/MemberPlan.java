@@ -50,6 +50,7 @@ final class MemberPlan {
   /** The fullest that a server may be to get a group for the sake of zones or evenness. */
   private final Level levelToImprove;
 
+  private final boolean hasRoomToSplit;
   private final int groupSize;
   private final RandomGenerator random;
   private final MemberChooser chooser;
@@ -71,6 +72,7 @@ final class MemberPlan {
                 .anyMatch(each -> each.state() == State.UP && disk.apply(each.id()) == Level.AMPLE)
             ? Level.AMPLE
             : Level.LOW;
+    hasRoomToSplit = SplitPlan.allHaveRoom(map, disk);
     this.groupSize = groupSize;
     this.random = random;
     chooser = new MemberChooser(map, random);
@@ -245,7 +247,7 @@ final class MemberPlan {
 
   private void attempt(Group group, int leaver, IntPredicate worthwhile) {
     // Its halves can then go to different servers, which gives each server more partners.
-    boolean splitsFirst = map.splitsBefore(group.id()) < Integer.MAX_VALUE;
+    boolean splitsFirst = hasRoomToSplit && map.splitsBefore(group.id()) < Integer.MAX_VALUE;
     if (mayChange(group, leaver) && !hasAbsentMember(group) && !splitsFirst) {
       searchesLeft--;
       replace(group, leaver, ELECTIVE_LIMIT, levelToImprove, worthwhile);

@@ -69,7 +69,7 @@ final class Planner {
         commands.add(new Command.DeclareLost(server.id()));
       }
     }
-    if (SplitPlan.shouldDouble(map, cluster, disks::isFull)) {
+    if (SplitPlan.shouldDouble(map, cluster, id -> disks.of(id, nowNanos))) {
       commands.add(new Command.WantGroups(2 * map.groups().size()));
       return commands;
     }

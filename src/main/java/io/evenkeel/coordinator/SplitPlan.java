@@ -3,8 +3,9 @@ package io.evenkeel.coordinator;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo.State;
+import io.evenkeel.runtime.DiskSpace.Level;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 
 /** Decides when a growing cluster doubles its groups. All split, so they stay equal in size. */
 final class SplitPlan {
@@ -13,11 +14,11 @@ final class SplitPlan {
 
   private SplitPlan() {}
 
-  /** A split takes room before it frees any, so full servers are relieved first. */
-  static boolean shouldDouble(ClusterMap map, ClusterConfig cluster, IntPredicate full) {
+  /** A split takes room before it frees any, so servers that are low on it are relieved first. */
+  static boolean shouldDouble(ClusterMap map, ClusterConfig cluster, IntFunction<Level> disk) {
     return !map.isSplitting()
         && isShortOfGroups(map, cluster)
-        && map.servers().stream().noneMatch(server -> server.live() && full.test(server.id()))
+        && allHaveRoom(map, disk)
         && mostGroupsOfAServer(map) <= MOST_GROUPS_BEFORE_A_ROUND;
   }
 
@@ -30,6 +31,11 @@ final class SplitPlan {
     long founders = cluster.initialServers();
     long theirGroups = Math.min(map.ranges().founded(), ClusterConfig.GROUPS_PER_SERVER * founders);
     return 3 * founders * map.groups().size() < 2 * up * theirGroups;
+  }
+
+  static boolean allHaveRoom(ClusterMap map, IntFunction<Level> disk) {
+    return map.servers().stream()
+        .allMatch(server -> !server.live() || disk.apply(server.id()) == Level.AMPLE);
   }
 
   private static int mostGroupsOfAServer(ClusterMap map) {

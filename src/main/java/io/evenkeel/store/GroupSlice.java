@@ -66,7 +66,10 @@ public final class GroupSlice {
    */
   public Digest digest() {
     try (cursor) {
-      hash.putByteArray(RecordStore.STATE.encode(state));
+      // Members that split at different positions count a move in different halves.
+      hash.putByteArray(
+          RecordStore.STATE.encode(
+              new GroupState(state.applied(), state.marks(), 0, state.shares(), state.depth())));
       for (Marks.Counter index : state.marks().counters()) {
         readListings(index.indexId());
         readTombstones(Keys.of(slot, Keys.TOMBSTONE, index.indexId()), index.nextSeqNo());

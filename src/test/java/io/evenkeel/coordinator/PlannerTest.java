@@ -267,9 +267,9 @@ class PlannerTest {
   }
 
   @Test
-  void noRoundOfSplitsBeginsWhileADiskIsFull() {
+  void noRoundOfSplitsBeginsWhileADiskIsLowOnRoom() {
     start(6);
-    report(Level.FULL, server -> server == 0);
+    report(Level.LOW, server -> server == 0);
     apply(IntStream.range(6, 12).<Command>mapToObj(Layout::exampleServer).toList());
     settle();
     assertThat(map().groups()).hasSize(24);

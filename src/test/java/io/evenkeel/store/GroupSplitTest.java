@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Splits of real stores, and of damaged ones. The simulators have the rest. */
@@ -76,6 +79,50 @@ class GroupSplitTest extends FilledStore {
     try (RecordStore store = open()) {
       assertThat(ids(store, CHILD)).containsExactlyInAnyOrderElementsOf(UPPER);
     }
+  }
+
+  @Test
+  void theScrubFindsNoDifferenceBetweenASplitBeforeAMoveAndOneAfterIt() throws IOException {
+    String id = UPPER.getFirst();
+    var move = new Edit.Reown(INDEX, Hashes.of(id), id, Owner.of(0).movedTo(1, 1));
+    var entry =
+        LiveEntry.unanalysed(
+            new Entry(new LogPoint(1, 10), STATE.marks().withGeneration(1), List.of(move), null));
+    var digests = new ArrayList<List<GroupSlice.Digest>>();
+    for (boolean movesFirst : List.of(true, false)) {
+      parent = Files.createDirectory(parent.resolve("next"));
+      fillAStore();
+      try (RecordStore store = open()) {
+        if (movesFirst) {
+          apply(store, 0, entry);
+        }
+        split(store);
+      }
+      try (RecordStore store = open()) {
+        if (!movesFirst) {
+          apply(store, CHILD, entry);
+          apply(
+              store,
+              0,
+              LiveEntry.unanalysed(
+                  new Entry(entry.entry().point(), entry.entry().marks(), List.of(), null)));
+        }
+        var all = new GroupSlice.Part(0, 1, 0, -1);
+        digests.add(
+            Stream.of(0, CHILD)
+                .map(
+                    group ->
+                        new GroupSlice(store, group, logOf(store, group).state(), all).digest())
+                .toList());
+      }
+    }
+    assertThat(digests.getFirst()).isEqualTo(digests.getLast());
+  }
+
+  private static void apply(RecordStore store, int group, LiveEntry entry) {
+    GroupState state = logOf(store, group).state();
+    RecordStore.writeNow(
+        store.disk(), new Application(store, store.slot(group), state, List.of(entry)).batch());
   }
 
   private static void split(RecordStore store) {

@@ -86,11 +86,16 @@ public final class Splitter {
   }
 
   public void tick() {
-    if (!active() && !(isDue() && host.store.takesCopies())) {
+    if (!active() && !(isDue() && hasRoom())) {
       abandon();
     } else {
       work();
     }
+  }
+
+  /** Getting ready stops well before the disk would refuse writes. */
+  private boolean hasRoom() {
+    return host.store.takesCopies() && (ready || host.store.space() == DiskSpace.Level.AMPLE);
   }
 
   private GroupSplit split() {

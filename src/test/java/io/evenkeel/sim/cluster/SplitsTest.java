@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
 import io.evenkeel.map.LogPosition;
+import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.store.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +100,26 @@ class SplitsTest {
         () -> "no merge");
     cluster.awaitRest(LIMIT);
     audit();
+  }
+
+  @Test
+  void aServerThatIsLowOnRoomCopiesNoHalfAndHandsGroupsOver() {
+    var shuffler = new Shuffler(cluster, run.tally);
+    cluster.repeat(500, () -> shuffler.moveSome(0));
+    write();
+    cluster.servers.getFirst().disk.space = Level.LOW;
+    operator.order(new Command.WantGroups(2 * GROUPS), _ -> {});
+    run.runMillis(2_000);
+    assertThat(cluster.servers.getFirst().run().store().groups()).hasSize(GROUPS);
+    cluster.addServer();
+    run.runMillis(30_000);
+    assertThat(cluster.map().groupsOf(0))
+        .isNotEmpty()
+        .allMatch(group -> cluster.map().ranges().depth(group.id()) == 0);
+    assertThat(cluster.map().groupsOf(3)).isNotEmpty();
+
+    cluster.servers.getFirst().disk.space = Level.AMPLE;
+    splitUpTo(2 * GROUPS);
   }
 
   private void splitUpTo(int groups) {
