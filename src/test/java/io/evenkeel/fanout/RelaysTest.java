@@ -12,6 +12,7 @@ import io.evenkeel.map.RouterRoster;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.MessageTypes;
 import io.evenkeel.sim.SimNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -135,6 +136,28 @@ class RelaysTest {
       assertThat(answers.get(i).resultNow().partial().hits())
           .isEqualTo(answers.get(139).resultNow().partial().hits().subList(0, i % 140));
     }
+  }
+
+  @Test
+  void aSlowServerSitsOutWhileTheOthersHaveTimeToSpare() {
+    var rig = new FanOutRig(1, 36, RELAYED);
+    IntStream.range(0, 36).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(2)));
+    rig.searchTimes.put(3, Duration.ofMillis(80));
+    int[] frames = {0};
+    rig.world.filter(
+        (_, to, message) -> {
+          frames[0] +=
+              to.equals(rig.servers.get(3).self()) && MessageTypes.of(message).endsWith("AskShares")
+                  ? 1
+                  : 0;
+          return false;
+        });
+    for (int search = 0; search < 1500; search++) {
+      rig.cheap.credit().offered(rig.router.nowNanos(), 1);
+      var _ = rig.begin(search % 5);
+      rig.world.runFor(Duration.ofMillis(2));
+    }
+    assertThat(frames[0]).as("of 300").isLessThan(150);
   }
 
   @Test
