@@ -40,7 +40,6 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [The fault simulator](fault-simulator.md)
 - [Checking the promises from outside](verification.md)
 - [Noticing that all of a group's disks went back in time](noticing-rollbacks.md)
-- [Splitting groups](splitting-groups.md)
 
 ## Searches
 
@@ -94,6 +93,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Twelve and forty-eight machines](forty-eight-machines.md)
 - [Forty-eight machines again](forty-eight-machines-again.md)
 - [288 servers and 50 routers](two-hundred-and-eighty-eight-servers.md), [again](two-hundred-and-eighty-eight-servers-again.md), and [a third time](two-hundred-and-eighty-eight-servers-a-third-time.md)
+- [The run for rate](the-run-for-rate.md)
 - [A forecast for 2,000 servers](forecast.md)
 - [A simulator that charges for control](scale-simulator.md)
 - [What the benchmark is made of](bench-corpus.md)

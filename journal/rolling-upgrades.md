@@ -12,8 +12,7 @@
 **A wrong guess.** At first any frame of a higher level was to raise its reader. Then one node started from two releases ahead would have raised the cluster, and ended every old node. So a frame says whether
 its level comes from the coordinators.
 
-**A gap, found by reading.** A node that has just started speaks its oldest level, which nodes of the next release no longer read. They dropped its frames, so no reply would have raised it, and no node could have
-gone back a release once the coordinators had gone on. They now answer such a frame with an empty one. It takes three levels to show, so only `FeatureLevelTest` does.
+A frame that is too old to read [gets an empty answer](bugs/restarted-node-never-learns-the-level.md), which raises its sender.
 
 Tags stay hashes of names, since annotating some 200 records would say nothing new. They now leave out the package, `@Tag` overrides one, and a test pins them. One pair clashed.
 

@@ -3,8 +3,8 @@
  *
  * <p>Two nodes share up to three connections, called <em>lanes</em>: one for heartbeats, one for
  * small urgent messages and one for bulky ones. A connection opens with a <em>hello</em> that names
- * the wire version, the cluster and the sender; after that each frame is a length and one message.
- * Public types are thread-safe.
+ * the feature levels, the cluster and the sender; after that each frame is a length and one
+ * message. Public types are thread-safe.
  */
 @NullMarked
 package io.evenkeel.net;
