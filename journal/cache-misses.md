@@ -1,7 +1,7 @@
 # What a cold search waits for
 
 **Problem.** A search cost 18 to 22 µs in `IndexBenchmark`, and 34 µs of the search thread in a cluster of 12. The goal is 15 µs for the whole thread.
-**It now takes 0.79 to 0.84 of what it did. That is 14.5 µs on a quiet machine and 23 on a busy one, so the goal is not met.**
+With a prefetch instruction that we did not keep, it took 0.79 to 0.84 of that: 14.5 µs on a quiet machine and 23 on a busy one. **Without, it takes 1.08 times as long, so the goal is not met.**
 
 **Method.** Each variant was its own JVM, with a base of 200,000 listings, 2% of them dead, and a delta of 4,000 that grew. They took turns on one core, a frame of 192 searches with seven hits at a time,
 and so emptied each other's caches. Two equal variants agreed within 0.6% of thread CPU, while the machine's speed drifted by half. All gave the same checksum of 250,000 answers.
@@ -30,7 +30,9 @@ Intersecting a set with a cold bitmap of 25 kB took 4.3 µs, 3.2 after a loop of
 ## Prefetching
 
 Java has no prefetch, and [reading ahead had failed](best-first.md#what-failed), because a read holds up what follows it. A native library would need a C compiler in the build.
-So `Prefetch` maps 28 bytes of machine code, and calls them as critical functions, at 7 ns a call. With one call for each scattered line, a line took 24 ns, so `Lines` lists the addresses first.
+So we tried mapping 28 bytes of machine code, and calling them as critical functions, at 7 ns a call. With one call for each scattered line, a line took 24 ns, so `Lines` lists the addresses first.
+
+That gained 8%, and **we took it out again**: the system is to be written in Java, even where another language is faster. `Prefetch` reads the lines instead. The rows below were measured with the instruction.
 
 ## What each change gains by itself
 

@@ -1,7 +1,5 @@
 package io.evenkeel.index.segment;
 
-import java.lang.foreign.MemorySegment;
-
 /**
  * Cache lines that are about to be read. They are listed first and then {@linkplain Prefetch
  * fetched} in one short loop, so that the processor asks for all of them at once. One thread uses
@@ -11,7 +9,6 @@ public final class Lines {
   private static final int CAPACITY = 256;
 
   private final long[] addresses = new long[CAPACITY];
-  private final MemorySegment segment = MemorySegment.ofArray(addresses);
   private int count;
 
   public void add(long address) {
@@ -48,7 +45,7 @@ public final class Lines {
     int listed = count;
     count = 0;
     if (listed > 0) {
-      Prefetch.each(addresses, segment, listed);
+      Prefetch.each(addresses, listed);
     }
   }
 }
