@@ -67,3 +67,22 @@ Real processes, with 24,000 listings, under `verify --url --clients 1`. They wer
 
 So that run shows right answers, and not the limit of 3 s. The cores were full throughout. The partial searches and the 169 writes of unknown outcome came after the last split, when the two cores were taken away.
 [The manual](../docs/splits.md#cost) has the cost of a split with some time to spare.
+
+A folder of release ed300521, with 12 groups, was grown from 3 servers to 5 in the same way. One server was killed after the second split, and another later came back on its disk from before the upgrade.
+The export, tombstones included, was the same before and after. No search was partial and no write was refused. A word was at up to 1.50x for 2 s at the servers' returns, which is a known issue.
+
+## From 3 servers to 300
+
+```sh
+bin/scale-sim --servers 3 --per-machine 1 --cores 2 --routers 2 --listings 1500 --searches 2 --writes 5 \
+  --grown-to 3,18,72,300 --seconds 2,90,100,10,10,10,10,10,10,10,10
+```
+
+Twenty seconds after the last 228 joined, there were 1,536 groups and every server was in some. No search was refused or partial. The run was stopped a minute later, with groups still being evened out,
+because a simulated second then took ten real ones. `PlannerTest` takes the same growth to its end, without data.
+
+At first each split was a version of the map, which made 37 a second, and every server reads all the groups for each. Letting up to 32 share a version brought that to 8 or 9 while a round is the main work.
+Handovers still make about 35 a second at this size.
+
+In that run the last step made writes wait for up to 17 s. Growing from 72 servers to 300 alone showed why: with these 4,500 listings the writes waited for balance, for up to 8 s, and with 15,000 their p99 stayed under 50 ms.
+Why so small an index waits so long was not found.
