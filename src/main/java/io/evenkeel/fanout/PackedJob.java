@@ -29,8 +29,7 @@ final class PackedJob {
   }
 
   static PackedJob of(Job job) {
-    var out = new ByteWriter(512);
-    PlanCodec.write(out, job.plan().withTopN(job.hitsPerOwner()));
+    ByteWriter out = PlanCodec.written(job.plan().withTopN(job.hitsPerOwner()));
     return new PackedJob(job.plan().topN(), out.view().array(), 0, out.size());
   }
 

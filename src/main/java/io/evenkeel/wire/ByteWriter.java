@@ -4,6 +4,7 @@ import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.VarHandle;
+import java.nio.BufferOverflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ public final class ByteWriter {
 
   private static final int LONGEST_NUMBER = 10;
 
+  private final int mostBytes;
   private byte[] bytes;
   private int size;
 
@@ -26,6 +28,12 @@ public final class ByteWriter {
   }
 
   public ByteWriter(int capacity) {
+    this(capacity, Integer.MAX_VALUE);
+  }
+
+  /** It throws {@link BufferOverflowException} rather than grow past that many bytes. */
+  public ByteWriter(int capacity, int mostBytes) {
+    this.mostBytes = mostBytes;
     bytes = new byte[capacity];
   }
 
@@ -132,6 +140,10 @@ public final class ByteWriter {
   }
 
   private void grow(int more) {
-    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more + 64), bytes.length * 2));
+    if (more > mostBytes - size) {
+      throw new BufferOverflowException();
+    }
+    int wanted = Math.max(Math.addExact(size, more + 64), bytes.length * 2);
+    bytes = Arrays.copyOf(bytes, Math.min(wanted, mostBytes));
   }
 }

@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
+import java.nio.BufferOverflowException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
@@ -40,7 +41,7 @@ final class RecordLayout implements Layout {
     }
     try {
       writer.invokeExact(out, value);
-    } catch (Error e) {
+    } catch (Error | BufferOverflowException e) {
       throw e;
     } catch (Throwable e) {
       throw new IllegalArgumentException("cannot write a " + type.getSimpleName(), e);

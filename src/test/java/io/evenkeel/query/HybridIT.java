@@ -1,5 +1,6 @@
 package io.evenkeel.query;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -13,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -233,5 +236,26 @@ class HybridIT {
     }
     assertThat(scores("/" + names + "/_search", "'from':0"))
         .containsOnlyKeys(scores("{'term':{'country':'se'}}").keySet());
+  }
+
+  @Test
+  void aQueryThatIsRepeatedPastTheLimitIsRefused() {
+    String ids = IntStream.range(0, 1000).mapToObj("'%0500d'"::formatted).collect(joining(","));
+    IntFunction<Response> withLists =
+        count ->
+            send(
+                "POST",
+                "/fixture/_search",
+                "{'query':{'ids':{'values':['0',%s]}},'aggs':{%s}}"
+                    .formatted(
+                        ids,
+                        IntStream.range(0, count)
+                            .mapToObj("'a%d':{'top_hits':{}}"::formatted)
+                            .collect(joining(","))));
+    assertThat(withLists.apply(30).json().at("/aggregations/a29/hits/hits/0/_id").asText())
+        .isEqualTo("0");
+    Response refused = withLists.apply(40);
+    assertThat(refused.status()).isEqualTo(400);
+    assertThat(refused.text()).contains("16 MiB");
   }
 }

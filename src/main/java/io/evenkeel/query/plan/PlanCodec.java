@@ -2,10 +2,12 @@ package io.evenkeel.query.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
+import java.nio.BufferOverflowException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,11 @@ public final class PlanCodec {
   private static final byte PHRASE = 6;
   private static final int MAX_DEPTH = 256;
 
+  /**
+   * A short search can make a huge plan, since a node is written out in each place that uses it.
+   */
+  private static final int MOST_MIB = 16;
+
   /** What a site's searches have in common, whatever their words. */
   record Page(List<SortKey> sort, boolean scored, List<AggPlan> aggs) {}
 
@@ -43,19 +50,36 @@ public final class PlanCodec {
   private PlanCodec() {}
 
   public static byte[] encode(Plan plan) {
-    var out = new ByteWriter(256);
-    write(out, plan);
-    return out.toByteArray();
+    return written(plan).toByteArray();
+  }
+
+  /** Throws a 400 if it is too large to send. */
+  public static ByteWriter written(Plan plan) {
+    try {
+      ByteWriter out = newWriter(512);
+      write(out, plan);
+      return out;
+    } catch (BufferOverflowException _) {
+      throw ApiException.badRequest(
+          "a search is limited to %d MiB as it is sent to the servers. That counts the ids that its preliminary searches found, its query again for each [top_hits] or [inner_hits], and its [post_filter] for each collapsed hit"
+              .formatted(MOST_MIB));
+    }
+  }
+
+  private static ByteWriter newWriter(int capacity) {
+    return new ByteWriter(capacity, MOST_MIB << 20);
   }
 
   public static Plan decode(byte[] bytes) {
     return read(bytes, new ByteReader(bytes));
   }
 
-  public static void write(ByteWriter out, Plan plan) {
+  private static void write(ByteWriter out, Plan plan) {
     writeNode(out, TermPacking.packed(plan.query()));
     out.writeSigned(plan.topN());
-    out.writeBytes(PAGES.encode(new Page(plan.sort(), plan.scored(), plan.aggs())));
+    ByteWriter page = newWriter(128);
+    PAGES.write(page, new Page(plan.sort(), plan.scored(), plan.aggs()));
+    out.writeBytes(page);
     Node postFilter = plan.postFilter();
     boolean narrowed = postFilter != null || !plan.after().isEmpty();
     out.writeByte(narrowed ? 1 : 0);

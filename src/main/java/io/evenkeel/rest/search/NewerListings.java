@@ -3,13 +3,13 @@ package io.evenkeel.rest.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.index.Replanning;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.store.Listing;
-import io.evenkeel.wire.Codec;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,7 +28,6 @@ record NewerListings(
     Coordination coordination,
     OpenIndex planned,
     Function<OpenIndex, Plan> reading) {
-  private static final Codec<Plan> PLANS = Codec.of(Plan.class);
 
   /** The same result, or else a 503. */
   CompletableFuture<SearchResult> check(SearchResult result, Executor caller) {
@@ -60,6 +59,7 @@ record NewerListings(
   }
 
   private boolean holdsUnder(OpenIndex newest) {
-    return Arrays.equals(PLANS.encode(reading.apply(planned)), PLANS.encode(reading.apply(newest)));
+    return Arrays.equals(
+        PlanCodec.encode(reading.apply(planned)), PlanCodec.encode(reading.apply(newest)));
   }
 }
