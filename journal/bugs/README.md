@@ -146,6 +146,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`declare-lost` of a coordinator succeeded although no coordinator ran](unheard-declaration.md) | Fixed |
 | [Searches under custom analysis differed from OpenSearch's](analysis-differs-from-opensearch.md) | Fixed |
 | [A partial answer passed for a complete one while a router waited for a spare](own-relay-left-shares-unnamed.md) | Fixed |
+| [A restore put an alias on an index and on its replacement, or failed on its filter](restore-gives-wrong-aliases.md) | Fixed |
+| [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |
 
 ## Security
 
@@ -211,6 +213,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A hundred large listings ended a router while they waited for a turn at analysis](waiting-listings-kill-router.md) | Fixed |
 | [A server that only one following coordinator reached was never marked down](walled-off-server-stays-up.md) | Fixed |
 | [Many distinct words ran servers out of heap, at every start too](word-counts-fill-the-heap.md) | Fixed |
+| [One search ran its router out of memory](large-plan-kills-router.md) | Fixed |
 
 ## Balance
 
@@ -284,3 +287,4 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Once the reserve was spent, servers' own writes failed their stores](spent-reserve-ends-searches.md) | Fixed |
 | [A load just after an index's deletion gave one server too few listings](deleted-index-skews-the-next-load.md) | Fixed |
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
+| [A `_cleanup` or a delete failed a snapshot that was beginning](cleanup-fails-a-new-snapshot.md) | Fixed |
