@@ -50,7 +50,7 @@ could stand in for one of its halves. A refresh did not follow a half to its new
 
 Two more showed on real processes.
 
-- A round at first began whatever the disks held. It writes half of the data again, and at 88% that filled the disks in 20 s and got 65% of writes refused. It now neither begins nor goes on past 85%.
+- A round at first began whatever the disks held. It writes half of the data again, and at 88% that filled the disks in 20 s and got 65% of writes refused. It now neither begins nor goes on past 85%, which is [not enough](bugs/splits-fill-low-disks.md).
 - Members split at different positions, so each counts a move in flight in a different half. The scrub compared that count, and had sound copies replaced. The seeds passed all the same, since a replaced copy breaks no promise. The count is now left out.
 
 ## From 3 servers to 48
