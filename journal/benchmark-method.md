@@ -378,3 +378,67 @@ Each run was `bench --listings 120000 --seed 1000 --flat-out --warm-up 15`, and 
 | An edit, p99 ms | 20; 23; 18 | 42; 39; 40 |
 
 By the medians, a load is 21% slower. A new listing takes 1 ms more, and an edit 1.7 ms more and twice as long at p99. There are 17% fewer searches a second, each with 15% more CPU.
+
+## The comparison at `d1b97dc5`
+
+The method is that of [Performance](../docs/performance.md#against-opensearch), with seed 4103 and a guess of 12,000 for Evenkeel.
+
+| Measure | Evenkeel | OpenSearch |
+|---|---|---|
+| Searches/s | 12,976; 9,536; 8,197 | 358; 358; 279 |
+| p50 ms | 29; 20; 23 | 11; 13; 12 |
+| p99 ms | 92; 64; 75 | 70; 94; 83 |
+| Write p99 ms | 119; 71; 82 | 32; 44; 39 |
+| Cores busy | 10.6; 10.0; 10.0 | 6.7; 7.7; 6.6 |
+| CPU per search, µs | 819; 1,045; 1,221 | 18,691; 21,497; 23,714 |
+| Of that, each server | 56; 73; 84 | |
+| Of that, the router | 130; 155; 192 | |
+| Searches/s flat out, with no limit on p99 | 15,263; 10,439; 8,973 | 673; 730; 665 |
+| The largest data node, MiB with mapped files | 2,788; 2,691; 2,672 | 10,066; 10,097; 10,165 |
+| All nodes, MiB | 33,353; 31,505; 30,873 | 30,111; 30,200; 30,349 |
+| Files, GiB | 40 | 21 |
+| Seconds from restarting every node to green | 73; 40; 37 | 13; 14; 17 |
+| Correct searches/s in the next 10 s | 2,353; 3,007; 3,349 of 6,010 | 151; 151; 118 of 151 |
+| Their p99, s | 1.3; 2.1; 2.3 | 5.3; 7.8; 10.0 |
+| Load, once, both at the same time on all 32 cores, listings/s | 13,051 | 7,914 |
+| Seconds that the machine's cores waited for its host | 2; 7; 55 | 0; 1; 9 |
+
+The ratio of the median peaks is 27x, and 27x to 36x by round. OpenSearch reaches the limit on p99 with cores to spare, so the ratio is smaller by CPU per search (21x) and flat out (16x).
+The host grew busier from round to round, and most in Evenkeel's last run.
+
+The searches that Evenkeel did not answer after a restart were refused with 429. After its third restart OpenSearch refused 51, failed 246 and answered 36 in part.
+
+## `50ab5310` against `c274654a`
+
+`c274654a` and `50ab5310` took turns on the same kind of machine, the earlier one first. There are 800,000 listings, 80 writes a second and 4 servers on 4 cores.
+A rate must hold for 10 s.
+
+```sh
+job="evenkeel:4=8000 --cores 4 --listings 800000 --seed 4104 --dir compare"   # and a --port for each checkout
+bin/compare $job --quick-load --load-only
+bin/compare $job --rounds 1 --keep --first 5 --warm-up 20 -- --seconds 10 --sample 30 --warm-up 5 --guess 8000
+```
+
+| Measure | `c274654a` | `50ab5310` |
+|---|---|---|
+| Searches/s | 1,462; 2,511; 5,882 | none; 12,682; 6,902 |
+| p50 ms | 20; 19; 34 | none; 19; 16 |
+| p99 ms | 67; 69; 89 | none; 66; 87 |
+| Write p99 ms | 196; 155; 132 | none; 68; 117 |
+| CPU per search, µs | 2,135; 1,282; 566 | none; 273; 512 |
+| Of that, each server | 407; 244; 108 | none; 44; 92 |
+| Of that, the router | 440; 271; 123 | none; 92; 132 |
+| Searches/s flat out | 2,188; 2,621; 5,791 | none; 11,628; 8,377 |
+| Wrong, stale or partial answers | 0; 0; 0 | none; 0; 0 |
+| The largest server, MiB with mapped files | 2,387; 2,404; 2,390 | none; 3,074; 3,001 |
+| Seconds from restarting every node to green | 99; 52; 38 | none; 47; 39 |
+| Correct searches/s in the next 5 s, of 3,953 | 1,143; 3,950; 3,953 | none; 1,026; 2,083 |
+| Their p99, s | 10.0; 8.7; 2.7 | none; 1.6; 1.6 |
+| Load, once, both at the same time on all 32 cores, listings/s | 5,999 | 7,613 |
+| Seconds that the machine's cores waited for its host | 154; 8; 0 | 28; 2; 1 |
+
+The first run of `50ab5310` was stopped at a limit of 200 s and left no output, so whether it was slow or stuck is not known. The others took 102 to 194 s.
+
+Both of the later build's peaks are above all of the earlier one's, but these runs do not give the size of the gain: one build's peaks differ fourfold.
+In the last round, when the host was quietest, it was 1.2x, and 1.4x flat out.
+The later build's servers are over 600 MiB larger, and after a restart it refuses searches that the earlier one answered late.
