@@ -1,7 +1,7 @@
 # A node that restarted among those of the next release would never have joined
 
 Status: fixed
-Kind: hang
+Kind: crash or hang
 
 **Found by** reading the code. It takes three feature levels to show, so no cluster has met it.
 
