@@ -30,6 +30,7 @@ While covers lowered their server's capacity, a few neighbours made each other s
 | **The neighbour's relay, by a rota** | Chosen. On 288 servers at 20,000 a second, the busiest router's traffic fell from 169 MB/s to 105. |
 
 The rota's price is that a frame which is a tick late cannot be joined to the next. Servers get 10 to 60% more frames than ticks.
+Relief also [begins later](bugs/slow-server-is-relieved-late.md). And a slow server now sits out however busy the others are, which an earlier test forbade.
 
 ## Slow routers
 

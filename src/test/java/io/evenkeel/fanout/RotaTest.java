@@ -6,6 +6,7 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,16 @@ class RotaTest {
 
   @Test
   void slowServersOfABusyRangeSitOutWhatTheyHaveNoTimeForAndCostNoCredit() {
+    searchPastSlowServers(330);
+  }
+
+  @Test
+  @KnownBug("slow-server-is-relieved-late")
+  void theyHoldNoSearchUpAfterAQuarterOfASecond() {
+    searchPastSlowServers(130);
+  }
+
+  private static void searchPastSlowServers(int searchesOfGrace) {
     var rig = new FanOutRig(1, 36, RELAYED);
     IntStream.range(0, 36).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(8)));
     rig.queueFrames(2, Duration.ofMillis(16));
@@ -32,8 +43,8 @@ class RotaTest {
       rig.cheap.credit().offered(rig.router.nowNanos(), 1);
       answers.add(rig.begin(search % 5));
       rig.world.runFor(Duration.ofMillis(2));
-      assertThat(search < 530 || answers.get(search - 30).isDone())
-          .as("within 60 ms, after the first second")
+      assertThat(search < searchesOfGrace || answers.get(search - 30).isDone())
+          .as("within 60 ms, once they are known to be slow")
           .isTrue();
     }
 
