@@ -6,18 +6,70 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Request;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
+import io.evenkeel.wire.Since;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Holds the messages to what other releases expect. See docs/formats.md. */
 class MessageLayoutsTest {
   private static final List<Class<?>> TAGGED = tagged();
+
+  /** These pass between nodes as plain bytes. Some are not public. */
+  private static final List<Class<?>> PACKED =
+      Stream.of(
+              "net.Hello",
+              "query.plan.Plan",
+              "query.result.AggPartial$Summary",
+              "rest.search.ScrollId",
+              "schema.AnalysedListing",
+              "statistics.TermCounts",
+              "store.Entry")
+          .<Class<?>>map(name -> Class.forName(Message.class.getModule(), "io.evenkeel." + name))
+          .toList();
+
+  private static final Path PINNED = Path.of("src/test/resources/message-layouts.txt");
+  private static final Path FOUND = Path.of("target/message-layouts.txt");
+
+  @Test
+  void eachLevelsLayoutsArePinned() throws IOException {
+    List<String> found =
+        IntStream.rangeClosed(FeatureLevel.OLDEST, FeatureLevel.NEWEST)
+            .boxed()
+            .flatMap(MessageLayoutsTest::layoutsAt)
+            .toList();
+    Files.write(FOUND, found);
+
+    assertThat(FOUND)
+        .as("A released level must not change. For any other: cp %s %s", FOUND, PINNED)
+        .hasSameTextualContentAs(PINNED);
+  }
+
+  private static Stream<String> layoutsAt(int level) {
+    return Stream.concat(TAGGED.stream(), PACKED.stream())
+        .filter(
+            type ->
+                !type.isAnnotationPresent(Since.class)
+                    || type.getAnnotation(Since.class).value() <= level)
+        .map(type -> "%d %s %016x".formatted(level, Codec.tagOf(type), fingerprint(type, level)))
+        .distinct()
+        .sorted();
+  }
+
+  /** Components may be renamed, since their names are not sent. */
+  private static long fingerprint(Class<?> type, int level) {
+    return Hashes.of(Codec.of(type).describe(level).replaceAll("\\w+: ", ""));
+  }
 
   @Test
   void noTwoRecordsShareATag() {
