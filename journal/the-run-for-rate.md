@@ -17,3 +17,44 @@ One machine holds twelve such servers. The simulator can only guess what a searc
 
 So the simulator shows no collapse, but **does not pass the target**, and we expect to miss it. We run for the size of the gap, and for the three failures.
 Beforehand, nine servers and five routers on a crowded machine went through the load, 8,000 searches a second, herding and drift, with no wrong answer.
+
+**The answers.** The load goes through, and searches no longer collapse. **No rate held:** p99 was 115 ms even at 500 a second, and write p99 was seconds. No answer that was checked was wrong.
+
+## Method
+
+Commit `a21fff72`, which still had [the prefetch instruction](cache-misses.md#prefetching). `bin/scale` with `per_machine=2 listings=200000 words=400 flat=0 brief=0 seed=4202`, and TLS.
+There were 144 virtual machines of 4 cores for the servers, 50 of 3 for the routers, nine clients and three coordinators. Each row is one run. A write's latency is its bulk's, of 64 writes or more.
+
+The 57.6M listings loaded in 507 s, or 113,600 a second, with 3,654 moves. One reading of balance, which missed a server, was 1.309x just after a green status.
+
+| Searches a second, beside 5,760 writes | Answered | p99 ms | Write p99 s | A server's cores |
+|---|--:|--:|--:|--:|
+| 500 | All | 115 | 2.7 | 0.38 |
+| 2,000 | All | 130 | 0.6 | 0.47 |
+| 4,000 | All | 244 | 3.8 | 0.67 |
+| 6,000, and again at the end | All | 469, 175 | 5.3, 3.7 | 0.77, 0.64 |
+| 10,000 | All | 375 | 7.3 | 0.96 |
+| 14,000 | All | 565 | 9.8 | 1.14 |
+| 18,000 | 16,624 | 993 | 9.7 | 1.19 |
+| 22,000 | 16,659 | 1,147 | 8.0 | 1.12 |
+| 30,000 | 13,847 | 760 | 8.7 | 1.04 |
+
+| Failure | Searches; writes a second | 429s | p99 ms | Write p99 s | Worst tracked word |
+|---|---|--:|--:|--:|--:|
+| Drift for 170 s, which moved 1.25M listings | 6,000; 20,000 | 42 | 563 | 2.3 | 1.04x |
+| Herding for 30 s | 4,000; 40,000 | 546 | 1,549 | 32 | 1.04x |
+| 20 servers of one zone destroyed within 19 s | 6,000; 5,760 | 0 | 503 | 12.6 | 1.05x |
+
+Every group had three copies within 230 s of the first loss, grace included. Audits of five words in the real indexes gave 1.04x and 1.05x. The trending word, too rare to be tracked, was at **2.16x**, with a mean of 116.
+
+Of 4.4M searches, `bench` found none wrong, stale or partial. Two of three `verify` clients checked drift and herding, and every promise held. We gave the machines back before the third, and the three beside the loss,
+had closed their records, so **those four were not checked**.
+
+## What to look at next
+
+| Finding | Evidence |
+|---|---|
+| Relays send 200 frames a second, not 100 | The routers' logs. Probably roots disagree about the rota, so their frames cannot join. |
+| Some writes take seconds | Cause unknown. A few machines lost up to 29% of their time to their hosts while idle. |
+| At low rates, slow frames wait 42 to 66 ms for edits | Probably covers that await clearance |
+| The last relay sets the median | At 6,000 a second, 60 ms against the median relay's 25 |
