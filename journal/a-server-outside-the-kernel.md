@@ -9,7 +9,7 @@ each server. The parts are from async-profiler, on a shared 32-core VM at a load
 
 ```sh
 bin/evenkeel up --dir cluster --servers 2 && bin/evenkeel bench --listings 400000 --load-only
-java @conf/jvm/all.options -cp 'target/classes:target/test-classes:target/lib/*' io.evenkeel.bench.FrameBenchmark --dir cluster --port 9900
+java @conf/jvm/all.options -cp 'target/classes:target/test-classes:target/lib/*' io.evenkeel.tools.bench.FrameBenchmark --dir cluster --port 9900
 ```
 
 ## The profile, at 30,000 a second (8428694)

@@ -4,7 +4,7 @@ Cheap searches should keep their p99 within 2x beside costly ones. At two and fi
 and all be normal 2 s later. `StressBenchmark` in the tests measures both, on a cluster that `bench` has loaded:
 
 ```sh
-stress() { java @conf/jvm/all.options -cp 'target/classes:target/test-classes:target/lib/*' io.evenkeel.bench.StressBenchmark "$@"; }
+stress() { java @conf/jvm/all.options -cp 'target/classes:target/test-classes:target/lib/*' io.evenkeel.tools.bench.StressBenchmark "$@"; }
 stress --url URL --listings 120000 costly 2000    # alone, beside 4 highlighted pages of 5,000, and beside 300 wildcard clients
 stress --url URL --listings 300000 overload
 stress --url URL --index jobs crowd searches.txt 32

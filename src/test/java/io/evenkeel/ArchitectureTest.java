@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 /** Holds the packages to the tables in docs/architecture.md. */
 class ArchitectureTest {
   private static final String ROOT = "io.evenkeel.";
-  private static final Pattern ROW = Pattern.compile("(?m)^\\| `([a-z]+)` \\|");
+  private static final String TOOLS = ROOT + "tools.";
+  private static final Pattern ROW = Pattern.compile("(?m)^\\| `([a-z.]+)` \\|");
 
   /** What tools may share with the cluster: sockets, hashing and settings. */
   private static final Set<String> PLUMBING = Set.of("wire", "runtime", "config", "net");
@@ -62,7 +63,7 @@ class ArchitectureTest {
         rows(page.substring(page.indexOf("### Tools"), page.indexOf("### Commands")));
     assertThat(tools).isNotEmpty();
     // It prepares the nodes' folders, and so must know what goes in them.
-    for (String tool : tools.stream().filter(name -> !name.equals("local")).toList()) {
+    for (String tool : tools.stream().filter(name -> !name.equals("tools.local")).toList()) {
       assertThat(USES.getOrDefault(tool, Set.of()))
           .as(tool)
           .allMatch(used -> tools.contains(used) || PLUMBING.contains(used));
@@ -75,6 +76,7 @@ class ArchitectureTest {
 
   private static String topPackage(JavaClass type) {
     String name = type.getName();
-    return name.substring(ROOT.length(), name.indexOf('.', ROOT.length()));
+    String parent = name.startsWith(TOOLS) ? TOOLS : ROOT;
+    return name.substring(ROOT.length(), name.indexOf('.', parent.length()));
   }
 }

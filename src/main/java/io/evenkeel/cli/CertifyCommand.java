@@ -1,7 +1,7 @@
 package io.evenkeel.cli;
 
-import io.evenkeel.client.CommandException;
-import io.evenkeel.local.SettingsFolder;
+import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.tools.local.SettingsFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;

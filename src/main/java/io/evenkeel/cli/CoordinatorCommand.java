@@ -1,10 +1,10 @@
 package io.evenkeel.cli;
 
-import io.evenkeel.client.CommandException;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.coordinator.CoordinatorNode;
-import io.evenkeel.local.FirstStart;
+import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.tools.local.FirstStart;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;

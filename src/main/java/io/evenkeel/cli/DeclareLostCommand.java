@@ -1,8 +1,8 @@
 package io.evenkeel.cli;
 
-import io.evenkeel.client.ClientOptions;
-import io.evenkeel.client.ClusterClient;
-import io.evenkeel.client.Request;
+import io.evenkeel.tools.client.ClientOptions;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.Request;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

@@ -1,6 +1,6 @@
 package io.evenkeel.cli;
 
-import io.evenkeel.local.NodeFolder;
+import io.evenkeel.tools.local.NodeFolder;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

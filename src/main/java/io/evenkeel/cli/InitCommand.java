@@ -1,10 +1,10 @@
 package io.evenkeel.cli;
 
-import io.evenkeel.client.CommandException;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.ClusterConfig.Placement;
-import io.evenkeel.local.SettingsFolder;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.tools.local.SettingsFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;

@@ -1,6 +1,6 @@
 package io.evenkeel.cli;
 
-import io.evenkeel.client.CommandException;
+import io.evenkeel.tools.client.CommandException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.evenkeel.cli;
 
-import io.evenkeel.bench.BenchCommand;
-import io.evenkeel.demo.DemoCommand;
-import io.evenkeel.load.ExportCommand;
-import io.evenkeel.load.LoadCommand;
-import io.evenkeel.simulate.SimulateCommand;
-import io.evenkeel.verify.VerifyCommand;
+import io.evenkeel.tools.bench.BenchCommand;
+import io.evenkeel.tools.demo.DemoCommand;
+import io.evenkeel.tools.load.ExportCommand;
+import io.evenkeel.tools.load.LoadCommand;
+import io.evenkeel.tools.simulate.SimulateCommand;
+import io.evenkeel.tools.verify.VerifyCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;

@@ -2,11 +2,11 @@ package io.evenkeel.cli;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
-import io.evenkeel.local.Lifetime;
-import io.evenkeel.local.NodeLog;
-import io.evenkeel.local.SettingsFolder;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.NativeFolder;
+import io.evenkeel.tools.local.Lifetime;
+import io.evenkeel.tools.local.NodeLog;
+import io.evenkeel.tools.local.SettingsFolder;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;

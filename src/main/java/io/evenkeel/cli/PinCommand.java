@@ -2,11 +2,11 @@ package io.evenkeel.cli;
 
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.ClientOptions;
-import io.evenkeel.client.ClusterClient;
-import io.evenkeel.client.Json;
-import io.evenkeel.client.Request;
-import io.evenkeel.client.Terminal;
+import io.evenkeel.tools.client.ClientOptions;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.client.Terminal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.evenkeel.cli;
 
-import io.evenkeel.local.NodeFolder;
+import io.evenkeel.tools.local.NodeFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.evenkeel.cli;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
-import io.evenkeel.local.NodeLog;
 import io.evenkeel.server.Server;
+import io.evenkeel.tools.local.NodeLog;
 import java.io.IOException;
 import java.util.logging.Level;
 import org.slf4j.Logger;

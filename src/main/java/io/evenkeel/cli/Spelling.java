@@ -1,11 +1,11 @@
 package io.evenkeel.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.ClusterClient;
-import io.evenkeel.client.CommandException;
-import io.evenkeel.client.Request;
-import io.evenkeel.client.Terminal;
-import io.evenkeel.load.Mappings;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.client.Terminal;
+import io.evenkeel.tools.load.Mappings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

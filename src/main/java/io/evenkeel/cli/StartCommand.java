@@ -1,15 +1,15 @@
 package io.evenkeel.cli;
 
-import io.evenkeel.client.CommandException;
-import io.evenkeel.local.FirstStart;
-import io.evenkeel.local.Layout;
-import io.evenkeel.local.Lifetime;
-import io.evenkeel.local.NodeFolder;
-import io.evenkeel.local.NodeLaunch;
-import io.evenkeel.local.NodeLog;
-import io.evenkeel.local.SettingsFolder;
-import io.evenkeel.local.Wait;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.tools.local.FirstStart;
+import io.evenkeel.tools.local.Layout;
+import io.evenkeel.tools.local.Lifetime;
+import io.evenkeel.tools.local.NodeFolder;
+import io.evenkeel.tools.local.NodeLaunch;
+import io.evenkeel.tools.local.NodeLog;
+import io.evenkeel.tools.local.SettingsFolder;
+import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package io.evenkeel.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.ClientOptions;
-import io.evenkeel.client.ClusterClient;
-import io.evenkeel.client.Request;
-import io.evenkeel.client.Response;
-import io.evenkeel.client.Terminal;
+import io.evenkeel.tools.client.ClientOptions;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.client.Response;
+import io.evenkeel.tools.client.Terminal;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;

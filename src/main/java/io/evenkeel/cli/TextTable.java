@@ -1,6 +1,6 @@
 package io.evenkeel.cli;
 
-import io.evenkeel.client.Terminal;
+import io.evenkeel.tools.client.Terminal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

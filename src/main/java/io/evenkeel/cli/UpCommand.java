@@ -2,13 +2,13 @@ package io.evenkeel.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.evenkeel.client.CommandException;
 import io.evenkeel.config.ClusterConfig.Placement;
-import io.evenkeel.local.Layout;
-import io.evenkeel.local.Lifetime;
-import io.evenkeel.local.LocalCluster;
-import io.evenkeel.local.NodeFolder;
-import io.evenkeel.local.SettingsFolder;
+import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.tools.local.Layout;
+import io.evenkeel.tools.local.Lifetime;
+import io.evenkeel.tools.local.LocalCluster;
+import io.evenkeel.tools.local.NodeFolder;
+import io.evenkeel.tools.local.SettingsFolder;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package io.evenkeel.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import io.evenkeel.client.CommandException;
 import io.evenkeel.http.Credentials;
 import io.evenkeel.http.Role;
-import io.evenkeel.local.SettingsFolder;
+import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.tools.local.SettingsFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

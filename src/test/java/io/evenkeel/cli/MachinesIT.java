@@ -2,15 +2,15 @@ package io.evenkeel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.client.ClusterClient;
-import io.evenkeel.client.Endpoint;
-import io.evenkeel.client.Request;
-import io.evenkeel.local.Layout;
-import io.evenkeel.local.NodeFolder;
-import io.evenkeel.local.PortBlock;
-import io.evenkeel.local.SettingsFolder;
-import io.evenkeel.local.Wait;
 import io.evenkeel.testing.Launcher;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.Endpoint;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.local.Layout;
+import io.evenkeel.tools.local.NodeFolder;
+import io.evenkeel.tools.local.PortBlock;
+import io.evenkeel.tools.local.SettingsFolder;
+import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -2,9 +2,9 @@ package io.evenkeel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.client.Request;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

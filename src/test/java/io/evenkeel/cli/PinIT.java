@@ -3,9 +3,9 @@ package io.evenkeel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.Request;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

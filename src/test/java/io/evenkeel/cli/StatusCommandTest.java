@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.client.Json;
+import io.evenkeel.tools.client.Json;
 import org.junit.jupiter.api.Test;
 
 class StatusCommandTest {

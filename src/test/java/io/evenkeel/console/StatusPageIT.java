@@ -5,10 +5,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.client.Json;
 import io.evenkeel.testing.StubServer;
 import io.evenkeel.testing.StubServer.Reply;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

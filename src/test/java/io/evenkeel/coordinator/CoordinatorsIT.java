@@ -2,8 +2,8 @@ package io.evenkeel.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.local.LocalCluster;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

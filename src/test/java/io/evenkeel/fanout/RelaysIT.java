@@ -2,13 +2,13 @@ package io.evenkeel.fanout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.client.ClusterClient;
-import io.evenkeel.client.Request;
-import io.evenkeel.local.Lifetime;
-import io.evenkeel.local.LocalCluster;
-import io.evenkeel.local.NodeFolder;
-import io.evenkeel.local.PortBlock;
 import io.evenkeel.testing.Launcher;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.local.Lifetime;
+import io.evenkeel.tools.local.LocalCluster;
+import io.evenkeel.tools.local.NodeFolder;
+import io.evenkeel.tools.local.PortBlock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.http.RawClient.Reply;
-import io.evenkeel.local.Wait;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.tools.local.Wait;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;

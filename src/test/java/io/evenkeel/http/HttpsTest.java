@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.certs.Authority;
-import io.evenkeel.client.Trust;
-import io.evenkeel.local.Wait;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.tools.client.Trust;
+import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -1,9 +1,5 @@
 package io.evenkeel.index;
 
-import io.evenkeel.corpus.Corpus;
-import io.evenkeel.corpus.Point;
-import io.evenkeel.corpus.Search;
-import io.evenkeel.corpus.Searches;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.query.plan.Node;
@@ -11,6 +7,10 @@ import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.value.VectorSpace;
+import io.evenkeel.tools.corpus.Corpus;
+import io.evenkeel.tools.corpus.Point;
+import io.evenkeel.tools.corpus.Search;
+import io.evenkeel.tools.corpus.Searches;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;

@@ -3,11 +3,11 @@ package io.evenkeel.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.Request;
 import io.evenkeel.config.ClusterConfig.Placement;
-import io.evenkeel.local.Wait;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.local.Wait;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.Collections;

@@ -3,10 +3,10 @@ package io.evenkeel.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.Request;
-import io.evenkeel.client.Response;
-import io.evenkeel.local.Wait;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.client.Response;
+import io.evenkeel.tools.local.Wait;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.Response;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Response;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -3,11 +3,11 @@ package io.evenkeel.rest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenkeel.client.ClusterClient;
-import io.evenkeel.client.Endpoint;
-import io.evenkeel.client.Request;
 import io.evenkeel.config.ClusterConfig.Placement;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.Endpoint;
+import io.evenkeel.tools.client.Request;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

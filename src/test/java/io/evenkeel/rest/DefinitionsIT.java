@@ -3,8 +3,8 @@ package io.evenkeel.rest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.Response;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Response;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.Request;
-import io.evenkeel.client.Response;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.client.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.evenkeel.rest;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.evenkeel.client.Request;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Request;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -2,11 +2,11 @@ package io.evenkeel.rest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.client.ClusterClient;
-import io.evenkeel.client.Endpoint;
-import io.evenkeel.client.Request;
-import io.evenkeel.local.PortBlock;
 import io.evenkeel.testing.Launcher;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.Endpoint;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.local.PortBlock;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

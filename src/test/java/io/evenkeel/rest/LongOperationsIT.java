@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.ClusterClient;
-import io.evenkeel.client.Request;
-import io.evenkeel.client.Response;
-import io.evenkeel.local.NodeFolder;
-import io.evenkeel.local.Wait;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.client.Response;
+import io.evenkeel.tools.local.NodeFolder;
+import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;

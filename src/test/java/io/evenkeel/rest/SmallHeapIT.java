@@ -3,12 +3,12 @@ package io.evenkeel.rest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.client.ClusterClient;
-import io.evenkeel.client.Endpoint;
-import io.evenkeel.client.Request;
-import io.evenkeel.client.Response;
-import io.evenkeel.local.PortBlock;
 import io.evenkeel.testing.Launcher;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.Endpoint;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.client.Response;
+import io.evenkeel.tools.local.PortBlock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.Request;
-import io.evenkeel.local.NodeFolder;
-import io.evenkeel.local.Wait;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.local.NodeFolder;
+import io.evenkeel.tools.local.Wait;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

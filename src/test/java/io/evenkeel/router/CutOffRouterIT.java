@@ -2,9 +2,9 @@ package io.evenkeel.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.client.Response;
-import io.evenkeel.local.NodeFolder;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Response;
+import io.evenkeel.tools.local.NodeFolder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.corpus.Corpus;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.tools.corpus.Corpus;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

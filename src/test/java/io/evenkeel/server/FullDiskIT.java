@@ -5,13 +5,13 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.local.NodeFolder;
-import io.evenkeel.local.Wait;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.DiskReserve;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.store.Tmpfs;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.local.NodeFolder;
+import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

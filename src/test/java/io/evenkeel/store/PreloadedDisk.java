@@ -1,6 +1,5 @@
 package io.evenkeel.store;
 
-import io.evenkeel.corpus.Job;
 import io.evenkeel.runtime.DurableFiles;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.sim.scale.Cost;
@@ -8,6 +7,7 @@ import io.evenkeel.sim.scale.Preload;
 import io.evenkeel.sim.scale.Scheduler;
 import io.evenkeel.sim.scale.Steps;
 import io.evenkeel.sim.scale.TextPool.Text;
+import io.evenkeel.tools.corpus.Job;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

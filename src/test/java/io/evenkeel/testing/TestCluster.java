@@ -1,14 +1,14 @@
 package io.evenkeel.testing;
 
-import io.evenkeel.client.ClusterClient;
-import io.evenkeel.client.Request;
-import io.evenkeel.client.Response;
 import io.evenkeel.config.ClusterConfig.Placement;
-import io.evenkeel.local.Layout;
-import io.evenkeel.local.Lifetime;
-import io.evenkeel.local.LocalCluster;
-import io.evenkeel.local.NodeFolder;
-import io.evenkeel.local.PortBlock;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.client.Response;
+import io.evenkeel.tools.local.Layout;
+import io.evenkeel.tools.local.Lifetime;
+import io.evenkeel.tools.local.LocalCluster;
+import io.evenkeel.tools.local.NodeFolder;
+import io.evenkeel.tools.local.PortBlock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

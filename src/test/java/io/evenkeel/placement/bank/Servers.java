@@ -6,7 +6,7 @@ import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
-import io.evenkeel.simulate.ModelServer;
+import io.evenkeel.tools.simulate.ModelServer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

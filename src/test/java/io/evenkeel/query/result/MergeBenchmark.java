@@ -2,15 +2,15 @@ package io.evenkeel.query.result;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.evenkeel.corpus.Corpus;
-import io.evenkeel.corpus.Keyword;
-import io.evenkeel.corpus.Searches;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.tools.corpus.Corpus;
+import io.evenkeel.tools.corpus.Keyword;
+import io.evenkeel.tools.corpus.Searches;
 import io.evenkeel.wire.Codec;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;

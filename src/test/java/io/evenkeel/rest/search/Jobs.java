@@ -3,9 +3,9 @@ package io.evenkeel.rest.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.Request;
-import io.evenkeel.client.Response;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.client.Response;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

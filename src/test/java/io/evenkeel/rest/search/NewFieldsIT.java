@@ -2,8 +2,8 @@ package io.evenkeel.rest.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.client.Request;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Request;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -3,9 +3,9 @@ package io.evenkeel.rest.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.Response;
 import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Response;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

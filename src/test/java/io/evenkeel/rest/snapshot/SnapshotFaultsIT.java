@@ -3,10 +3,10 @@ package io.evenkeel.rest.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.ClusterClient;
-import io.evenkeel.client.Endpoint;
-import io.evenkeel.local.LocalCluster;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.Endpoint;
+import io.evenkeel.tools.local.LocalCluster;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 

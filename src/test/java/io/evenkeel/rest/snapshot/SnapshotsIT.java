@@ -3,12 +3,12 @@ package io.evenkeel.rest.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.client.Response;
-import io.evenkeel.local.NodeFolder;
 import io.evenkeel.rest.OfficialClient;
 import io.evenkeel.snapshot.blob.S3Server;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Response;
+import io.evenkeel.tools.local.NodeFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

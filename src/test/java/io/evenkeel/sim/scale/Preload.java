@@ -2,7 +2,6 @@ package io.evenkeel.sim.scale;
 
 import static java.util.Comparator.comparingInt;
 
-import io.evenkeel.corpus.Job;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
@@ -11,6 +10,7 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Marks;
 import io.evenkeel.store.Owner;
+import io.evenkeel.tools.corpus.Job;
 import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,10 +1,10 @@
 package io.evenkeel.sim.scale;
 
-import io.evenkeel.corpus.Keyword;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.FacetValue;
+import io.evenkeel.tools.corpus.Keyword;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;

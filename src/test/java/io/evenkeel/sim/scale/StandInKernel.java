@@ -2,13 +2,13 @@ package io.evenkeel.sim.scale;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.evenkeel.corpus.Job;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.result.AnswerWriter;
+import io.evenkeel.tools.corpus.Job;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

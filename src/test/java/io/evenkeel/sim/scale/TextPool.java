@@ -3,8 +3,8 @@ package io.evenkeel.sim.scale;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.evenkeel.corpus.Corpus;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.tools.corpus.Corpus;
 import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -2,11 +2,6 @@ package io.evenkeel.sim.scale;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.evenkeel.corpus.Corpus;
-import io.evenkeel.corpus.Job;
-import io.evenkeel.corpus.Searches;
-import io.evenkeel.corpus.Write;
-import io.evenkeel.corpus.Writes;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.replication.Condition;
@@ -17,6 +12,11 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.sim.scale.ScaleCluster.Router;
+import io.evenkeel.tools.corpus.Corpus;
+import io.evenkeel.tools.corpus.Job;
+import io.evenkeel.tools.corpus.Searches;
+import io.evenkeel.tools.corpus.Write;
+import io.evenkeel.tools.corpus.Writes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

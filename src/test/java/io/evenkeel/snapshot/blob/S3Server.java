@@ -2,10 +2,10 @@ package io.evenkeel.snapshot.blob;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.local.PortBlock;
-import io.evenkeel.local.Wait;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.DurableFiles;
+import io.evenkeel.tools.local.PortBlock;
+import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

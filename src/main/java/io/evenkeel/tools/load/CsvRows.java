@@ -1,0 +1,162 @@
+package io.evenkeel.tools.load;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.tools.client.Json;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/** Reads a table. Every value is text, and an empty cell is left out. */
+final class CsvRows {
+  private static final Pattern TOTALS =
+      Pattern.compile("(?i)((grand|sub)[ -]?)?(totals?|totale|totaal|sum|summe|gesamt|average):?");
+  private static final Pattern WORD = Pattern.compile("\\p{L}{4}");
+
+  /** How MySQL and PostgreSQL write "no value". */
+  private static final String NULL = "\\N";
+
+  /** How many rows the first is compared with, to tell whether it is the headings. */
+  private static final int SAMPLE_ROWS = 50;
+
+  private record Line(long number, List<String> cells) {}
+
+  private final Shape shape;
+  private final Consumer<Row> sink;
+  private final List<Line> sample = new ArrayList<>();
+  private List<String> names;
+
+  CsvRows(Shape shape, Consumer<Row> sink) {
+    this.shape = shape;
+    this.sink = sink;
+    names = Headings.fieldNames(shape.columns(), shape.mapped());
+  }
+
+  void read(Reader text, char separator, long skipped) throws IOException {
+    CSVFormat format =
+        CSVFormat.RFC4180
+            .builder()
+            .setDelimiter(separator)
+            .setIgnoreSurroundingSpaces(true)
+            .setQuote(
+                Boolean.FALSE.equals(shape.quotes()) ? null : CSVFormat.RFC4180.getQuoteCharacter())
+            .get();
+    var quoting = new Quoting(separator, names.size());
+    sink.accept(new Row.Columns(shape.columns(), names));
+    long line = skipped + 1;
+    try (CSVParser parser = format.parse(text)) {
+      for (CSVRecord record : parser) {
+        List<String> cells =
+            record.stream().map(cell -> cell.equals(NULL) ? "" : cell.strip()).toList();
+        if (!cells.stream().allMatch(String::isEmpty)) {
+          quoting.add(line, record.toList());
+          take(new Line(line, cells));
+        }
+        line = skipped + parser.getCurrentLineNumber() + 1;
+      }
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof CSVException) {
+        throw new CommandException(
+            "The row that starts on line %d has a stray or unclosed quote; mend it, or pass --no-quotes if quotes are plain text."
+                .formatted(line),
+            e);
+      }
+      throw e.getCause();
+    }
+    if (shape.quotes() == null) {
+      quoting.requireOneReading();
+    }
+    if (!sample.isEmpty()) {
+      takeHeadings();
+    }
+  }
+
+  private void take(Line line) {
+    if (!names.isEmpty()) {
+      sink.accept(row(line.number(), names, line.cells()));
+    } else if (sample.add(line) && sample.size() > SAMPLE_ROWS) {
+      takeHeadings();
+    }
+  }
+
+  private void takeHeadings() {
+    Line first = sample.removeFirst();
+    if (!shape.headings()) {
+      Headings.require(first.number(), first.cells(), sample.stream().map(Line::cells).toList());
+    }
+    names = Headings.fieldNames(first.cells(), shape.mapped());
+    sink.accept(new Row.Columns(first.cells(), names));
+    sample.forEach(this::take);
+    sample.clear();
+  }
+
+  /** The commonest of the usual separators in the headings, outside quotes. */
+  static char separatorOf(String headings) {
+    String bare = headings.replaceAll("\"[^\"]*\"", "");
+    return Stream.of(',', ';', '\t', '|')
+        .max(
+            Comparator.comparingLong(separator -> bare.chars().filter(c -> c == separator).count()))
+        .orElseThrow();
+  }
+
+  private static Row row(long line, List<String> names, List<String> cells) {
+    if (cells.size() < names.size()
+        || !cells.stream().skip(names.size()).allMatch(String::isEmpty)) {
+      return new Row.Unreadable(
+          line, "%d cells under %d headings".formatted(cells.size(), names.size()));
+    }
+    if (isTotals(cells)) {
+      return new Row.Unreadable(line, "it looks like a row of totals; remove it from the file");
+    }
+    if (repeatsHeadings(names, cells)) {
+      return new Row.Unreadable(line, "it repeats the headings; remove it from the file");
+    }
+    ObjectNode fields = Json.object();
+    for (int column = 0; column < names.size(); column++) {
+      if (!cells.get(column).isEmpty()) {
+        put(fields, names.get(column), cells.get(column), names);
+      }
+    }
+    return new Row.Listing(line, fields, null);
+  }
+
+  /** Columns such as site.city and site.zip fill one object, unless site is a column too. */
+  private static void put(ObjectNode fields, String path, String cell, List<String> names) {
+    ObjectNode object = fields;
+    int from = 0;
+    for (int dot = path.indexOf('.');
+        dot > 0 && !names.contains(path.substring(0, dot));
+        dot = path.indexOf('.', from)) {
+      object = object.withObjectProperty(path.substring(from, dot));
+      from = dot + 1;
+    }
+    object.put(path.substring(from), cell);
+  }
+
+  /** A label such as "Total" with no words beside it. A company of that name has a job title. */
+  private static boolean isTotals(List<String> cells) {
+    List<String> filled = cells.stream().filter(cell -> !cell.isEmpty()).toList();
+    return TOTALS.matcher(filled.getFirst()).matches()
+        && filled.stream().skip(1).noneMatch(cell -> WORD.matcher(cell).find());
+  }
+
+  /** As in files that were joined end to end. */
+  private static boolean repeatsHeadings(List<String> names, List<String> cells) {
+    return IntStream.range(0, names.size())
+        .allMatch(
+            column ->
+                Headings.fieldName(cells.get(column))
+                    .equals(Headings.fieldName(names.get(column))));
+  }
+}

@@ -1,0 +1,357 @@
+package io.evenkeel.tools.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one field's values look like. A type is chosen only if every value fits it, so a guess never
+ * costs a row.
+ */
+final class FieldSurvey {
+  /** Text that is short enough to facet and sort on, through a {@code keyword} sub-field. */
+  static final String SHORT_TEXT = "text+keyword";
+
+  /** Objects among plain values. No type indexes both, so the field is kept in the source alone. */
+  static final String UNINDEXED = "unindexed";
+
+  static final int KEYWORD_LIMIT = 256;
+
+  private static final Pattern CODE_NAME =
+      Pattern.compile(
+          "(.*[._ -])?(?i:id|uuid|code|no|zip|zipcode|postcode|phone|sku|url)|.*[a-z](Id|ID|Code)");
+  private static final Pattern MONEY_NAME =
+      Pattern.compile("salar|pay(?!load)|wage|rate|price|amount|earning|income|compensation|bonus");
+  private static final Pattern LEADING_ZERO = Pattern.compile("0\\d+(\\.\\d+)?");
+
+  /** Such dates are always read, since the field may be a date whatever its other values are. */
+  private static final Pattern IN_EITHER_ORDER = Pattern.compile("\\d\\d?[-./]\\d\\d?[-./]\\d{4}");
+
+  private static final Pattern ONE_TOKEN = Pattern.compile("\\S+");
+
+  /** A value, and where it stands. */
+  record Example(long line, String text) {
+    @Override
+    public String toString() {
+      return Quote.of(text) + " on line " + line;
+    }
+  }
+
+  /** How many values fit a type, and the first that does not. */
+  private static final class Fit {
+    private long count;
+    private @Nullable Example misfit;
+
+    void add(boolean fits, Example value) {
+      if (fits) {
+        count++;
+      } else if (misfit == null) {
+        misfit = value;
+      }
+    }
+
+    boolean all() {
+      return count > 0 && misfit == null;
+    }
+  }
+
+  private final boolean namedLikeCode;
+  private final boolean namedLikeMoney;
+  private final boolean namedLikeDate;
+  private final Fit booleans = new Fit();
+  private final Fit points = new Fit();
+  private final Fit dates = new Fit();
+  private final Fit pointNumbers = new Fit();
+  private final Fit commaNumbers = new Fit();
+  private final Set<DateOrder> onlyInOrder = EnumSet.noneOf(DateOrder.class);
+  private final ShiftHours shiftHours = new ShiftHours();
+  private @Nullable Example ambiguousDate;
+  private @Nullable Example ambiguousNumber;
+  private @Nullable Example commaNumber;
+  private @Nullable Example storedNumericDate;
+  private long ambiguousDates;
+  private long decidingDates;
+  private long ambiguousNumbers;
+  private @Nullable Example placeholder;
+  private boolean serials;
+  private @Nullable Example numericDate;
+  private long values;
+  private long longValues;
+  private @Nullable Example object;
+  private @Nullable Example scalar;
+  private @Nullable Example leadingZero;
+  private @Nullable Example pastDouble;
+  private long amounts;
+  private boolean digitsAreCodes;
+  private boolean spaces;
+
+  /** A column of nothing but "f" is more likely a letter than PostgreSQL's false. */
+  private boolean booleanSpelled;
+
+  private boolean pointFractions;
+  private boolean commaFractions;
+
+  FieldSurvey(String path) {
+    namedLikeCode = CODE_NAME.matcher(path).matches();
+    namedLikeMoney =
+        !namedLikeCode && Words.of(path).anyMatch(word -> MONEY_NAME.matcher(word).lookingAt());
+    namedLikeDate = !namedLikeCode && !namedLikeMoney && NumericDate.isNamedLikeOne(path);
+  }
+
+  void addObject(long line) {
+    var example = new Example(line, "{...}");
+    object = object == null ? example : object;
+    points.add(false, example);
+  }
+
+  /** Takes a scalar or a point. */
+  void add(Row.Listing row, JsonNode value) {
+    boolean respelled = row.stored() == null;
+    String text = value.isObject() ? "{...}" : value.asText().strip();
+    var example = new Example(row.line(), text);
+    if (respelled && text.length() <= Values.SHORT && Values.isPlaceholder(text)) {
+      placeholder = placeholder == null && !text.isEmpty() ? example : placeholder;
+      return;
+    }
+    values++;
+    if (value.isObject()) {
+      object = object == null ? example : object;
+    } else {
+      scalar = scalar == null ? example : scalar;
+    }
+    longValues += text.length() > KEYWORD_LIMIT ? 1 : 0;
+    spaces = spaces || !ONE_TOKEN.matcher(text).matches();
+    boolean isShort = text.length() <= Values.SHORT;
+    if (!respelled && isShort && storedNumericDate == null) {
+      BigDecimal number = DecimalMark.POINT.parse(text);
+      boolean misread =
+          number != null
+              && NumericDate.of(number) != NumericDate.MILLISECONDS
+              && !NumericDate.needsNoReading(number);
+      storedNumericDate = misread ? example : null;
+    }
+    amounts += isShort && Values.isAmount(text) ? 1 : 0;
+    booleans.add(
+        respelled ? isShort && Values.asBoolean(text) != null : value.isBoolean(), example);
+    booleanSpelled = booleanSpelled || text.length() > 1 || text.equals("t");
+    points.add(isShort && Values.isPoint(value), example);
+    dates.add(
+        isShort
+            && (stillLikely(dates) || IN_EITHER_ORDER.matcher(text).lookingAt())
+            && (respelled ? addDate(example) || isSerial(example) : addIsoDate(value, example)),
+        example);
+    if (value.isNumber()) {
+      addNumber(value.decimalValue(), value.decimalValue(), example);
+    } else if (isShort && respelled) {
+      if (leadingZero == null && LEADING_ZERO.matcher(text).matches()) {
+        leadingZero = example;
+      }
+      digitsAreCodes = digitsAreCodes || namedLikeCode || leadingZero != null;
+      addNumber(DecimalMark.POINT.parse(text), DecimalMark.COMMA.parse(text), example);
+    } else {
+      addNumber(null, null, example);
+    }
+  }
+
+  /** The field's type, {@code object} if it holds fields, or null if it never has a value. */
+  @Nullable String type(@Nullable DecimalMark given) {
+    if (object != null && !points.all()) {
+      return scalar == null ? "object" : UNINDEXED;
+    }
+    if (values == 0) {
+      return placeholder == null ? null : SHORT_TEXT;
+    }
+    boolean dated = dates.all() && shiftHours().isEmpty();
+    if (serials && dated) {
+      return "date";
+    }
+    boolean point = mark(given) == DecimalMark.POINT;
+    if (!digitsAreCodes && (point ? pointNumbers : commaNumbers).all()) {
+      if (pastDouble != null) {
+        return hasFractions(given) ? "keyword" : "long";
+      }
+      // Whole amounts of money today say little about tomorrow's.
+      return namedLikeMoney || hasFractions(given) ? "double" : "long";
+    }
+    boolean truths = booleans.all() && booleanSpelled;
+    if (truths || dated || points.all()) {
+      return truths ? "boolean" : dated ? "date" : "geo_point";
+    }
+    if (digitsAreCodes && (!spaces || namedLikeCode) && longValues == 0) {
+      return "keyword";
+    }
+    return 10 * longValues > values ? "text" : SHORT_TEXT;
+  }
+
+  boolean hasFractions(@Nullable DecimalMark given) {
+    return mark(given) == DecimalMark.POINT ? pointFractions : commaFractions;
+  }
+
+  /** The decimal mark given, or else the one that fits the most values. */
+  DecimalMark mark(@Nullable DecimalMark given) {
+    if (given != null) {
+      return given;
+    }
+    return commaNumbers.count > pointNumbers.count ? DecimalMark.COMMA : DecimalMark.POINT;
+  }
+
+  /** The first value that the two decimal marks read differently. */
+  Optional<Example> ambiguousNumber() {
+    return Optional.ofNullable(ambiguousNumber);
+  }
+
+  long ambiguousNumbers() {
+    return ambiguousNumbers;
+  }
+
+  /** How many more values fit the one decimal mark than the other. */
+  long decidingNumbers() {
+    return Math.abs(pointNumbers.count - commaNumbers.count);
+  }
+
+  /** The first value that only the decimal comma can read. */
+  Optional<Example> commaNumber() {
+    return Optional.ofNullable(commaNumber);
+  }
+
+  long ambiguousDates() {
+    return ambiguousDates;
+  }
+
+  /** How many values can be read in one order only. */
+  long decidingDates() {
+    return decidingDates;
+  }
+
+  Optional<Example> ambiguousDate() {
+    return Optional.ofNullable(ambiguousDate);
+  }
+
+  /** The orders that some value can only be read in. */
+  Set<DateOrder> onlyInOrder() {
+    return onlyInOrder;
+  }
+
+  Optional<Example> placeholder() {
+    return Optional.ofNullable(placeholder);
+  }
+
+  /** The value that kept a field of mostly numbers, or amounts with units, from being typed so. */
+  Optional<Example> notNumber() {
+    boolean mostly = !digitsAreCodes && 2 * (pointNumbers.count + amounts) > values;
+    return Optional.ofNullable(mostly ? pointNumbers.misfit : null);
+  }
+
+  boolean digitsAreCodes() {
+    return digitsAreCodes;
+  }
+
+  Optional<Example> leadingZero() {
+    return Optional.ofNullable(leadingZero);
+  }
+
+  /** The first number that a double cannot tell from the next whole one. */
+  Optional<Example> pastDouble() {
+    return Optional.ofNullable(pastDouble);
+  }
+
+  /** A plain value and an object, if the field has both. */
+  Optional<String> mixture() {
+    return scalar == null || object == null
+        ? Optional.empty()
+        : Optional.of(scalar + " and an object on line " + object.line());
+  }
+
+  Optional<Example> notPoint() {
+    return Optional.ofNullable(2 * points.count > values ? points.misfit : null);
+  }
+
+  Optional<Example> notDate() {
+    return Optional.ofNullable(2 * dates.count > values ? dates.misfit : null);
+  }
+
+  /** The value that kept a field of dates from being typed so, since its zone may be an hour. */
+  Optional<Example> shiftHours() {
+    return shiftHours.ambiguous().filter(_ -> dates.all());
+  }
+
+  /** The first number that could be a date, if the field's name suggests one. */
+  Optional<Example> numericDate() {
+    return Optional.ofNullable(numericDate);
+  }
+
+  /** The first number in a hit that is no likely date in milliseconds. */
+  Optional<Example> storedNumericDate() {
+    return Optional.ofNullable(storedNumericDate);
+  }
+
+  /** A serial means nothing as a number. Seconds and milliseconds do, so they stay numbers. */
+  private boolean isSerial(Example value) {
+    BigDecimal number = namedLikeDate ? DecimalMark.parseEither(value.text()) : null;
+    NumericDate kind = number == null ? null : NumericDate.of(number);
+    numericDate = numericDate == null && kind != null ? value : numericDate;
+    serials = serials || kind == NumericDate.SERIAL;
+    return kind == NumericDate.SERIAL;
+  }
+
+  /** Trying every spelling is slow, so a field that is plainly something else is left alone. */
+  private boolean stillLikely(Fit fit) {
+    return values < 100 || 2 * fit.count > values;
+  }
+
+  private boolean addIsoDate(JsonNode value, Example example) {
+    return value.asText().equals(DateOrder.DMY.toIso(value.asText())) && addDate(example);
+  }
+
+  private boolean addDate(Example value) {
+    String dayFirst = DateOrder.DMY.toIso(value.text());
+    String monthFirst =
+        value.text().equals(dayFirst) ? dayFirst : DateOrder.MDY.toIso(value.text());
+    String either = dayFirst == null ? monthFirst : dayFirst;
+    if (either == null) {
+      return false;
+    }
+    shiftHours.add(value, either);
+    if (dayFirst == null || monthFirst == null) {
+      onlyInOrder.add(dayFirst == null ? DateOrder.MDY : DateOrder.DMY);
+      decidingDates++;
+    } else if (!dayFirst.equals(monthFirst) && ambiguousDates++ == 0) {
+      ambiguousDate = value;
+    }
+    return true;
+  }
+
+  private void addNumber(
+      @Nullable BigDecimal byPoint, @Nullable BigDecimal byComma, Example value) {
+    pointNumbers.add(byPoint != null, value);
+    commaNumbers.add(byComma != null, value);
+    pointFractions = pointFractions || (byPoint != null && !fitsLong(byPoint));
+    commaFractions = commaFractions || (byComma != null && !fitsLong(byComma));
+    BigDecimal number = byPoint == null ? byComma : byPoint;
+    if (pastDouble == null && number != null && isPastDouble(number)) {
+      pastDouble = value;
+    }
+    // A double would round such a number to another one.
+    digitsAreCodes =
+        digitsAreCodes || (byPoint != null && byPoint.scale() == 0 && !fitsLong(byPoint));
+    if (byComma != null && byPoint == null) {
+      commaNumber = commaNumber == null ? value : commaNumber;
+    } else if (byComma != null && byComma.compareTo(byPoint) != 0 && ambiguousNumbers++ == 0) {
+      ambiguousNumber = value;
+    }
+  }
+
+  /** A number such as 1e20 is large, but claims no digits that a double lacks. */
+  private static boolean isPastDouble(BigDecimal number) {
+    double size = Math.abs(number.doubleValue());
+    return Double.isInfinite(size) || (size >= 0x1p53 && number.scale() >= 0);
+  }
+
+  private static boolean fitsLong(BigDecimal number) {
+    return number.scale() == 0 && number.unscaledValue().bitLength() < Long.SIZE;
+  }
+}

@@ -1,0 +1,162 @@
+package io.evenkeel.tools.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.runtime.FieldNames;
+import io.evenkeel.tools.client.Json;
+import io.evenkeel.wire.Hashes;
+import java.math.BigDecimal;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each row its id. No id depends on the row's place in the file, so loading the file again,
+ * or tomorrow's copy of it, replaces the listings and does not double them.
+ */
+final class Ids {
+  /** Where a row has its id apart from its fields. */
+  static final String OWN = "_id";
+
+  /** An id, and whether it comes from a field that was only guessed: see {@link Namesakes}. */
+  record Id(String text, boolean guessed) {}
+
+  /** How pandas writes whole numbers once one is missing. */
+  private static final Pattern WHOLE_FLOAT = Pattern.compile("(-?\\d+)\\.0");
+
+  /** The names of fields that hold a listing's own id, the likeliest first. */
+  private static final List<String> USUAL_NAMES =
+      List.of(
+          "id",
+          "uuid",
+          "guid",
+          "listingid",
+          "postingid",
+          "jobpostingid",
+          "jobid",
+          "jobkey",
+          "vacancyid",
+          "requisitionid",
+          "referencenumber");
+
+  private final @Nullable String field;
+  private final boolean named;
+  private final Slots ofContent = new Slots();
+
+  private Ids(@Nullable String field, boolean named) {
+    this.field = field;
+    this.named = named;
+  }
+
+  /** Every row must have this field. Of rows with the same value, the last wins. */
+  static Ids from(String field) {
+    return new Ids(field, true);
+  }
+
+  /** Every row must have an {@code _id}. */
+  static Ids own() {
+    return new Ids(null, true);
+  }
+
+  /** From a field with a usual name if there is one, and otherwise from the content. */
+  static Ids guessed(Collection<String> fields) {
+    for (String usual : USUAL_NAMES) {
+      for (String field : fields) {
+        if (isSpellingOf(usual, field)) {
+          return new Ids(field, false);
+        }
+      }
+    }
+    return new Ids(null, false);
+  }
+
+  static boolean isUsualName(String field) {
+    return USUAL_NAMES.stream().anyMatch(usual -> isSpellingOf(usual, field));
+  }
+
+  private static boolean isSpellingOf(String usual, String field) {
+    return Words.of(field).collect(Collectors.joining()).equals(usual) && !field.contains(".");
+  }
+
+  @Nullable String guessedField() {
+    return named ? null : field;
+  }
+
+  /** Where a row's id is looked for. */
+  String source() {
+    return named && field != null ? field : OWN;
+  }
+
+  /** What the row itself says, if anything. Call it before the row's values are respelled. */
+  @Nullable JsonNode stated(Row.Listing row) {
+    if (field == null || (!named && row.id() != null)) {
+      return row.id();
+    }
+    return find(row.fields(), field);
+  }
+
+  /** Returns null if the row should have an id, and has none. Call it in the file's order. */
+  @Nullable Id assign(Row.Listing row, @Nullable JsonNode stated, byte[] source) {
+    String id = stated != null && isId(stated) ? byValue(stated).asText() : null;
+    if (named ? field == null : row.id() != null) {
+      return id == null ? null : new Id(id, false);
+    }
+    if (id != null && !Values.isPlaceholder(id.strip())) {
+      Matcher whole = WHOLE_FLOAT.matcher(id);
+      return new Id(whole.matches() ? whole.group(1) : id, !named);
+    }
+    if (named) {
+      return null;
+    }
+    byte[] content = row.stored() == null ? Json.bytes(byValue(row.fields())) : source;
+    return new Id(
+        ofContent.takeFirst(Long.toHexString(Hashes.of(content, 0, content.length))), false);
+  }
+
+  /** A copy with each decimal in one spelling, so that 1e3 and 1E+3 give the same id. */
+  private static JsonNode byValue(JsonNode value) {
+    return switch (value) {
+      case ObjectNode object -> {
+        ObjectNode copy = object.objectNode();
+        object.forEachEntry((name, inner) -> copy.set(name, byValue(inner)));
+        yield copy;
+      }
+      case ArrayNode array ->
+          array.arrayNode().addAll(array.valueStream().map(Ids::byValue).toList());
+      case DecimalNode number ->
+          DecimalNode.valueOf(
+              new BigDecimal(number.decimalValue().unscaledValue(), number.decimalValue().scale()));
+      default -> value;
+    };
+  }
+
+  private static JsonNode find(ObjectNode fields, String path) {
+    if (fields.has(path)) {
+      return fields.get(path);
+    }
+    JsonNode value = fields;
+    for (String name : path.split("\\.", -1)) {
+      value = value.has(name) ? value.get(name) : underKeyFor(name, value);
+    }
+    return value;
+  }
+
+  private static JsonNode underKeyFor(String name, JsonNode object) {
+    return object
+        .propertyStream()
+        .filter(field -> FieldNames.of(field.getKey()).equals(name))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(object.path(name));
+  }
+
+  private static boolean isId(JsonNode value) {
+    return value.isNumber() || (value.isTextual() && !value.textValue().isEmpty());
+  }
+}

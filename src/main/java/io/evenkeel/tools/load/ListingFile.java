@@ -1,0 +1,163 @@
+package io.evenkeel.tools.load;
+
+import io.evenkeel.tools.client.CommandException;
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
+
+/** A file of listings, gzipped or not. Its first line tells its format, unless that is given. */
+record ListingFile(Path path, Charset encoding, Shape shape) {
+  /** {@code JSON} is an array, or objects that span lines. */
+  enum Format {
+    JSONL,
+    JSON,
+    CSV
+  }
+
+  private static final int BUFFER_SIZE = 1 << 16;
+
+  /** More than the largest listing, so an object that is longer must hold several. */
+  private static final int PEEK_CHARS = 3 << 20;
+
+  private static final int ROWS_AHEAD = 128;
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+  /** As {@link #read}, but the sink runs on another thread, while the next rows are parsed. */
+  void readAhead(String task, Consumer<Row> sink) throws IOException {
+    var handoff = new Handoff<Row>(ROWS_AHEAD, rows -> rows.forEach(sink));
+    read(task, row -> handoff.add(row, 1));
+    handoff.flush();
+    handoff.await();
+  }
+
+  /** Hands over every row in order, under a progress bar that names the task. */
+  void read(String task, Consumer<Row> sink) throws IOException {
+    if (Files.exists(path) && !Files.isRegularFile(path)) {
+      throw new CommandException(path + " is not a plain file; it must be read twice.");
+    }
+    try (InputStream bytes = Progress.reading(task, path);
+        var text =
+            new BufferedReader(
+                new InputStreamReader(unzipped(bytes), encoding.newDecoder()), BUFFER_SIZE)) {
+      read(text, sink);
+    } catch (CharacterCodingException e) {
+      throw new CommandException(
+          "%s is not %s text; name its --encoding, such as windows-1252 or UTF-16."
+              .formatted(path, encoding),
+          e);
+    }
+  }
+
+  private void read(BufferedReader text, Consumer<Row> sink) throws IOException {
+    text.mark(1);
+    if (text.read() != BYTE_ORDER_MARK) {
+      text.reset();
+    }
+    long skipped = 0;
+    while (skipped < shape.skipLines() && text.readLine() != null) {
+      skipped++;
+    }
+    String start = peek(text);
+    String first = start.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
+    Format format = shape.format() == null ? formatOf(first) : shape.format();
+    if (format == Format.CSV) {
+      readTable(text, first, skipped, sink);
+      return;
+    }
+    boolean detected = shape.rows().isEmpty();
+    List<String> rows =
+        detected ? List.of(Envelope.find(start, start.length() < PEEK_CHARS)) : shape.rows();
+    if (!rows.contains(Envelope.NONE)) {
+      sink.accept(new Row.Note("The listings are the objects in " + Quote.all(rows) + "."));
+      OtherLists others = JsonRows.readDocument(text, rows, skipped, sink);
+      if (detected) {
+        others.requireNoListings(rows.getFirst()).ifPresent(sink);
+      }
+    } else if (format == Format.JSON) {
+      JsonRows.readDocument(text, rows, skipped, sink);
+    } else {
+      JsonRows.readLines(text, skipped, sink);
+    }
+  }
+
+  private void readTable(BufferedReader text, String first, long skipped, Consumer<Row> sink)
+      throws IOException {
+    boolean declared = first.matches("sep=."); // How a file tells Excel its separator.
+    if (declared) {
+      text.readLine();
+    }
+    char found = declared ? first.charAt(4) : CsvRows.separatorOf(first);
+    new CsvRows(shape, sink)
+        .read(
+            text,
+            Objects.requireNonNullElse(shape.separator(), found),
+            skipped + (declared ? 1 : 0));
+  }
+
+  private static Format formatOf(String firstLine) {
+    String start = firstLine.strip();
+    if (start.startsWith("```") || start.startsWith("//") || start.startsWith("<")) {
+      throw new CommandException(
+          "The file starts with %s, which is not JSON or CSV; try --skip-lines or --format."
+              .formatted(Quote.of(start)));
+    }
+    if (start.matches("(?s)\\[\\s*(\\{.*|])?")
+        || start.equals("{")
+        || start.matches("\\{.*[\\[{]")) {
+      return Format.JSON;
+    }
+    return start.startsWith("{") ? Format.JSONL : Format.CSV;
+  }
+
+  private static String peek(BufferedReader text) throws IOException {
+    var start = CharBuffer.allocate(PEEK_CHARS);
+    text.mark(PEEK_CHARS + 1);
+    while (start.hasRemaining() && text.read(start) >= 0) {
+      // A read may stop short.
+    }
+    text.reset();
+    return start.flip().toString();
+  }
+
+  private InputStream unzipped(InputStream bytes) throws IOException {
+    var buffered = new BufferedInputStream(bytes, BUFFER_SIZE);
+    buffered.mark(2);
+    int magic = buffered.read() | buffered.read() << 8;
+    buffered.reset();
+    if (magic != GZIPInputStream.GZIP_MAGIC) {
+      return buffered;
+    }
+    // The JDK's reader takes a damaged header after the first member for the end of the file.
+    try {
+      return new ProxyInputStream(
+          GzipCompressorInputStream.builder()
+              .setInputStream(buffered)
+              .setDecompressConcatenated(true)
+              .get()) {
+        @Override
+        protected void handleIOException(IOException e) {
+          throw damaged(e);
+        }
+      };
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+  }
+
+  private CommandException damaged(IOException cause) {
+    return new CommandException(path + " is a damaged or incomplete gzip file.", cause);
+  }
+}

@@ -1,0 +1,334 @@
+package io.evenkeel.tools.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.tools.client.ClientOptions;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.client.Response;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Loads a file. */
+@Command(
+    name = "load",
+    description = {
+      "Load JSON Lines, a JSON array, CSV or an export, gzipped or not.",
+      "Creates the index if needed, with a mapping inferred from the whole file. "
+          + "A row that cannot be loaded is reported by line, and makes the exit code 1."
+    })
+public final class LoadCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "The listings.")
+  private Path path = Path.of("");
+
+  @Option(names = "--index", required = true, description = "The index to load into.")
+  private String index = "";
+
+  @Option(
+      names = "--id-field",
+      paramLabel = "FIELD",
+      description =
+          "The field with each listing's id. Of rows with the same id, the last wins. "
+              + "Default: one with a name such as id or job_id.")
+  private @Nullable String idField;
+
+  @Option(names = "--content-ids", description = "Make ids from the rows' content, not a field.")
+  private boolean contentIds;
+
+  @Option(
+      names = "--external-versions",
+      description =
+          "Take each hit's _version as an external one, so that it undoes no later write.")
+  private boolean externalVersions;
+
+  @Mixin private ClientOptions cluster = new ClientOptions();
+
+  @Option(names = "--type", paramLabel = "FIELD=TYPE", description = "Override an inferred type.")
+  private Map<String, String> types = new LinkedHashMap<>();
+
+  @Option(
+      names = "--definition",
+      paramLabel = "FILE",
+      description = "The settings and mappings of the index, as the body of PUT /INDEX.")
+  private @Nullable Path definitionFile;
+
+  @Option(
+      names = "--keep-definition",
+      description = "Load an export into an index whose settings or mappings differ from its own.")
+  private boolean keepDefinition;
+
+  @Option(names = "--dry-run", description = "Show the mapping and unreadable rows; send nothing.")
+  private boolean dryRun;
+
+  @Option(names = "--format", paramLabel = "jsonl|json|csv", description = "Default: detected.")
+  private ListingFile.@Nullable Format format;
+
+  @Option(names = "--separator", paramLabel = "CHAR", description = "Default: one of , ; | or tab.")
+  private @Nullable Character separator;
+
+  @Option(names = "--skip-lines", paramLabel = "N", description = "Lines above the headings.")
+  private int skipLines;
+
+  @Option(
+      names = "--columns",
+      split = ",",
+      paramLabel = "NAME",
+      description = "The names for a table that has no headings.")
+  private List<String> columns = new ArrayList<>();
+
+  @Option(names = "--headings", description = "The first row is the headings, however it looks.")
+  private boolean headings;
+
+  @Option(
+      names = "--rows",
+      paramLabel = "FIELD",
+      description =
+          "A JSON field that holds listings, such as data.jobs or data.*, or . for none. "
+              + "It may be repeated. Default: detected.")
+  private List<String> rows = new ArrayList<>();
+
+  @Option(
+      names = "--quotes",
+      negatable = true,
+      description = "Whether quotes enclose a table's cells, or are plain text.")
+  private @Nullable Boolean quotes;
+
+  @Option(names = "--encoding", description = "Default: UTF-8.")
+  private Charset encoding = UTF_8;
+
+  @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "How to read 01/02/2024.")
+  private @Nullable DateOrder dateOrder;
+
+  @Option(names = "--decimal-mark", paramLabel = "point|comma", description = "How to read 1,234.")
+  private @Nullable DecimalMark decimalMark;
+
+  @Option(names = "--parallel", paramLabel = "N", description = "Requests in flight. Default: 6.")
+  private int parallel = 6;
+
+  @Override
+  public Integer call() throws IOException {
+    if (parallel < 1 || parallel > 256) {
+      throw new CommandException("--parallel must be from 1 to 256.");
+    }
+    if ((contentIds && idField != null) || (headings && !columns.isEmpty())) {
+      throw new CommandException(
+          "Give only one of --id-field and --content-ids, and of --columns and --headings.");
+    }
+    if (rows.size() > 1 && rows.contains(Envelope.NONE)) {
+      throw new CommandException("--rows . cannot be given with another --rows.");
+    }
+    var tally = new Tally(System.err);
+    if (dryRun) {
+      preview(tally);
+    } else {
+      try (ClusterClient client = cluster.connect()) {
+        load(client, tally);
+      }
+    }
+    if (tally.refused() > 0) {
+      throw new CommandException(
+          "Rows that were not loaded: %,d; each is named above.".formatted(tally.refused()));
+    }
+    return 0;
+  }
+
+  private ListingFile file(JsonNode definition) {
+    Map<String, JsonNode> mapped = Mappings.fieldsOf(definition.path("mappings"));
+    return new ListingFile(
+        path,
+        encoding,
+        new Shape(format, separator, skipLines, columns, headings, quotes, rows, mapped));
+  }
+
+  private void preview(Tally tally) throws IOException {
+    ListingFile file = file(givenDefinition());
+    Survey survey = survey(file);
+    FieldPlan plan = plan(survey, definition(survey).path("mappings"));
+    Converter converter = plan.converter();
+    show(survey, plan);
+    pass("Checking", file, survey, loader(survey, converter, _ -> {}, tally));
+  }
+
+  private void load(ClusterClient client, Tally tally) throws IOException {
+    long startNanos = System.nanoTime();
+    var target = new Target(client, index);
+    Response existing = client.send(Request.get(target.path()));
+    Definitions.Found there = existing.status() == 404 ? null : Definitions.of(existing);
+    JsonNode found = there == null ? null : there.definition();
+    ListingFile file = file(found == null ? givenDefinition() : found);
+    Survey survey = survey(file);
+    ObjectNode wanted = definition(survey);
+    if (found != null) {
+      requireSame(survey, wanted, found);
+    }
+    FieldPlan plan = plan(survey, (found == null ? wanted : found).path("mappings"));
+    Converter converter = plan.converter();
+    show(survey, plan);
+    var namesakes = new Namesakes();
+    String guessed = guessedField(survey);
+    if (found != null && guessed != null) {
+      var reads = new Lanes(namesakes.new Matching(target, guessed)::match, 1);
+      var unheard = new Tally(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
+      pass("Matching", file, survey, loader(survey, converter, reads::add, unheard));
+      reads.finish();
+    }
+    ObjectNode additions = Mappings.of(plan.additions());
+    if (found == null) {
+      JsonRows.EXACT
+          .withValueToUpdate(wanted)
+          .readValue(Json.object().<JsonNode>set("mappings", additions));
+      boolean restored = definitionFile == null && survey.exported() != null;
+      client
+          .send(Request.put(target.path() + (restored ? "?restored=true" : ""), wanted))
+          .orThrow();
+    } else if (!plan.additions().isEmpty()) {
+      client.send(Request.put(target.path() + "/_mapping", additions)).orThrow();
+    }
+    var lanes = new Lanes(new BulkSender(target, purpose(survey), tally)::send, parallel);
+    ExportFormat.Index exported = survey.exported();
+    if (exported == null) {
+      Consumer<Item> send = item -> lanes.add(namesakes.place(item));
+      pass("Loading ", file, survey, loader(survey, converter, send, tally));
+    } else {
+      try (var mixer = new Mixer(path, survey.rows())) {
+        pass("Mixing  ", file, survey, loader(survey, converter, mixer::add, tally));
+        mixer.drainTo(lanes::add);
+      }
+    }
+    lanes.finish();
+    target.refresh();
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    System.out.printf(
+        "Loaded %,d rows into %s in %.1f s: %s.%n",
+        tally.loaded(), index, seconds, tally.describe());
+    if (exported != null && !wanted.has("aliases") && (there == null || !keepDefinition)) {
+      if (tally.refused() == 0) {
+        restoreAliases(client, there == null ? index : there.name(), exported);
+      } else if (exported.definition().has("aliases")) {
+        System.out.println("No alias was added, since the index lacks some of the export.");
+      }
+    }
+  }
+
+  private static void restoreAliases(
+      ClusterClient client, String index, ExportFormat.Index exported) {
+    List<String> doubtful = Aliases.restore(client, index, exported);
+    if (!doubtful.isEmpty()) {
+      throw new CommandException(
+          "The listings are loaded, but the alias %s stands for other indexes than at the export, which may lack them; mend it with POST /_aliases."
+              .formatted(doubtful.stream().map(Quote::of).collect(Collectors.joining(" and "))));
+    }
+  }
+
+  private static Survey survey(ListingFile file) throws IOException {
+    var survey = new Survey();
+    file.readAhead("Reading ", survey);
+    survey.requireLoadable();
+    survey.notes().forEach(System.out::println);
+    return survey;
+  }
+
+  private static void pass(String task, ListingFile file, Survey survey, Loader loader)
+      throws IOException {
+    file.readAhead(task, loader);
+    if (loader.rows() != survey.rows()) {
+      throw new CommandException(file.path() + " changed while it was being read; load it again.");
+    }
+  }
+
+  /** A load into another mapping would succeed, and searches would then miss listings. */
+  private void requireSame(Survey survey, JsonNode wanted, JsonNode found) {
+    if (keepDefinition || (definitionFile == null && survey.exported() == null)) {
+      return;
+    }
+    Optional<String> difference = Definitions.difference(wanted, found);
+    if (difference.isPresent()) {
+      throw new CommandException(
+          "Nothing was loaded, since the index is not defined as %s is: %s; delete the index first, or pass --keep-definition."
+              .formatted(definitionFile == null ? "the export" : definitionFile, difference.get()));
+    }
+  }
+
+  private BulkSender.Purpose purpose(Survey survey) {
+    if (survey.exported() == null) {
+      return BulkSender.Purpose.FEED;
+    }
+    return keepDefinition || definitionFile != null
+        ? BulkSender.Purpose.CONVERT
+        : BulkSender.Purpose.RESTORE;
+  }
+
+  private Loader loader(Survey survey, Converter converter, Consumer<Item> sink, Tally tally) {
+    Loader.Versions ofHits = externalVersions ? Loader.Versions.EXTERNAL : Loader.Versions.MARKED;
+    Loader.Versions versions = survey.exported() == null ? ofHits : Loader.Versions.EXPORTED;
+    return new Loader(converter, ids(survey), versions, sink, tally);
+  }
+
+  private Ids ids(Survey survey) {
+    if (idField == null) {
+      return Ids.guessed(contentIds ? List.of() : survey.fields().keySet());
+    }
+    return idField.equals(Ids.OWN) && survey.bringsIds()
+        ? Ids.own()
+        : Ids.from(survey.requireField("--id-field", idField));
+  }
+
+  private @Nullable String guessedField(Survey survey) {
+    String field = ids(survey).guessedField();
+    return survey.lacksIds() ? field : null;
+  }
+
+  private void show(Survey survey, FieldPlan plan) {
+    String field = guessedField(survey);
+    if (field != null) {
+      System.out.printf(
+          "Ids come from %s (change it with --id-field or --content-ids).%n", Quote.of(field));
+    }
+    plan.show(System.out);
+  }
+
+  private FieldPlan plan(Survey survey, JsonNode mappings) {
+    return new FieldPlan(survey, mappings, new FieldPlan.Choices(types, dateOrder, decimalMark));
+  }
+
+  /** A copy of the one that was given, or else of the export's without its aliases. */
+  private ObjectNode definition(Survey survey) throws IOException {
+    ExportFormat.Index exported = definitionFile == null ? survey.exported() : null;
+    return exported != null && exported.definition() instanceof ObjectNode definition
+        ? definition.deepCopy().without("aliases")
+        : givenDefinition();
+  }
+
+  private ObjectNode givenDefinition() throws IOException {
+    if (definitionFile == null) {
+      return Json.object();
+    }
+    try {
+      return JsonRows.object(Files.readAllBytes(definitionFile));
+    } catch (JacksonException e) {
+      throw new CommandException(definitionFile + " is not a JSON object.", e);
+    }
+  }
+}

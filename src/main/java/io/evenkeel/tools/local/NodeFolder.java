@@ -1,0 +1,190 @@
+package io.evenkeel.tools.local;
+
+import io.evenkeel.tools.client.CommandException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * A node's {@code pid}, {@code log} and {@code data}, and through them its process.
+ *
+ * <p>Pids are reused, so a process counts as this node only while its command line names this data
+ * folder. No other process is ever signalled.
+ */
+public record NodeFolder(Path dir) {
+  /** Longer than a router takes to finish its requests. */
+  private static final Duration GRACE = Duration.ofSeconds(25);
+
+  private static final String KEPT_STOPPED = "stopped";
+
+  /** The folder of the node with this name, which need not exist yet. */
+  public static NodeFolder of(Path parent, String name) {
+    try {
+      // One spelling per folder, whichever link or relative path led to it.
+      return new NodeFolder(parent.toRealPath().resolve("nodes").resolve(name));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Every node that was ever started under a folder. */
+  public static List<NodeFolder> allUnder(Path parent) {
+    try (Stream<Path> nodes = Files.list(parent.resolve("nodes"))) {
+      return nodes.sorted().map(node -> of(parent, node.getFileName().toString())).toList();
+    } catch (IOException e) {
+      throw new CommandException("No nodes were started in " + parent + ".", e);
+    }
+  }
+
+  /** The nodes of these names, each of which must have been started under the folder. */
+  public static List<NodeFolder> named(Path parent, List<String> names) {
+    List<NodeFolder> all = allUnder(parent);
+    List<String> known = all.stream().map(NodeFolder::name).toList();
+    for (String name : names) {
+      if (!known.contains(name)) {
+        throw new CommandException(
+            "There is no node %s in %s, only %s.".formatted(name, parent, String.join(" ", known)));
+      }
+    }
+    return all.stream().filter(node -> names.contains(node.name())).toList();
+  }
+
+  /** Creates the folder, and keeps other processes from starting nodes in it until closed. */
+  public static Closeable lockAllUnder(Path parent) throws IOException {
+    Files.createDirectories(parent);
+    var lock =
+        FileChannel.open(
+            parent.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lock.lock();
+    return lock;
+  }
+
+  /** Stops routers first, since their last requests need the others. Returns how many ran. */
+  public static int stop(List<NodeFolder> nodes) {
+    Map<Boolean, List<NodeFolder>> byRouter =
+        nodes.stream()
+            .filter(NodeFolder::isRunning)
+            .collect(Collectors.partitioningBy(node -> node.name().startsWith("router-")));
+    return stopTogether(byRouter.getOrDefault(true, List.of()))
+        + stopTogether(byRouter.getOrDefault(false, List.of()));
+  }
+
+  /** Politely, and by force after a while. */
+  private static int stopTogether(List<NodeFolder> running) {
+    running.forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
+    running.forEach(NodeFolder::resume);
+    Wait.until(GRACE, () -> running.stream().noneMatch(NodeFolder::isRunning));
+    running.forEach(NodeFolder::kill);
+    return running.size();
+  }
+
+  public String name() {
+    return dir.getFileName().toString();
+  }
+
+  public Path data() {
+    return dir.resolve("data");
+  }
+
+  public Path log() {
+    return dir.resolve("log");
+  }
+
+  /** If this file exists, it holds JVM options for this node alone, which runs in this folder. */
+  public Path jvmOptions() {
+    return dir.resolve("jvm.options");
+  }
+
+  public Path pidFile() {
+    return dir.resolve("pid");
+  }
+
+  /** Whether an operator wants it left alone when its folder's nodes are started. */
+  public boolean isKeptStopped() {
+    return Files.exists(dir.resolve(KEPT_STOPPED));
+  }
+
+  /** The mark is synced, since it must outlast the machine's next restart. */
+  public void keepStopped(boolean kept) throws IOException {
+    if (kept) {
+      Files.writeString(dir.resolve(KEPT_STOPPED), "");
+    } else {
+      Files.deleteIfExists(dir.resolve(KEPT_STOPPED));
+    }
+    IOUtils.fsync(dir, /* isDir= */ true);
+  }
+
+  /** True also while it is paused. */
+  public boolean isRunning() {
+    return process().isPresent();
+  }
+
+  public Optional<ProcessHandle> process() {
+    try {
+      String pid = Files.readString(pidFile()).strip();
+      return pid.matches("[0-9]{1,18}")
+          ? ProcessHandle.of(Long.parseLong(pid)).filter(this::isThisNode)
+          : Optional.empty();
+    } catch (NoSuchFileException neverStarted) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Sends SIGKILL and waits for the process to end. */
+  public void kill() {
+    process().ifPresent(ProcessHandle::destroyForcibly);
+    if (!Wait.until(GRACE, () -> !isRunning())) {
+      throw new CommandException(name() + " is still running after SIGKILL.");
+    }
+  }
+
+  /** Sends SIGTERM and waits for the process to end. */
+  public void stop() {
+    stop(List.of(this));
+  }
+
+  /** Freezes the process with SIGSTOP. */
+  public void pause() {
+    signal("STOP");
+  }
+
+  public void resume() {
+    signal("CONT");
+  }
+
+  /** The argument by which the node's process is recognized. */
+  String dataArgument() {
+    return "--data=" + data();
+  }
+
+  private boolean isThisNode(ProcessHandle process) {
+    return process.info().commandLine().orElse("").contains(" " + dataArgument() + " ");
+  }
+
+  private void signal(String name) {
+    process().ifPresent(process -> signal(name, process.pid()));
+  }
+
+  private static void signal(String name, long pid) {
+    try {
+      // The shell's own kill, since small systems lack the program.
+      new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().onExit().join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.evenkeel.tools.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.testing.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which listing a row of a feed becomes, and which it may replace. */
+class FeedsIT {
+  private final TestCluster cluster = TestCluster.shared();
+
+  @TempDir Path folder;
+
+  @Test
+  void oneOtherListingAnywhereUnderTheFilesIdsRefusesIt() throws Exception {
+    String nurses =
+        IntStream.range(0, 700)
+            .mapToObj(id -> id + ",Night nurse,St Mary's Hospital\n")
+            .collect(Collectors.joining("", "id,title,firm\n", ""));
+    load(nurses + "700,Porter,St Mary's Hospital\n");
+
+    assertThatThrownBy(() -> load(nurses + "701,Cook,Diner\n700,Driver,St Mary's Hospital\n"))
+        .hasMessageContainingAll("line 703", "--content-ids");
+
+    assertThat(source("700")).contains("Porter");
+    assertThat(cluster.send("GET", "/jobs/_doc/701", "").status()).isEqualTo(404);
+  }
+
+  @Test
+  void aSentenceThatEveryRowHasMakesNoTwoAlike() throws Exception {
+    String row =
+        ",%1$s,%2$s,We are an employer of equal opportunity with homes all over the country\n";
+    String feed =
+        IntStream.range(0, 9)
+            .mapToObj(id -> id + row)
+            .collect(Collectors.joining("", "id,title,city,about\n", ""));
+    load(feed.formatted("Registered nurse", "Leeds"));
+
+    assertThatThrownBy(() -> load(feed.formatted("Dental nurse", "Bristol")))
+        .hasMessageContaining("other listings");
+  }
+
+  @Test
+  void aListingWhoseTextWasEditedIsStillTheSameListing() throws Exception {
+    String row = "id,title,text\n1,Cook,We need somebody to make lunch for %s pupils every day\n";
+    load(row.formatted("forty"));
+
+    load(row.formatted("fifty"));
+
+    assertThat(source("1")).contains("fifty");
+  }
+
+  @Test
+  void rowsThatShareAnIdKeepTheirListingsWhateverTheirOrder() throws Exception {
+    String headings = "job_id,title,city,pay\n";
+    load(headings + "7,Nurse,Denver,1\n7,Nurse,Boston,2\n7,Nurse,Austin,3\n");
+
+    load(headings + "7,Nurse,Austin,4\n7,Nurse,Boston,2\n");
+
+    assertThat(source("7")).contains("Denver");
+    assertThat(source("7~2")).contains("Boston");
+    assertThat(source("7~3")).contains("Austin", "4");
+    assertThat(ids()).hasSize(3);
+  }
+
+  @Test
+  void theIdFieldIsTheOneThatWasNamed() throws Exception {
+    load("id,_id,title\n1,a,Nurse\n1,b,Cook\n", "--id-field=_id");
+    load("{\"_id\": \"c\", \"id\": 1}\n{\"_id\": \"d\", \"id\": 1}\n", "--id-field=_id");
+
+    assertThat(ids()).containsExactlyInAnyOrder("a", "b", "c", "d");
+  }
+
+  @Test
+  void aNamedIdIsSpelledAsAGuessedOneAndAPlaceholderIsNone() throws Exception {
+    load("job_id,title\n101.0,Nurse\n");
+
+    assertThatThrownBy(
+            () -> load("job_id,title\n101.0,Nurse\nNaN,Cook\nNaN,Baker\n", "--id-field=job_id"))
+        .hasMessageContaining("not loaded: 2;");
+
+    assertThat(ids()).containsExactly("101");
+  }
+
+  @Test
+  void codesKeepTheirSpellingInAFieldThatIsANumberAlready() throws Exception {
+    load("id,plz,nace,code\n1,80331,10.5,1\n", "--type=code=long");
+
+    load("id,plz,nace,code\n2,01067,01.10,12E3\n3,50667,10.5,7\n");
+
+    assertThat(source("2")).contains("\"01067\"", "\"01.10\"", "\"12E3\"");
+    assertThat(source("3")).contains(":50667");
+  }
+
+  @Test
+  void headingsFillTheFieldsThatTheIndexHas() throws Exception {
+    String definition =
+        """
+        {"mappings": {"dynamic": "strict", "properties": {"ID": {"type": "keyword"},
+          "jobTitle": {"type": "text"}, "@seen": {"type": "date"},
+          "pay": {"properties": {"min": {"type": "long"}}}}}}
+        """;
+    Path file = Files.writeString(folder.resolve("definition"), definition);
+
+    load("ID,jobTitle,@seen,pay.min\n1,Nurse,31.01.2026,5\n", "--definition=" + file);
+    load("2,\"Nurse,31.01.2026,5\n", "--columns=id,JOBTITLE,@seen,pay.min", "--no-quotes");
+
+    assertThat(source("1").replace('"', '\''))
+        .isEqualTo("{'ID':'1','jobTitle':'Nurse','@seen':'2026-01-31','pay':{'min':5}}");
+    assertThat(source("2")).contains("\"jobTitle\":\"\\\"Nurse\"");
+  }
+
+  @Test
+  void twoColumnsFillAMappedPoint() throws Exception {
+    String definition = "{\"mappings\": {\"properties\": {\"at\": {\"type\": \"geo_point\"}}}}";
+    Path file = Files.writeString(folder.resolve("definition"), definition);
+
+    load("id;at.lat;at.lon\n1;51,5;-0,1\n2;;\n", "--definition=" + file);
+    load("id,at.lat,at.lng\n3,51.5,-0.1\n");
+
+    assertThat(source("1")).contains("\"at\":{\"lat\":51.5,\"lon\":-0.1}");
+    assertThat(source("3")).contains("\"at_lat\":51.5");
+  }
+
+  @Test
+  void keysThatEndInADotAreTypedAndRespelled() throws Exception {
+    load(
+        """
+        {"Ref No.":"2024-01-15","Sal.":"n/a","Publ.":"31.01.2024","Dept.":{"Tel.":"1"}}
+        {"Ref No.":"A7","Sal.":"10,5","Publ.":"15.02.2024","Dept.":{"Tel.":"2"}}
+        """,
+        "--id-field=Ref No",
+        "--type=Dept.Tel.=keyword");
+
+    assertThat(source("A7").replace('"', '\''))
+        .isEqualTo("{'Ref No.':'A7','Sal.':10.5,'Publ.':'2024-02-15','Dept.':{'Tel.':'2'}}");
+  }
+
+  @Test
+  void noGuessedTypeCostsARow() throws Exception {
+    String second =
+        """
+        {"id":2,"grid":"POINT (430120 433560)","far":{"lat":433560,"lon":1},"half":{"lat":1,"lon":null},\
+        "shape":{"type":"Site","coordinates":[1,2]},"firm":"Acme","at":"Remote","pay.min":1,"n":1e999}""";
+
+    load(
+        """
+        {"id":1,"grid":"POINT (1 2)","far":{"lat":1,"lon":2},"half":{"lat":1,"lon":2},"city":"York",\
+        "firm":{"name":"Acme"},"at":{"lat":1,"lon":2},"pay":5}
+        {"id":3,"city":{},"firm":["-",{"name":"Acme"}]}
+        """
+            + second);
+    load("{\"id\":4,\"firm\":\"-\",\"at\":{\"town\":\"Ely\"}}");
+
+    assertThat(ids()).containsExactlyInAnyOrder("1", "2", "3", "4");
+    assertThat(source("2")).isEqualTo(second);
+    assertThat(source("4")).contains("\"-\"", "Ely");
+  }
+
+  private void load(String text, String... options) throws Exception {
+    Path file = Files.writeString(folder.resolve("feed"), text);
+    Stream<Object> usual = Stream.of(file, "--url=" + cluster.url(), "--index=jobs");
+    InProcess.run(new LoadCommand(), Stream.concat(usual, Stream.of(options)).toArray());
+  }
+
+  private String source(String id) {
+    return cluster.send("GET", "/jobs/_source/" + id, "").orThrow().text();
+  }
+
+  private List<String> ids() {
+    return cluster.send("GET", "/jobs/_export", "").json().findValuesAsText("_id");
+  }
+}

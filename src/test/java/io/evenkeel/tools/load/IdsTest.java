@@ -1,0 +1,44 @@
+package io.evenkeel.tools.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.tools.client.Json;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class IdsTest {
+  @Test
+  void idsFromContentSurviveTheLossOfAnEarlierRow() {
+    List<String> today = ids(List.of("title"), "{'title':'a'}", "{'title':'b'}", "{'title':'b'}");
+
+    assertThat(today).doesNotHaveDuplicates();
+    assertThat(ids(List.of("title"), "{'title':'b'}", "{'title':'b'}"))
+        .isEqualTo(today.subList(1, 3));
+  }
+
+  @Test
+  void aGuessedFieldCostsNoRow() {
+    assertThat(
+            ids(List.of("company_id", "jobId"), "{'jobId':'7~2'}", "{'jobId':7}", "{'jobId':7.0}"))
+        .containsExactly("7~2", "7", "7~3");
+  }
+
+  private static List<String> ids(List<String> fields, String... rows) {
+    Ids ids = Ids.guessed(fields);
+    var namesakes = new Namesakes();
+    return Stream.of(rows)
+        .map(json -> json.replace('\'', '"').getBytes(UTF_8))
+        .map(
+            source -> {
+              var row = new Row.Listing(1, (ObjectNode) Json.parse(source), null);
+              Ids.Id id = Objects.requireNonNull(ids.assign(row, ids.stated(row), source));
+              Item.Guard guard = id.guessed() ? Item.Guard.ABSENT : Item.Guard.NONE;
+              return namesakes.place(new Item(1, id.text(), guard, 0, source)).id();
+            })
+        .toList();
+  }
+}

@@ -1,0 +1,34 @@
+package io.evenkeel.tools.local;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.testing.StubServer;
+import io.evenkeel.testing.StubServer.Reply;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.Endpoint;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReadinessTest {
+  @Test
+  void aClusterThatIsOnlyFillingIsReadyForACallerThatAllowsIt() {
+    assertThatCode(() -> awaitGreen("up", true)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> awaitGreen("up", false)).hasMessageContaining("not green");
+    assertThatThrownBy(() -> awaitGreen("down", true)).hasMessageContaining("not green");
+  }
+
+  private static void awaitGreen(String otherServer, boolean mayStillFill) throws IOException {
+    String body =
+        """
+        {"health": "yellow", "servers": [{"state": "up", "filling": true}, {"state": "%s"}]}"""
+            .formatted(otherServer);
+    try (var router =
+            new StubServer((path, _) -> Reply.json(path.endsWith("health") ? 408 : 200, body));
+        var client = new ClusterClient(Endpoint.of(List.of(router.url())))) {
+      new Readiness(Duration.ofMillis(50)).awaitHealth(client, "green", mayStillFill);
+    }
+  }
+}
