@@ -14,7 +14,7 @@ The figures are microseconds of thread CPU per hit, as the best pass over 2,500 
 | Step | `standard` | `english` | `jobs` |
 |---|--:|--:|--:|
 | Lucene's highlighter | 87 to 104 | 128 to 153 | 148 to 211 |
-| One pass over the terms, with phrases matched by position (`Sought`, `Marks`) | 50 | 119 | 145 |
+| One pass over the terms, with phrases matched by position (`Sought`, `HighlightSpans`) | 50 | 119 | 145 |
 | Parse only the fields that feed a highlight; find sentence ends by a scan; keep recent words' terms as objects | 47 | 99 | 190 |
 | Keep each word's terms in one array (`KnownWords`) | 50 | 49 | 83 |
 | Show the break iterators only what matters to them (`Breaks`) | 29 | 44 | 86 |

@@ -79,7 +79,7 @@ bin/scale-sim --servers 3 --per-machine 1 --cores 2 --routers 2 --listings 1500 
 ```
 
 Twenty seconds after the last 228 joined, there were 1,536 groups and every server was in some. No search was refused or partial. The run was stopped a minute later, with groups still being evened out,
-because a simulated second then took ten real ones. `PlannerTest` takes the same growth to its end, without data.
+because a simulated second then took ten real ones. `GroupPlannerTest` takes the same growth to its end, without data.
 
 At first each split was a version of the map, which made 37 a second, and every server reads all the groups for each. Letting up to 32 share a version brought that to 8 or 9 while a round is the main work.
 Handovers still make about 35 a second at this size.

@@ -233,7 +233,7 @@ The tests that changed since `4e577e9` were read against those that they replace
 
 | Change | Verdict |
 |---|---|
-| `RestsTest`, `MovesTest`, `PlannerTest` and `replication.RejoinTest` expect a slower rebuild | As strict: each figure follows from the new floors. |
+| `RestsTest`, `MovesTest`, `GroupPlannerTest` and `replication.RejoinTest` expect a slower rebuild | As strict: each figure follows from the new floors. |
 | `HeadroomTest` allowed 40 ticks for a fall that takes 27 | Weakened, and restored. |
 | The hedging test lost its upper bound, and allowed 5% when the budget was 2% | Weakened, and restored. |
 | `GateTest` gave way to `LedgerTest`, `PromiseTest` and `ChoiceTest` | Stricter on the bound. Two cases were lost and restored: a server that is away, and one already over its limit. No test finds the stall above. |

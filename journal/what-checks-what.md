@@ -13,7 +13,7 @@
 | **Writes** | |
 | Versions and conditions hold, and a retry inside the cluster never applies twice | `verify`, the simulator, `VersionsTest` |
 | A bulk's items of one id apply in order, also when the refused ones are resent | `WriterTest` |
-| A saved write counts its copies, even if its refresh timed out | `ReceiptTest` |
+| A saved write counts its copies, even if its refresh timed out | `WriteResponseTest` |
 | A delete or update by query keeps later edits, and counts what it did. Any router shows or cancels it. | `verify` (deletes), `LongOperationsIT` |
 | A change of mapping or alias holds for every router once it is acknowledged | `verify`, `TwoRoutersIT`, `SeveralIndexesIT` |
 | A [redefinition](../docs/mappings.md#changing-a-live-index) switches all searches at once, or changes nothing. Words that it makes are levelled afterwards. | `RedefinitionIT`, `EditionsOnAServerTest` |

@@ -12,4 +12,4 @@ Kind: wrong answer
 **Fix.** Reading all the candidates at once got past this feed, but the slowest search still took 2 s, and a faster feed would win again.
 A search now [shows the versions that it searched](../covers-and-versions.md), so there is no race.
 
-**Tests.** `SearchTest.aPlainPageIsFullThoughAFeedDeletesWhateverComesFirst`.
+**Tests.** `RunningSearchTest.aPlainPageIsFullThoughAFeedDeletesWhateverComesFirst`.

@@ -5,7 +5,7 @@ Kind: crash or hang
 
 **Found by** CI, once.
 
-**How it showed.** `NestedLayoutsTest` failed with a `NullPointerException` in `Vocabulary.termAt`, on an argument that `TermsWriter.writeEntries` had just made with `new`. That code had not changed since d0e3946.
+**How it showed.** `NestedLayoutsTest` failed with a `NullPointerException` in `BaseVocabulary.termAt`, on an argument that `TermsWriter.writeEntries` had just made with `new`. That code had not changed since d0e3946.
 
 **Cause.** It is inferred, not shown. The language allows no null there, so the compiler of Temurin 25.0.3 is at fault. The next step chose between that object and another new one, which is what
 `ReduceAllocationMerges` rewrites. OpenJDK has fixed a false null from it before (JDK-8347718).

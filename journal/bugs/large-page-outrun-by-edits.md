@@ -16,7 +16,7 @@ rounds run out, the search is a 503.
 **The same mistake elsewhere.** `top_hits` and `collapse` gave up in the same way, and also at the request's timeout, which now gives the usual timed-out answer. A hit that nobody vouched for left the total but
 stayed in the facets, as would an id that came twice. Both now cost a round.
 
-**Tests.** `FacetsIT.aPageOfThousandsAgreesWithItsFacetThoughItsListingsAreEdited`, and `SearchTest.aLargePageAgreesWithItsFacetThoughEveryRoundMeetsEdits` with the five after it.
+**Tests.** `FacetsIT.aPageOfThousandsAgreesWithItsFacetThoughItsListingsAreEdited`, and `RunningSearchTest.aLargePageAgreesWithItsFacetThoughEveryRoundMeetsEdits` with the five after it.
 On four real servers with 6,000 listings and 43 to 12,600 edits a second, all of about 1,100 searches agreed, in 3.3 s at most. They had pages of 10 to 6,000, `top_hits` and `collapse`.
 
 **Cost.** None for a search that needs one round. One with aggregations that meets an unconfirmed hit takes another round. It is refused if new hits keep vanishing before they can be read, as when the first hits live for milliseconds.

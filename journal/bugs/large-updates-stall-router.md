@@ -11,7 +11,7 @@ Kind: crash or hang
 
 **Fix.** They take the same turns.
 
-**Test.** `JobTest.largeUpdatesTakeTurnsToParseTheirListings`, which ran out of heap without the fix.
+**Test.** `PendingActionTest.largeUpdatesTakeTurnsToParseTheirListings`, which ran out of heap without the fix.
 
 **Cost.** An update waits for a turn if it and its listing have over 256 KiB.
 

@@ -17,6 +17,6 @@ Refusing the declaration was rejected, since the coordinators do not hear the me
 
 **What it cannot do.** If no running member has heard from the holder, a declaration means what it says: the disk is gone.
 
-**Test.** `PlannerTest.aGroupThatIsDownGetsNewMembersToPoolWhatItsLastHolderCanRead` and `MendingTest.aHolderThatIsDeclaredLostBeforeItsCopyIsTakenIsWaitedFor`.
+**Test.** `GroupPlannerTest.aGroupThatIsDownGetsNewMembersToPoolWhatItsLastHolderCanRead` and `MendingTest.aHolderThatIsDeclaredLostBeforeItsCopyIsTakenIsWaitedFor`.
 
 **Cost.** If a damaged holder dies for good before it is pooled, the operator must also restart the servers that log the wait.

@@ -10,7 +10,7 @@ Kind: crash or hang
 **Cause.** It asked for a second opinion only when no server at all answered.
 
 **Fix.** After any unanswered probe it probes up to 32 servers. If another coordinator hears twice as many of those, it steps down.
-`Seat` also keeps a resignation when the disk fails just then, which was read in the code and has no test.
+`SocketIdentity` also keeps a resignation when the disk fails just then, which was read in the code and has no test.
 
 The changed order of random draws made `MapSpreadTest` fail, with a weakness of its own: a server below 40 dead ones tried six of them, for 15 s, before it asked a coordinator. It asks one at its fourth try.
 

@@ -27,6 +27,6 @@ A former member no longer keeps its copy for the sake of a full member, if two o
 **A wrong guess.** At first only the plan changed. With one server added to three full ones in the simulator, the first to get room made its groups evict the other two, which then could not delete their old copies.
 They were dropped, the first was filled again, and the cluster had not come to rest after six minutes.
 
-**Test.** `FullServersTest`, and the tests of disks in `PlannerTest`.
+**Test.** `FullServersTest`, and the tests of disks in `GroupPlannerTest`.
 
 **Cost.** A disk that is full for more than about 90 s has its groups copied again, where it could have caught up from the log.

@@ -9,7 +9,7 @@ Kind: lost data
 
 **Cause.** A permit ended only when the I/O thread had read the close, and a stall under 0.5 s put nothing in doubt. So a write could leave first.
 
-**Fix.** A permit asks the kernel whether the connection is still established (`Hangups`). `StallWatch` stays for a close that waits behind unread data, which the kernel has not been sent yet.
+**Fix.** A permit asks the kernel whether the connection is still established (`Hangups`). `IoStallWatch` stays for a close that waits behind unread data, which the kernel has not been sent yet.
 
 **Test.** `HangupsTest`, which fails if only the channel is asked.
 

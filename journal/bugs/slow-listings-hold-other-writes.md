@@ -12,7 +12,7 @@ A stored listing's words are found by analysing it again. That ran in three plac
 
 ## The fix
 
-Changes that need an analysis wait in a `Backlog`, with a queue for each index, and other threads analyse them. A leader learns the words of the listings that writes replace in the same way, and an index takes at most one of the reading threads.
+Changes that need an analysis wait in a `AnalysisQueue`, with a queue for each index, and other threads analyse them. A leader learns the words of the listings that writes replace in the same way, and an index takes at most one of the reading threads.
 
 So counts can trail the log, which the bound had never had to allow for:
 
@@ -20,7 +20,7 @@ So counts can trail the log, which the bound had never had to allow for:
 - A census waits 200 ms for the backlog. After that it lowers the slow index's sums by each listing that has moved away uncounted, whatever its words.
 - A balance report waits for all of it, or has the server as missing.
 
-`ShareCounter` was split on the way, into `Share`, `Recount`, `Newcomers` and `Backlog`.
+`ShareCounter` was split on the way, into `CountProgress`, `Recount`, `Newcomers` and `AnalysisQueue`.
 
 `ShareCounterTest`, `DeskTest`, `LedgerTest` and `MoveDriverTest` have the rules. On four real servers, 40 such listings were deleted in one bulk beside single writes to another index. Before the fix, 2 of 6 of those were refused after 10 s. After it, none of 391 was, and the slowest took 0.4 s.
 

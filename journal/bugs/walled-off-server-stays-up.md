@@ -9,7 +9,7 @@ Kind: crash or hang
 
 **Cause.** `Prober` took an answer through any coordinator as proof that the server was up. Changes to indexes wait for every server that is up, and ask it by way of other servers.
 
-**Fix.** If a server is in sync nowhere and the leader misses it directly, the leader asks three working servers whether they reach it (`Witnesses`). If some miss it and none reaches it, the probe counts as unanswered.
+**Fix.** If a server is in sync nowhere and the leader misses it directly, the leader asks three working servers whether they reach it (`IndirectProbes`). If some miss it and none reaches it, the probe counts as unanswered.
 Probing such a server only directly was rejected: one that restarted while it missed only the leader could never have rejoined its groups.
 
 **Test.** `WalledOffServerTest.itIsDownAndIsReplacedWhileNoOtherServerReachesIt` failed before. On real processes the redefinition now ends, and the creation is acknowledged.

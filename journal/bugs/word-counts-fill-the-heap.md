@@ -12,7 +12,7 @@ bulk loads at once on two servers.
 took as much again. Two more causes lay behind that one. A fold was reckoned at 32 bytes for each term, and needs 56 and its spelling twice. And folds were allowed half of the heap, beside a
 quarter for deltas that [weighed more than they said](deltas-weighed-too-light.md).
 
-**Fix.** All that is kept for each word is outside the heap, in `Scratch`: 96 MiB of plain memory, and then mapped files without names in the server's data folder.
+**Fix.** All that is kept for each word is outside the heap, in `OffHeap`: 96 MiB of plain memory, and then mapped files without names in the server's data folder.
 If the disk has no room for those, it goes on in memory. A census reads only the words that are common enough to be steered, and a table of how many rare ones there are of each total,
 so its cost does not grow with the rare words. A fold is reckoned at what it needs, all folds share 160 MiB, and deltas a fifth of the heap.
 

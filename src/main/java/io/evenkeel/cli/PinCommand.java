@@ -2,9 +2,9 @@ package io.evenkeel.cli;
 
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClientOptions;
 import io.evenkeel.tools.client.ClusterClient;
-import io.evenkeel.tools.client.Json;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Terminal;
 import java.io.IOException;
@@ -51,7 +51,7 @@ final class PinCommand implements Callable<Integer> {
             : Request.of(remove ? "DELETE" : "PUT", PATH, Map.of("words", all));
     try (ClusterClient client = cluster.connect()) {
       if (!remove && !words.isEmpty()) {
-        words.forEach(new Spelling(client)::require);
+        words.forEach(new PinSpelling(client)::require);
       }
       JsonNode pinned = client.send(request).orThrow().json().required("words");
       if (pinned.isEmpty()) {
@@ -72,10 +72,13 @@ final class PinCommand implements Callable<Integer> {
             && word.equals(Terminal.plain(word, Integer.MAX_VALUE).strip());
     return plain
         ? word
-        : Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII).writeValueAsString(word);
+        : ClientJson.MAPPER
+            .writer()
+            .with(JsonWriteFeature.ESCAPE_NON_ASCII)
+            .writeValueAsString(word);
   }
 
   private static String read(String line) throws IOException {
-    return line.startsWith("\"") ? Json.MAPPER.readValue(line, String.class) : line;
+    return line.startsWith("\"") ? ClientJson.MAPPER.readValue(line, String.class) : line;
   }
 }

@@ -2,9 +2,9 @@ package io.evenkeel.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.client.Json;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.load.Progress;
 import io.evenkeel.tools.local.Wait;
@@ -59,7 +59,7 @@ final class RestoreCommand extends SnapshotCommand.InRepository {
           "Snapshot " + name + " has no index, or is damaged; see 'evenkeel snapshot list'.");
     }
     ObjectNode body =
-        Json.object()
+        ClientJson.object()
             .put("indices", String.join(",", sources))
             .put("include_global_state", true)
             .put("until", until);

@@ -3,10 +3,10 @@ package io.evenkeel.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.FieldNames;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClientOptions;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.client.Json;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Terminal;
 import io.evenkeel.tools.load.Mappings;
@@ -109,7 +109,7 @@ final class SearchCommand implements Runnable {
                 }
               });
     }
-    ObjectNode body = Json.object().put("size", size).put("track_total_hits", true);
+    ObjectNode body = ClientJson.object().put("size", size).put("track_total_hits", true);
     List<ObjectNode> queries =
         byNested.entrySet().stream().map(group -> query(group.getKey(), group.getValue())).toList();
     return body.putPOJO(
@@ -118,7 +118,7 @@ final class SearchCommand implements Runnable {
   }
 
   private ObjectNode query(String nested, Set<String> searched) {
-    ObjectNode query = Json.object();
+    ObjectNode query = ClientJson.object();
     ObjectNode inner =
         nested.isEmpty()
             ? query

@@ -2,10 +2,10 @@ package io.evenkeel.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClientOptions;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.client.Json;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Terminal;
 import io.evenkeel.tools.load.Progress;
@@ -100,7 +100,7 @@ final class SnapshotCommand {
     @Override
     void run(ClusterClient client, String path) {
       Matcher s3 = Pattern.compile("s3://([^/]*)/?(.*)").matcher(place);
-      ObjectNode body = Json.object().put("type", s3.matches() ? "s3" : "fs");
+      ObjectNode body = ClientJson.object().put("type", s3.matches() ? "s3" : "fs");
       ObjectNode settings =
           body.putObject("settings")
               .put("client", account)

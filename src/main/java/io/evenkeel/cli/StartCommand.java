@@ -3,10 +3,10 @@ package io.evenkeel.cli;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.local.FirstStart;
-import io.evenkeel.tools.local.Layout;
 import io.evenkeel.tools.local.Lifetime;
 import io.evenkeel.tools.local.NodeFolder;
 import io.evenkeel.tools.local.NodeLaunch;
+import io.evenkeel.tools.local.NodeLayout;
 import io.evenkeel.tools.local.NodeLog;
 import io.evenkeel.tools.local.SettingsFolder;
 import io.evenkeel.tools.local.Wait;
@@ -97,7 +97,7 @@ final class StartCommand implements Callable<Integer> {
   }
 
   private List<NodeLaunch> nodes(String reachedAt, List<Address> coordinators) {
-    var layout = new Layout(servers, routers, port);
+    var layout = new NodeLayout(servers, routers, port);
     String machine = location.machine();
     var nodes = new ArrayList<NodeLaunch>();
     for (int i = 0; i < coordinators.size(); i++) {

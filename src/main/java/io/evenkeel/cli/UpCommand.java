@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.evenkeel.config.ClusterConfig.Placement;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.local.Layout;
 import io.evenkeel.tools.local.Lifetime;
 import io.evenkeel.tools.local.LocalCluster;
 import io.evenkeel.tools.local.NodeFolder;
+import io.evenkeel.tools.local.NodeLayout;
 import io.evenkeel.tools.local.SettingsFolder;
 import java.io.IOException;
 import java.net.URI;
@@ -68,7 +68,7 @@ final class UpCommand implements Callable<Integer> {
 
   private LocalCluster create() {
     var layout =
-        new Layout(
+        new NodeLayout(
             requireNonNullElse(servers, 3),
             requireNonNullElse(routers, 1),
             requireNonNullElse(port, 9200));
@@ -78,7 +78,7 @@ final class UpCommand implements Callable<Integer> {
 
   private LocalCluster reopen() {
     LocalCluster cluster = LocalCluster.open(dir, Lifetime.DETACHED);
-    Layout layout = cluster.layout();
+    NodeLayout layout = cluster.layout();
     requireUnchanged("--port", port, layout.port());
     requireUnchanged("--placement", placement, cluster.settings().cluster().placement());
     requireUnchanged("--secure", secure ? true : null, cluster.settings().isSecure());

@@ -22,7 +22,7 @@ final class Assurance {
   private final List<Address> coordinators;
   private final Loop loop;
   private final Calls calls;
-  private @Nullable Member assured;
+  private @Nullable RaftMember assured;
   private int settledTerm = -1;
   private boolean asking;
 
@@ -33,7 +33,7 @@ final class Assurance {
   }
 
   /** Goes on with the exchange, for a coordinator that leads. */
-  void conferWith(Vouchers own, Member self) {
+  void conferWith(Vouchers own, RaftMember self) {
     if (self.equals(assured)) {
       own.assuredBy(self.index());
     }
@@ -49,7 +49,7 @@ final class Assurance {
       return;
     }
     asking = true;
-    Member self = runner.self();
+    RaftMember self = runner.self();
     var request = new Confer(self.index(), self.equals(assured));
     Replies.onLoop(
         calls.call(coordinators.get(runner.leader()), request, TIMEOUT),

@@ -53,7 +53,7 @@ public final class Coordinator {
       ClusterConfig cluster,
       int index,
       Tuning tuning,
-      Disk disk,
+      DurableFile disk,
       Loop loop,
       Network network,
       Calls calls) {
@@ -75,12 +75,14 @@ public final class Coordinator {
   }
 
   /** The first-time step: gives one of a new cluster's coordinators its first store. */
-  public static void create(ClusterConfig cluster, int index, Disk disk) {
+  public static void create(ClusterConfig cluster, int index, DurableFile disk) {
     if (disk.read().length > 0) {
       throw new IllegalStateException(disk + " exists already.");
     }
-    List<Member> founders =
-        IntStream.range(0, cluster.coordinators().size()).mapToObj(i -> new Member(i, 0)).toList();
+    List<RaftMember> founders =
+        IntStream.range(0, cluster.coordinators().size())
+            .mapToObj(i -> new RaftMember(i, 0))
+            .toList();
     LogStore.create(
         new RecordFile(disk),
         new Stored.Identity(cluster.clusterId(), founders.get(index), Roster.founding(founders)),
@@ -89,7 +91,12 @@ public final class Coordinator {
 
   /** Starts the coordinator that the network's address stands for. The disk may be old or empty. */
   public static Coordinator start(
-      ClusterConfig cluster, Tuning tuning, Disk disk, Loop loop, Network network, Calls calls) {
+      ClusterConfig cluster,
+      Tuning tuning,
+      DurableFile disk,
+      Loop loop,
+      Network network,
+      Calls calls) {
     int index = cluster.coordinators().indexOf(network.self());
     if (index < 0) {
       throw new IllegalArgumentException(
@@ -127,7 +134,7 @@ public final class Coordinator {
     Leadership duties = leadership();
     boolean awaits = duties != null && duties.awaitsMap();
     return new Standing(
-        Member.name(index),
+        RaftMember.name(index),
         working && !awaits,
         awaits ? "leads, and waits for a server's map" : detail,
         duties == null
@@ -174,7 +181,7 @@ public final class Coordinator {
   private void caughtUp(RaftRunner runner) {
     feed.replace(runner.map());
     leadership = runner.leads() ? new Leadership(parts, runner, bypass, excuses) : null;
-    LOG.info("{} leads, at map version {}.", Member.name(runner.leader()), map().version());
+    LOG.info("{} leads, at map version {}.", RaftMember.name(runner.leader()), map().version());
     confer(runner);
   }
 
@@ -273,9 +280,9 @@ public final class Coordinator {
   private CompletableFuture<Standing> excuse(CoordinatorCalls.Excuse request) {
     if (request.coordinator() < 0
         || request.coordinator() >= parts.cluster().coordinators().size()) {
-      throw ApiException.badRequest("there is no " + Member.name(request.coordinator()));
+      throw ApiException.badRequest("there is no " + RaftMember.name(request.coordinator()));
     }
-    LOG.warn("An operator has declared {} lost.", Member.name(request.coordinator()));
+    LOG.warn("An operator has declared {} lost.", RaftMember.name(request.coordinator()));
     excuses.add(request.coordinator(), membership.runner());
     return completedFuture(standing());
   }

@@ -20,7 +20,7 @@ final class Excuses {
   private final Set<Integer> excused = new TreeSet<>();
 
   /** The members that the excused were when a leader was first known. */
-  private final Map<Integer, Member> members = new TreeMap<>();
+  private final Map<Integer, RaftMember> members = new TreeMap<>();
 
   private final Clock clock;
   private long declaredNanos;
@@ -74,7 +74,7 @@ final class Excuses {
     Roster roster = runner.committedRoster();
     excused.removeIf(index -> (index == runner.leader() && isOld()) || isRemoved(index, roster));
     members.keySet().retainAll(excused);
-    for (Member lost : members.values()) {
+    for (RaftMember lost : members.values()) {
       if (runner.leads() && lost.index() != runner.leader()) {
         var _ = runner.changeRoster(lost, MembershipChangeMode.REMOVE_MEMBER, roster.logIndex());
         return;
@@ -88,7 +88,7 @@ final class Excuses {
   }
 
   private boolean isRemoved(int index, Roster roster) {
-    Member listed = roster.at(index);
+    RaftMember listed = roster.at(index);
     return listed == null || !listed.equals(members.computeIfAbsent(index, _ -> listed));
   }
 }

@@ -17,7 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
 /** The file {@code map.log} in a coordinator's folder. */
-final class FileDisk implements Disk {
+final class FileDisk implements DurableFile {
   /** Several times the file's size at 2,000 servers. */
   private static final long RESERVE_BYTES = 16 << 20;
 

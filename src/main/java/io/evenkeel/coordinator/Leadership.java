@@ -29,9 +29,9 @@ final class Leadership {
   private final Loop loop;
   private final Bypass calls;
   private final Excuses excuses;
-  private final Sequencer sequencer;
+  private final CommandBatcher sequencer;
   private final Prober prober;
-  private final Planner planner;
+  private final GroupPlanner planner;
   private final CutLinks links;
   private final Vouchers vouchers;
   private Census census = new Census(ClusterMap.EMPTY);
@@ -44,8 +44,8 @@ final class Leadership {
     this.calls = calls;
     this.excuses = excuses;
     loop = parts.loop();
-    sequencer = new Sequencer(runner, loop, () -> census.map().servers().size());
-    planner = new Planner(parts.cluster(), parts.tuning().grace(), loop.random());
+    sequencer = new CommandBatcher(runner, loop, () -> census.map().servers().size());
+    planner = new GroupPlanner(parts.cluster(), parts.tuning().grace(), loop.random());
     prober =
         new Prober(
             loop,

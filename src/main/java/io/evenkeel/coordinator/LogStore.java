@@ -51,9 +51,9 @@ final class LogStore implements RaftStore {
           "%s belongs to %s of cluster %s, not to %s of cluster %s."
               .formatted(
                   file,
-                  Member.name(identity.self().index()),
+                  RaftMember.name(identity.self().index()),
                   identity.clusterId(),
-                  Member.name(index),
+                  RaftMember.name(index),
                   clusterId));
     }
     return new LogStore(file, identity, records);
@@ -100,7 +100,7 @@ final class LogStore implements RaftStore {
     records.forEach(this::replay);
   }
 
-  Member self() {
+  RaftMember self() {
     return identity.self();
   }
 
@@ -217,7 +217,7 @@ final class LogStore implements RaftStore {
 
   @Override
   public void persistAndFlushTerm(RaftTermPersistentState state) {
-    write(List.of(new Vote(state.getTerm(), (Member) state.getVotedFor())));
+    write(List.of(new Vote(state.getTerm(), (RaftMember) state.getVotedFor())));
     flush();
   }
 

@@ -54,7 +54,7 @@ final class MemberPlan {
   private final int groupSize;
   private final RandomGenerator random;
   private final MemberChooser chooser;
-  private final Traffic traffic;
+  private final Transfers traffic;
   private final Map<Integer, Command> planned = new LinkedHashMap<>();
   private int searchesLeft = IMPROVEMENT_SEARCHES;
 
@@ -76,7 +76,7 @@ final class MemberPlan {
     this.groupSize = groupSize;
     this.random = random;
     chooser = new MemberChooser(map, random);
-    traffic = new Traffic(map, this::isFull);
+    traffic = new Transfers(map, this::isFull);
   }
 
   /**

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * working without it, a voter of three resumes on its own store. Any other has its old member
  * removed, only then replaces its store, catches up as a learner, and is promoted. Each step
  * follows from the leader's roster, so a crash at any point just starts the sequence again. If no
- * leader is working, the {@link Verdict} decides.
+ * leader is working, the {@link RejoinDecision} decides.
  */
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -62,7 +62,7 @@ final class Membership {
 
   private String activity = "is asking the other coordinators what they hold";
 
-  Membership(RaftRunner.Parts parts, int index, Disk disk, Calls calls, Excuses excuses) {
+  Membership(RaftRunner.Parts parts, int index, DurableFile disk, Calls calls, Excuses excuses) {
     this.index = index;
 
     this.calls = calls;
@@ -164,7 +164,7 @@ final class Membership {
       judge(findings);
     } else if (isForeign(leaders, Survey.Holding::differsFrom)) {
       stopRaft();
-      announce(FOREIGN.formatted(Member.name(lead.leader())));
+      announce(FOREIGN.formatted(RaftMember.name(lead.leader())));
     } else {
       join(lead, leaders);
       return;
@@ -179,10 +179,10 @@ final class Membership {
 
   private void join(Lead lead, Report leaders) {
     RaftRunner runner = runner();
-    Member listed = lead.roster().at(index);
+    RaftMember listed = lead.roster().at(index);
     if (runner != null && listed != null && listed.equals(seat.store().self())) {
       joining = null;
-      announce("is catching up with " + Member.name(lead.leader()));
+      announce("is catching up with " + RaftMember.name(lead.leader()));
       // The promotion must find the learner's own admission applied, and so on its disk.
       if (!lead.roster().voters().contains(listed)
           && runner.committedRoster().equals(lead.roster())) {
@@ -222,7 +222,7 @@ final class Membership {
     seat.start(leaders.last());
   }
 
-  private void ask(Lead lead, Member member, MembershipChangeMode mode) {
+  private void ask(Lead lead, RaftMember member, MembershipChangeMode mode) {
     var request = new Admit(member, mode, lead.roster().logIndex());
     Replies.onLoop(
         calls.call(cluster.coordinators().get(lead.leader()), request, ADMIT_TIMEOUT),
@@ -240,18 +240,18 @@ final class Membership {
       if (isForeign(other.getValue(), Survey.Holding::refuses)) {
         reports.remove(other.getKey());
         if (!excuses.has(other.getKey())) {
-          announce(FOREIGN.formatted(Member.name(other.getKey())));
+          announce(FOREIGN.formatted(RaftMember.name(other.getKey())));
           return;
         }
       }
     }
     reports.put(index, new Report(seat.holding(), null));
-    catchUpWithTerm(Verdict.highestTerm(reports));
-    switch (Verdict.of(index, cluster.coordinators().size(), reports, excuses.use())) {
-      case Verdict.Wait(String reason) ->
+    catchUpWithTerm(RejoinDecision.highestTerm(reports));
+    switch (RejoinDecision.of(index, cluster.coordinators().size(), reports, excuses.use())) {
+      case RejoinDecision.Wait(String reason) ->
           announce(runner == null || reports.size() > 1 ? reason : "cannot reach the others");
-      case Verdict.Resume(int highestTerm, Position floor) -> resume(highestTerm, floor);
-      case Verdict.Refound(int highestTerm) -> refound(highestTerm + REFOUNDING_TERM_GAP);
+      case RejoinDecision.Resume(int highestTerm, Position floor) -> resume(highestTerm, floor);
+      case RejoinDecision.Refound(int highestTerm) -> refound(highestTerm + REFOUNDING_TERM_GAP);
     }
   }
 
@@ -285,7 +285,7 @@ final class Membership {
             seat.holding() == null
                 ? MapState.Snapshot.of(ClusterMap.LOST)
                 : seat.store().replayAll(cluster.groupSize()));
-    Member self = newMember();
+    RaftMember self = newMember();
     joining = null;
     seat.startFresh(
         self,
@@ -293,8 +293,8 @@ final class Membership {
         List.of(new Stored.Vote(term, null), new Stored.Entry(1, term, inherit)));
   }
 
-  private Member newMember() {
-    return new Member(index, loop.random().nextLong() | 1);
+  private RaftMember newMember() {
+    return new RaftMember(index, loop.random().nextLong() | 1);
   }
 
   private void stopRaft() {
@@ -305,7 +305,7 @@ final class Membership {
   private void announce(String next) {
     if (!next.equals(activity)) {
       activity = next;
-      LOG.info("{} {}.", Member.name(index), next);
+      LOG.info("{} {}.", RaftMember.name(index), next);
     }
   }
 }

@@ -19,7 +19,11 @@ sealed interface Operation {
   record Inherit(MapState.Snapshot state) implements Operation {}
 
   /** A change of the roster, which Raft itself applies. */
-  record Enrol(List<Member> members, List<Member> voters, Member subject, MembershipChangeMode mode)
+  record Enrol(
+      List<RaftMember> members,
+      List<RaftMember> voters,
+      RaftMember subject,
+      MembershipChangeMode mode)
       implements Operation, UpdateRaftGroupMembersOp {
 
     /** The roster that it makes, as the entry of that index. */
@@ -54,7 +58,7 @@ sealed interface Operation {
       return new Enrol(
           Roster.membersOf(change.getMembers()),
           Roster.membersOf(change.getVotingMembers()),
-          (Member) change.getEndpoint(),
+          (RaftMember) change.getEndpoint(),
           change.getMode());
     }
     return (Operation) operation;

@@ -139,7 +139,7 @@ final class Prober {
       then.accept(reply);
     } else {
       Replies.onLoop(
-          Witnesses.miss(server.id(), census, calls),
+          IndirectProbes.miss(server.id(), census, calls),
           loop,
           missed -> then.accept(Boolean.TRUE.equals(missed) ? null : reply));
     }

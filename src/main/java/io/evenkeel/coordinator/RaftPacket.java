@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A Raft message on our wire. One that is addressed to another store is dropped. */
-record RaftPacket(Member from, Member to, int term, Body body) implements Message {
+record RaftPacket(RaftMember from, RaftMember to, int term, Body body) implements Message {
   @Override
   public boolean bulky() {
     return body instanceof Install install && install.checkpoint() != null;
@@ -28,7 +28,7 @@ record RaftPacket(Member from, Member to, int term, Body body) implements Messag
       boolean fromLeader,
       Position position,
       Roster roster,
-      List<Member> holders,
+      List<RaftMember> holders,
       Stored.@Nullable Checkpoint checkpoint,
       Sequence sequence)
       implements Body {}

@@ -30,8 +30,8 @@ final class RaftPackets {
 
   private RaftPackets() {}
 
-  static RaftPacket pack(Member to, RaftMessage message) {
-    return new RaftPacket((Member) message.getSender(), to, message.getTerm(), bodyOf(message));
+  static RaftPacket pack(RaftMember to, RaftMessage message) {
+    return new RaftPacket((RaftMember) message.getSender(), to, message.getTerm(), bodyOf(message));
   }
 
   private static RaftPacket.Body bodyOf(RaftMessage message) {
@@ -73,7 +73,7 @@ final class RaftPackets {
   }
 
   static RaftMessage unpack(RaftPacket packet) {
-    Member from = packet.from();
+    RaftMember from = packet.from();
     int term = packet.term();
     return switch (packet.body()) {
       case Append append -> append(from, term, append);
@@ -88,7 +88,7 @@ final class RaftPackets {
     };
   }
 
-  private static RaftMessage append(Member from, int term, Append body) {
+  private static RaftMessage append(RaftMember from, int term, Append body) {
     return MODELS
         .createAppendEntriesRequestBuilder()
         .setGroupId(GROUP)
@@ -103,7 +103,7 @@ final class RaftPackets {
         .build();
   }
 
-  private static RaftMessage appended(Member from, int term, Appended body) {
+  private static RaftMessage appended(RaftMember from, int term, Appended body) {
     return MODELS
         .createAppendEntriesSuccessResponseBuilder()
         .setGroupId(GROUP)
@@ -115,7 +115,7 @@ final class RaftPackets {
         .build();
   }
 
-  private static RaftMessage refused(Member from, int term, AppendRefused body) {
+  private static RaftMessage refused(RaftMember from, int term, AppendRefused body) {
     return MODELS
         .createAppendEntriesFailureResponseBuilder()
         .setGroupId(GROUP)
@@ -127,7 +127,7 @@ final class RaftPackets {
         .build();
   }
 
-  private static RaftMessage install(Member from, int term, Install body) {
+  private static RaftMessage install(RaftMember from, int term, Install body) {
     return MODELS
         .createInstallSnapshotRequestBuilder()
         .setGroupId(GROUP)
@@ -145,7 +145,7 @@ final class RaftPackets {
         .build();
   }
 
-  private static RaftMessage want(Member from, int term, WantSnapshot body) {
+  private static RaftMessage want(RaftMember from, int term, WantSnapshot body) {
     return MODELS
         .createInstallSnapshotResponseBuilder()
         .setGroupId(GROUP)
@@ -158,7 +158,7 @@ final class RaftPackets {
         .build();
   }
 
-  private static RaftMessage preVote(Member from, int term, Candidacy body) {
+  private static RaftMessage preVote(RaftMember from, int term, Candidacy body) {
     return MODELS
         .createPreVoteRequestBuilder()
         .setGroupId(GROUP)
@@ -169,7 +169,7 @@ final class RaftPackets {
         .build();
   }
 
-  private static RaftMessage vote(Member from, int term, Candidacy body) {
+  private static RaftMessage vote(RaftMember from, int term, Candidacy body) {
     return MODELS
         .createVoteRequestBuilder()
         .setGroupId(GROUP)
@@ -181,7 +181,7 @@ final class RaftPackets {
         .build();
   }
 
-  private static RaftMessage preBallot(Member from, int term, Ballot body) {
+  private static RaftMessage preBallot(RaftMember from, int term, Ballot body) {
     return MODELS
         .createPreVoteResponseBuilder()
         .setGroupId(GROUP)
@@ -191,7 +191,7 @@ final class RaftPackets {
         .build();
   }
 
-  private static RaftMessage ballot(Member from, int term, Ballot body) {
+  private static RaftMessage ballot(RaftMember from, int term, Ballot body) {
     return MODELS
         .createVoteResponseBuilder()
         .setGroupId(GROUP)

@@ -45,8 +45,8 @@ final class RaftRunner implements Transport {
   private final LoopExecutor executor;
   private final MapReplica replica;
   private final RaftNode node;
-  private final Map<Member, Long> heardNanos = new HashMap<>();
-  private final Map<Member, Position> acknowledged = new HashMap<>();
+  private final Map<RaftMember, Long> heardNanos = new HashMap<>();
+  private final Map<RaftMember, Position> acknowledged = new HashMap<>();
   private int spentTerm = -1;
   private Position floor;
   private long leaderCommitIndex;
@@ -142,7 +142,7 @@ final class RaftRunner implements Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    RaftPacket packet = RaftPackets.pack((Member) target, message);
+    RaftPacket packet = RaftPackets.pack((RaftMember) target, message);
     if (clearsFloor(packet)) {
       parts.network().send(parts.cluster().coordinators().get(packet.to().index()), packet);
     }
@@ -171,7 +171,7 @@ final class RaftRunner implements Transport {
     return replica.commits();
   }
 
-  Member self() {
+  RaftMember self() {
     return store.self();
   }
 
@@ -181,7 +181,7 @@ final class RaftRunner implements Transport {
 
   /** The index of the coordinator that this one takes for the leader, or -1. */
   int leader() {
-    return node.getTerm().getLeaderEndpoint() instanceof Member leader ? leader.index() : -1;
+    return node.getTerm().getLeaderEndpoint() instanceof RaftMember leader ? leader.index() : -1;
   }
 
   /** Whether it leads, and has applied everything that earlier leaders committed. */
@@ -202,14 +202,14 @@ final class RaftRunner implements Transport {
    * leader left with only a learner would lead for ever and commit nothing.
    */
   private boolean lacksQuorum() {
-    List<Member> voters = committedRoster().voters();
+    List<RaftMember> voters = committedRoster().voters();
     long heard =
         voters.stream().filter(voter -> voter.equals(store.self()) || isHeard(voter)).count();
     // Of four voters or six, half can commit. Of two, it takes both.
     return heard * 2 < voters.size() || (heard == 1 && voters.size() == 2);
   }
 
-  private boolean isHeard(Member member) {
+  private boolean isHeard(RaftMember member) {
     Long nanos = heardNanos.get(member);
     return nanos != null && parts.loop().nowNanos() - nanos < SILENCE_NANOS;
   }
@@ -258,7 +258,8 @@ final class RaftRunner implements Transport {
   }
 
   /** Changes the roster, if the committed one is still that of the given log index. */
-  CompletableFuture<?> changeRoster(Member member, MembershipChangeMode mode, long rosterIndex) {
+  CompletableFuture<?> changeRoster(
+      RaftMember member, MembershipChangeMode mode, long rosterIndex) {
     return node.changeMembership(member, mode, rosterIndex);
   }
 }

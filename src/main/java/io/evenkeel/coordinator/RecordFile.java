@@ -36,13 +36,13 @@ final class RecordFile {
   private static final int MAGIC = 0x454b434f; // "EKCO"
   private static final int HEADER_BYTES = 8;
 
-  private final Disk disk;
+  private final DurableFile disk;
   private boolean dirty;
 
   /** Whether the file may end in a torn record, which would hide everything appended after it. */
   private boolean suspect = true;
 
-  RecordFile(Disk disk) {
+  RecordFile(DurableFile disk) {
     this.disk = disk;
   }
 

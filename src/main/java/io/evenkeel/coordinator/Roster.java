@@ -7,10 +7,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The Raft group's members from one log index on. Those that do not vote are catching up. */
-record Roster(long logIndex, List<Member> members, List<Member> voters)
+record Roster(long logIndex, List<RaftMember> members, List<RaftMember> voters)
     implements RaftGroupMembersView {
 
-  static Roster founding(List<Member> members) {
+  static Roster founding(List<RaftMember> members) {
     return new Roster(0, members, members);
   }
 
@@ -23,12 +23,12 @@ record Roster(long logIndex, List<Member> members, List<Member> voters)
     return new Roster(logIndex, membersOf(members), membersOf(voters));
   }
 
-  static List<Member> membersOf(Collection<RaftEndpoint> endpoints) {
-    return endpoints.stream().map(Member.class::cast).toList();
+  static List<RaftMember> membersOf(Collection<RaftEndpoint> endpoints) {
+    return endpoints.stream().map(RaftMember.class::cast).toList();
   }
 
   /** The member that stands for that coordinator, if any does. */
-  @Nullable Member at(int index) {
+  @Nullable RaftMember at(int index) {
     return members.stream().filter(member -> member.index() == index).findAny().orElse(null);
   }
 

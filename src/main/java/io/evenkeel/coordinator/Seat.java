@@ -18,7 +18,7 @@ final class Seat {
   /** A node that was stopped only to be started again, as soon as the disk can be written. */
   private @Nullable RaftRunner interrupted;
 
-  Seat(RaftRunner.Parts parts, int index, Disk disk) {
+  Seat(RaftRunner.Parts parts, int index, DurableFile disk) {
     this.parts = parts;
     file = new RecordFile(disk);
     store = LogStore.open(file, parts.cluster().clusterId(), index);
@@ -34,7 +34,7 @@ final class Seat {
   }
 
   /** Whether there is a store, and it is one of those members'. */
-  boolean isAmong(List<Member> members) {
+  boolean isAmong(List<RaftMember> members) {
     return store != null && members.contains(store.self());
   }
 
@@ -59,7 +59,7 @@ final class Seat {
   }
 
   /** Replaces the store with that of a new member, and starts a node on it. */
-  void startFresh(Member self, Roster founders, List<Stored> records) {
+  void startFresh(RaftMember self, Roster founders, List<Stored> records) {
     stop();
     var identity = new Stored.Identity(parts.cluster().clusterId(), self, founders);
     store = LogStore.create(file, identity, records);

@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 /** The records of a coordinator's store. Replaying them in order gives its Raft state. */
 sealed interface Stored {
   /** The first record: whose store this is, and the roster that the log starts from. */
-  record Identity(String clusterId, Member self, Roster founders) implements Stored {}
+  record Identity(String clusterId, RaftMember self, Roster founders) implements Stored {}
 
-  record Vote(int term, @Nullable Member candidate) implements Stored {}
+  record Vote(int term, @Nullable RaftMember candidate) implements Stored {}
 
   record Entry(long index, int term, Operation operation) implements Stored, LogEntry {
     static Entry of(LogEntry entry) {

@@ -15,7 +15,7 @@ record Survey() implements Request<Survey.Report> {
   record Report(@Nullable Holding holding, @Nullable Lead lead) {}
 
   /** A store's owner, its term, the end of its log, and the newest roster and map in it. */
-  record Holding(Member member, int term, Position last, Roster roster, Origin origin) {
+  record Holding(RaftMember member, int term, Position last, Roster roster, Origin origin) {
     /**
      * Whether the other's log must not replace this one. One that has no layout yet may be an old
      * disk of this cluster, but is then behind.
@@ -36,7 +36,7 @@ record Survey() implements Request<Survey.Report> {
   record Lead(int leader, Roster roster, Roster founders) {}
 
   /** Asks the leader for one change of the roster, if that of the log index is still in force. */
-  record Admit(Member member, MembershipChangeMode mode, long rosterIndex)
+  record Admit(RaftMember member, MembershipChangeMode mode, long rosterIndex)
       implements Request<Admit.Reply> {
     record Reply(boolean done) {}
   }

@@ -78,7 +78,7 @@ final class Ask {
       double allowances = gather.allowancesTaken(ageNanos, 1, peers.lateness.isLate(address));
 
       if (allowances >= 1 || ageNanos >= 3 * Lateness.GRACE_NANOS) {
-        peers.lateness.doubt(address);
+        peers.lateness.suspect(address);
       }
       if (peers.lateness.isLost(address)) {
         failed(false);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One try at getting some shares answered: all of a frame's, or again those of an {@link Ask} that
- * is in doubt. So attempts and asks make a tree. An attempt needs all its asks, and an ask needs
+ * is suspected. So attempts and asks make a tree. An attempt needs all its asks, and an ask needs
  * either its own reply or its second attempt.
  *
  * <p>Invariant: each share is in exactly one ask, or postponed, or given up. That is why no share

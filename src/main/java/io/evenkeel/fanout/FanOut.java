@@ -1,6 +1,6 @@
 package io.evenkeel.fanout;
 
-import io.evenkeel.fanout.Backlog.Merged;
+import io.evenkeel.fanout.JobQueue.Merged;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.result.PackedAnswers;
@@ -42,12 +42,12 @@ public final class FanOut {
   private final Loop loop;
   private final Lane lane;
   private final Peers peers;
-  private final Cuts cuts;
+  private final ScopeCutter cuts;
   private final Topology topology;
   private final boolean isRelay;
   private final Pace pace;
   private final FanOutLog log;
-  private final Backlog backlog = new Backlog();
+  private final JobQueue backlog = new JobQueue();
   private final List<Gather> out = new ArrayList<>();
   private volatile int lastOwners = 1;
   private volatile int lastTiers;
@@ -61,11 +61,11 @@ public final class FanOut {
         new Peers(loop, calls, maps, lane, new AnswerMemory(loop)),
         lane,
         topology,
-        new Cuts(new Ownership(), owners -> topology.belowRouter(calls.self(), owners)),
+        new ScopeCutter(new Ownership(), owners -> topology.belowRouter(calls.self(), owners)),
         Role.ROUTER);
   }
 
-  FanOut(Peers peers, Lane lane, Topology topology, Cuts cuts, Role role) {
+  FanOut(Peers peers, Lane lane, Topology topology, ScopeCutter cuts, Role role) {
     this.peers = peers;
     this.lane = lane;
     this.topology = topology;
@@ -115,8 +115,8 @@ public final class FanOut {
       Job job, long indexId, ClusterMap asOf, Scope scope, long deadlineNanos, LongConsumer pay) {
     var answer = new CompletableFuture<Answer>();
     submit(
-        new Backlog.Kind(scope, indexId, 0, List.of()),
-        new Backlog.Ticket(
+        new JobQueue.Kind(scope, indexId, 0, List.of()),
+        new JobQueue.Ticket(
             List.of(PackedJob.of(job)),
             null,
             asOf,
@@ -164,7 +164,7 @@ public final class FanOut {
    * Only the first job of a frame wakes the loop, and the one that fills it. A relay that has a
    * frame from each of its askers waits no longer.
    */
-  void submit(Backlog.Kind kind, Backlog.Ticket ticket) {
+  void submit(JobQueue.Kind kind, JobQueue.Ticket ticket) {
     int before = backlog.add(kind, ticket);
     Frame relayed = ticket.relayed();
     if (relayed != null
@@ -213,12 +213,12 @@ public final class FanOut {
   }
 
   private void sendFrame() {
-    Backlog.Batch batch = backlog.take(lane.jobs, loop.nowNanos());
+    JobQueue.Batch batch = backlog.take(lane.jobs, loop.nowNanos());
     batch.expired.forEach(ticket -> ticket.expired().run());
     if (batch.size() == 0) {
       return;
     }
-    Cuts.Cut cut = cuts.of(batch.asOf, batch.kind.scope());
+    ScopeCutter.Cut cut = cuts.of(batch.asOf, batch.kind.scope());
     if (batch.kind.scope().isRange()) {
       lastTiers = cut.tiers();
       lastOwners = Math.max(1, cut.owners().size());

@@ -1,8 +1,8 @@
 package io.evenkeel.fanout;
 
-import io.evenkeel.fanout.Backlog.Merged;
 import io.evenkeel.fanout.FanOutTimes.Event;
 import io.evenkeel.fanout.FanOutTimes.Stage;
+import io.evenkeel.fanout.JobQueue.Merged;
 import io.evenkeel.index.Share;
 import io.evenkeel.query.result.AnswerMerger;
 import io.evenkeel.query.result.AnswerRoom;
@@ -40,7 +40,7 @@ final class Gather {
 
   final Peers peers;
   final Frame frame;
-  final Cuts.Cut cut;
+  final ScopeCutter.Cut cut;
   final Relief relief;
   final Set<Address> relieved;
   final List<Exchange> sent = new ArrayList<>();
@@ -48,7 +48,7 @@ final class Gather {
   /** What one server's work on this frame counts for in the budget for asking twice. */
   final double weight;
 
-  private final Backlog.Batch batch;
+  private final JobQueue.Batch batch;
   private final Pace.Flight flight;
   private final Runnable whenRoom;
   private final Attempt root;
@@ -73,8 +73,8 @@ final class Gather {
   Gather(
       Peers peers,
       Lane lane,
-      Backlog.Batch batch,
-      Cuts.Cut cut,
+      JobQueue.Batch batch,
+      ScopeCutter.Cut cut,
       Pace.Flight flight,
       Runnable whenRoom) {
     this.peers = peers;

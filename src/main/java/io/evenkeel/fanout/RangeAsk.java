@@ -35,13 +35,13 @@ final class RangeAsk {
 
   private final Gather gather;
   private final Peers peers;
-  private final Cuts.Range range;
+  private final ScopeCutter.Range range;
   private final List<Exchange> tried = new ArrayList<>(1);
   private @Nullable Exchange answered;
   private List<Share> leftOutOfAnswer = List.of();
   private boolean settled;
 
-  RangeAsk(Gather gather, Cuts.Range range) {
+  RangeAsk(Gather gather, ScopeCutter.Range range) {
     this.gather = gather;
     this.range = range;
     peers = gather.peers;
@@ -204,7 +204,7 @@ final class RangeAsk {
         || exchange.to.equals(peers.calls.self())) {
       return;
     } else if (gather.frame.costly()) {
-      peers.lateness.doubt(exchange.to);
+      peers.lateness.suspect(exchange.to);
     } else {
       peers.lateness.pingNow(exchange.to);
     }

@@ -1,6 +1,6 @@
 package io.evenkeel.fanout;
 
-import io.evenkeel.fanout.Backlog.Merged;
+import io.evenkeel.fanout.JobQueue.Merged;
 import io.evenkeel.fanout.Protocol.AskRange;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.map.ClusterMap;
@@ -84,7 +84,8 @@ public final class Relay {
 
   private FanOut fanOutFor(Desk desk, int duty) {
     var peers = new Peers(desk.loop, calls, mapWait.maps(), desk.lane, desk.memory);
-    var cuts = new Cuts(desk.ownership, duty == Duty.ROOT ? topology::belowRoot : _ -> List.of());
+    var cuts =
+        new ScopeCutter(desk.ownership, duty == Duty.ROOT ? topology::belowRoot : _ -> List.of());
     return new FanOut(
         peers, desk.lane, topology, cuts, duty == Duty.ROOT ? FanOut.Role.ROOT : FanOut.Role.RELAY);
   }
@@ -104,12 +105,12 @@ public final class Relay {
     }
     var reply = new CompletableFuture<Reply>();
     fanOut.submit(
-        new Backlog.Kind(
+        new JobQueue.Kind(
             new Scope(ask.first(), ask.last(), null, Set.of()),
             ask.frame().indexId(),
             asOf.version(),
             ask.covers()),
-        new Backlog.Ticket(
+        new JobQueue.Ticket(
             ask.frame().jobs(),
             ask.frame(),
             asOf,

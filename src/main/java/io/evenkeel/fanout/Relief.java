@@ -71,7 +71,7 @@ final class Relief {
    * the slow to the {@link Rota}, as its own covers are mostly outside its range, where each takes
    * a request.
    */
-  Set<Address> toRelieve(Cuts.Cut cut, double weight) {
+  Set<Address> toRelieve(ScopeCutter.Cut cut, double weight) {
     if (cut.tiers() > 0) {
       return Set.of();
     }
@@ -90,7 +90,7 @@ final class Relief {
   }
 
   /** On starved machines many are silent for a moment, and covering them all would starve more. */
-  private Set<Address> affordableOf(Set<Address> late, Cuts.Cut cut, double weight) {
+  private Set<Address> affordableOf(Set<Address> late, ScopeCutter.Cut cut, double weight) {
     Set<Address> chosen = new HashSet<>();
     for (int owner : cut.owners()) {
       Address address = peers.address(owner);

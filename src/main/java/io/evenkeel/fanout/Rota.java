@@ -65,7 +65,7 @@ final class Rota {
   }
 
   /** The covers of a frame that leaves on that tick. */
-  List<Cover> covers(ClusterMap map, Cuts.Cut cut, long tick) {
+  List<Cover> covers(ClusterMap map, ScopeCutter.Cut cut, long tick) {
     List<Outlook> due = outlooksAt(tick);
     Stream<Shift> shifts = due.stream().flatMap(each -> each.shifts.stream());
     // A relay catches up by joining many ticks' frames, so their covers must then stay the same.
@@ -74,7 +74,8 @@ final class Rota {
         : covers(map, cut, shifts.toList(), tick);
   }
 
-  private static List<Cover> covers(ClusterMap map, Cuts.Cut cut, List<Shift> shifts, long tick) {
+  private static List<Cover> covers(
+      ClusterMap map, ScopeCutter.Cut cut, List<Shift> shifts, long tick) {
     List<Shift> resting =
         shifts.stream().filter(each -> each.rest > 0 && each.sitsOut(tick)).toList();
     if (resting.isEmpty()) {
@@ -111,7 +112,7 @@ final class Rota {
 
   /** The owner, if no other member will do. */
   private static int choose(
-      ClusterMap map, Cuts.Cut cut, IntObjectHashMap<Shift> shifts, Share share, long tick) {
+      ClusterMap map, ScopeCutter.Cut cut, IntObjectHashMap<Shift> shifts, Share share, long tick) {
     Group group = map.group(share.group());
     var lots = new SplittableRandom(Math.floorDiv(tick, TICKS_PER_LOT) << 20 ^ share.group());
     int best = share.owner();

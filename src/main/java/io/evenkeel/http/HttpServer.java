@@ -49,7 +49,7 @@ public final class HttpServer implements AutoCloseable {
   private final Clients clients;
 
   /** The open connections, and when they must go. */
-  private record Clients(Map<Channel, Connection> open, Departure departure) {}
+  private record Clients(Map<Channel, ClientConnection> open, Departure departure) {}
 
   private HttpServer(
       EventLoopGroup ioThreads,
@@ -93,7 +93,7 @@ public final class HttpServer implements AutoCloseable {
     return start(address, security, /* needsLogin= */ true, routes, workers, limits, departure);
   }
 
-  /** For a {@link Rehearsal}: on a free port of loopback, and without credentials. */
+  /** For a {@link HttpWarmUp}: on a free port of loopback, and without credentials. */
   static HttpServer startPrivate(@Nullable HttpSecurity security, Route... routes)
       throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -125,13 +125,13 @@ public final class HttpServer implements AutoCloseable {
         IntStream.range(0, Math.ceilDiv(limits.ioThreads(), IO_THREADS_PER_RENDER_THREAD))
             .mapToObj(i -> new RenderThread("render-" + i))
             .toList();
-    IntFunction<Exchange.Threads> threadsAt =
+    IntFunction<HttpExchange.Threads> threadsAt =
         place ->
-            new Exchange.Threads(
+            new HttpExchange.Threads(
                 ioThreads.at(place),
                 renderThreads.get(place / IO_THREADS_PER_RENDER_THREAD),
                 workers);
-    List<Exchange.Threads> teams =
+    List<HttpExchange.Threads> teams =
         IntStream.range(0, limits.ioThreads()).mapToObj(threadsAt).toList();
     var clients = new Clients(new ConcurrentHashMap<>(), departure);
     Channel listener =
@@ -145,7 +145,7 @@ public final class HttpServer implements AutoCloseable {
                 clients.open(),
                 channel -> {
                   int seat = ioThreads.nextSeat();
-                  return new Connection(
+                  return new ClientConnection(
                       DatedReads.of(channel),
                       table,
                       limits,
@@ -164,8 +164,8 @@ public final class HttpServer implements AutoCloseable {
   private static ChannelInitializer<Channel> pipeline(
       @Nullable Supplier<SslContext> tls,
       Semaphore places,
-      Map<Channel, Connection> open,
-      Function<Channel, Connection> connections) {
+      Map<Channel, ClientConnection> open,
+      Function<Channel, ClientConnection> connections) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -177,7 +177,7 @@ public final class HttpServer implements AutoCloseable {
         if (tls != null) {
           channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
         }
-        Connection connection = connections.apply(channel);
+        ClientConnection connection = connections.apply(channel);
         open.put(channel, connection);
         channel.closeFuture().addListener(_ -> open.remove(channel));
         channel.pipeline().addLast(new RequestDecoder(connection::wantsInput), connection);
@@ -237,12 +237,12 @@ public final class HttpServer implements AutoCloseable {
    */
   public void finish(BooleanSupplier otherWorkIsDone) {
     Departure departure = clients.departure();
-    Map<Channel, Connection> open = clients.open();
+    Map<Channel, ClientConnection> open = clients.open();
     departure.begin();
     await(
         () ->
             departure.hasGivenNotice()
-                && open.values().stream().noneMatch(Connection::isWorking)
+                && open.values().stream().noneMatch(ClientConnection::isWorking)
                 && otherWorkIsDone.getAsBoolean());
     listener.close().awaitUninterruptibly();
     LockSupport.parkNanos(FIRST_BYTES.toNanos());
@@ -251,7 +251,9 @@ public final class HttpServer implements AutoCloseable {
           open.keySet()
               .forEach(
                   channel ->
-                      channel.pipeline().fireUserEventTriggered(Connection.Signal.CLOSE_IF_IDLE));
+                      channel
+                          .pipeline()
+                          .fireUserEventTriggered(ClientConnection.Signal.CLOSE_IF_IDLE));
           return open.isEmpty();
         });
   }

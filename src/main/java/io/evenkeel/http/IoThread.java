@@ -24,7 +24,7 @@ final class IoThread extends SingleThreadIoEventLoop {
   private static final int LEAST_REQUESTS = 16;
 
   private final IoThreads group;
-  private final StallWatch stalls = new StallWatch(Clock.SYSTEM);
+  private final IoStallWatch stalls = new IoStallWatch(Clock.SYSTEM);
   private int inFlight;
   private long lastPassNanos;
 
@@ -39,7 +39,7 @@ final class IoThread extends SingleThreadIoEventLoop {
   }
 
   void watchForStalls() {
-    long period = StallWatch.TICK.toNanos();
+    long period = IoStallWatch.TICK.toNanos();
     var _ = scheduleWithFixedDelay(stalls::tick, 0, period, TimeUnit.NANOSECONDS);
   }
 
@@ -56,7 +56,7 @@ final class IoThread extends SingleThreadIoEventLoop {
       if (Hangups.hasEnded(channel) || (unread.getAsBoolean() && !stalls.isFresh(readNanos))) {
         return Permit.State.ENDED;
       }
-      return current ? Permit.State.HOLDS : Permit.State.IN_DOUBT;
+      return current ? Permit.State.HOLDS : Permit.State.SUSPENDED;
     };
   }
 

@@ -20,12 +20,12 @@ final class Output extends OutputStream {
   private static final int MAX_BYTES = 200 << 20;
 
   private final ByteBufAllocator allocator;
-  private final Allowance allowance;
+  private final RenderBudget allowance;
   private final List<ByteBuf> pieces = new ArrayList<>(4);
   private int size;
   private int chargedBytes;
 
-  Output(ByteBufAllocator allocator, Allowance allowance) {
+  Output(ByteBufAllocator allocator, RenderBudget allowance) {
     this.allocator = allocator;
     this.allowance = allowance;
     addPiece().setIndex(Reply.HEAD_ROOM, Reply.HEAD_ROOM);

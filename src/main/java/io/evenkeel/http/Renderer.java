@@ -67,7 +67,7 @@ record Renderer(boolean pretty, FilterPath filterPath) {
     return pretty || !filterPath.isEmpty();
   }
 
-  Reply render(RestResponse response, ByteBufAllocator allocator, Allowance allowance) {
+  Reply render(RestResponse response, ByteBufAllocator allocator, RenderBudget allowance) {
     allowance.start();
     return switch (response) {
       case RestResponse.OfJson(int status, JsonBody body, boolean _) ->
@@ -101,7 +101,7 @@ record Renderer(boolean pretty, FilterPath filterPath) {
         List.of(Unpooled.wrappedBuffer(bytes.toByteArray()).skipBytes(Reply.HEAD_ROOM)));
   }
 
-  private Output json(JsonBody body, ByteBufAllocator allocator, Allowance allowance) {
+  private Output json(JsonBody body, ByteBufAllocator allocator, RenderBudget allowance) {
     Output plain = fill(allocator, allowance, out -> generate(body, out));
     if (!reshapes()) {
       return plain;
@@ -124,7 +124,7 @@ record Renderer(boolean pretty, FilterPath filterPath) {
     }
   }
 
-  private void reshape(List<ByteBuf> plain, JsonGenerator target, Allowance allowance)
+  private void reshape(List<ByteBuf> plain, JsonGenerator target, RenderBudget allowance)
       throws IOException {
     JsonGenerator filtered = filterPath.wrap(indented(target));
     List<InputStream> pieces = plain.stream().<InputStream>map(ByteBufInputStream::new).toList();
@@ -160,7 +160,7 @@ record Renderer(boolean pretty, FilterPath filterPath) {
     void fill(Output out) throws IOException;
   }
 
-  private static Output fill(ByteBufAllocator allocator, Allowance allowance, Filler filler) {
+  private static Output fill(ByteBufAllocator allocator, RenderBudget allowance, Filler filler) {
     var out = new Output(allocator, allowance);
     boolean filled = false;
     try {

@@ -12,7 +12,8 @@ import java.util.Map;
  * just stops being of use, once one of its files is gone or a log no longer reaches back to it.
  *
  * @param shelves for each, its files' live slots as bitmaps, by name
- * @param groups those that were ready, by {@linkplain io.evenkeel.index.segment.Role#range range}
+ * @param groups those that were ready, by {@linkplain io.evenkeel.index.segment.Visibility#range
+ *     range}
  */
 record Checkpoint(List<Map<String, long[]>> shelves, Map<Integer, Group> groups) {
   /**

@@ -19,13 +19,13 @@ final class Checkpoints {
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final CheckpointFile file;
-  private final Follower follower;
+  private final StoreFollower follower;
   private final Clock clock;
   private long savedBaseChanges;
   private long restedAtNanos;
 
   /** Has a new follower go on from the file's checkpoint, if there is one. */
-  Checkpoints(CheckpointFile file, Follower follower, Clock clock) {
+  Checkpoints(CheckpointFile file, StoreFollower follower, Clock clock) {
     this.file = file;
     this.follower = follower;
     this.clock = clock;
@@ -67,7 +67,7 @@ final class Checkpoints {
     }
   }
 
-  /** Makes the next start compare every listing, for when the index is in doubt. */
+  /** Makes the next start compare every listing, for when the index may be wrong. */
   void discard() {
     file.delete();
   }

@@ -58,9 +58,9 @@ final class Indexer implements AutoCloseable {
   private final Parts parts;
   private final Backlog backlog;
   private final Clock clock;
-  private final Lag lag;
+  private final IndexingLag lag;
   private final Rests rests;
-  private final Rehearsal rehearsal;
+  private final KernelWarmUp rehearsal;
   private final Patrol patrol;
   private final Consumer<Snapshot> publisher;
   private volatile @Nullable Thread thread;
@@ -70,7 +70,7 @@ final class Indexer implements AutoCloseable {
   private volatile boolean folding;
   private volatile Analysis.@Nullable Unreadable unreadable;
 
-  private @Nullable Follower follower;
+  private @Nullable StoreFollower follower;
   private @Nullable Checkpoints checkpoints;
   private ClusterMap settling = ClusterMap.EMPTY;
   private long maintainAtNanos;
@@ -84,10 +84,10 @@ final class Indexer implements AutoCloseable {
       Edition edition,
       Parts parts,
       Backlog backlog,
-      Lag lag,
+      IndexingLag lag,
       Consumer<Snapshot> publisher,
       Supplier<Snapshot> published) {
-    rehearsal = new Rehearsal(published, () -> closed || isSearched());
+    rehearsal = new KernelWarmUp(published, () -> closed || isSearched());
     this.parts = parts;
     this.edition = edition;
     this.backlog = backlog;
@@ -159,7 +159,7 @@ final class Indexer implements AutoCloseable {
 
   /** Does one round, and returns how long the next can wait. */
   private long work() throws IOException {
-    Follower current = follower();
+    StoreFollower current = follower();
     if (current == null) {
       if (backlog.peek() != null) {
         while (backlog.peek() != null) {
@@ -180,13 +180,13 @@ final class Indexer implements AutoCloseable {
     return backlog.peek() != null ? 0 : Math.min(rest, untilCheckpoint);
   }
 
-  private @Nullable Follower follower() throws IOException {
+  private @Nullable StoreFollower follower() throws IOException {
     if (follower == null && clock.nowNanos() - retryAtNanos >= 0) {
       if (isFailing()) {
         LocalIndex.delete(parts.folder(), edition);
       }
       var index = new LocalIndex(parts.folder(), edition, parts.self(), this::folded, clock);
-      follower = new Follower(parts.self(), index, parts.records(), backlog);
+      follower = new StoreFollower(parts.self(), index, parts.records(), backlog);
       Path folder = LocalIndex.folderOf(parts.folder(), edition);
       var file = new CheckpointFile(folder, parts.clusterId(), parts.self());
       checkpoints = new Checkpoints(file, follower, clock);
@@ -199,7 +199,7 @@ final class Indexer implements AutoCloseable {
     wake();
   }
 
-  private void indexChanges(Follower current) throws IOException {
+  private void indexChanges(StoreFollower current) throws IOException {
     long now = clock.nowNanos();
     long deadline = now + SLICE_NANOS;
     for (var entry = backlog.peek(); entry != null && now - deadline < 0; entry = backlog.peek()) {
@@ -212,7 +212,7 @@ final class Indexer implements AutoCloseable {
   }
 
   /** Does a slice if one is due, and returns how long the next can wait. */
-  private long reconcile(Follower current) throws IOException {
+  private long reconcile(StoreFollower current) throws IOException {
     ClusterMap map = parts.maps().current();
 
     List<Integer> waiting = current.unready();
@@ -234,7 +234,7 @@ final class Indexer implements AutoCloseable {
     return worked ? 0 : Long.MAX_VALUE;
   }
 
-  private void maintain(Follower current) throws IOException {
+  private void maintain(StoreFollower current) throws IOException {
     long now = clock.nowNanos();
     if (foldEnded || now - maintainAtNanos >= 0) {
       foldEnded = false;
@@ -254,13 +254,13 @@ final class Indexer implements AutoCloseable {
     }
   }
 
-  private void publishIfChanged(Follower current) {
+  private void publishIfChanged(StoreFollower current) {
     // Once it has been needed, it never steps back.
     startsNeeded |= rehearsal.isRunning() && !isCovered();
     current.withhold(startsCold && !startsNeeded && rehearsal.isRunning());
     if (current.takeChanged()) {
       Snapshot snapshot = current.snapshot();
-      boolean large = snapshot.served().count() >= Rehearsal.LEAST_LISTINGS;
+      boolean large = snapshot.served().count() >= KernelWarmUp.LEAST_LISTINGS;
       publisher.accept(snapshot);
       if (large) {
         // A server that starts with its listings leaves its shares to others while it rehearses.

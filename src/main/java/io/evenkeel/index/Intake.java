@@ -1,6 +1,6 @@
 package io.evenkeel.index;
 
-import io.evenkeel.index.segment.Role;
+import io.evenkeel.index.segment.Visibility;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.store.Listing;
@@ -51,7 +51,8 @@ final class Intake {
       try {
         long allowed = bytes == MOST_BYTES ? Long.MAX_VALUE : GROWTH * Math.max(bytes, SMALL_BYTES);
         AnalysedListing values =
-            Budget.ifWithin(allowed, () -> analysis.of(Role.groupIn(range), listing, shipped));
+            Budget.ifWithin(
+                allowed, () -> analysis.of(Visibility.groupIn(range), listing, shipped));
         if (values != null) {
           index.add(range, listing, values);
           return;

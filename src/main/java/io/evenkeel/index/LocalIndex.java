@@ -5,8 +5,8 @@ import io.evenkeel.index.base.SlotContents;
 import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.LiveSegment;
-import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.Visibility;
 import io.evenkeel.index.shelf.ChangeRate;
 import io.evenkeel.index.shelf.FoldPolicy;
 import io.evenkeel.index.shelf.Shelf;
@@ -111,8 +111,8 @@ final class LocalIndex implements AutoCloseable {
   }
 
   /**
-   * Indexes a listing in a {@linkplain Role#range range}. It must not be a tombstone, nor its id
-   * have a live slot.
+   * Indexes a listing in a {@linkplain Visibility#range range}. It must not be a tombstone, nor its
+   * id have a live slot.
    */
   void add(int range, Listing listing, AnalysedListing values) throws IOException {
     boolean own = listing.owner().server() == self;
@@ -153,9 +153,11 @@ final class LocalIndex implements AutoCloseable {
     changed = true;
   }
 
-  /** Describes the index, of which those {@linkplain Role#range ranges} are at those points. */
+  /**
+   * Describes the index, of which those {@linkplain Visibility#range ranges} are at those points.
+   */
   Checkpoint checkpoint(Map<Integer, LogPoint> points, Ranges ranges) {
-    int[] depths = points.keySet().stream().mapToInt(Role::depthIn).distinct().toArray();
+    int[] depths = points.keySet().stream().mapToInt(Visibility::depthIn).distinct().toArray();
     Map<Integer, Checkpoint.Group> groups = new HashMap<>();
     points.forEach((group, at) -> groups.put(group, new Checkpoint.Group(at, new ArrayList<>())));
     var buffer = new BytesRefBuilder();
@@ -166,7 +168,7 @@ final class LocalIndex implements AutoCloseable {
             long hash = segment.hash(slot, buffer);
             for (int depth : depths) {
               Checkpoint.Group group =
-                  groups.get(Role.range(ranges.atDepth(depth).groupOf(hash), depth));
+                  groups.get(Visibility.range(ranges.atDepth(depth).groupOf(hash), depth));
               if (group != null) {
                 group.unfolded().add(segment.id(slot, buffer).utf8ToString());
               }

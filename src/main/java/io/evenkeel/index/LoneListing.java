@@ -6,7 +6,7 @@ import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.explain.Explainer;
-import io.evenkeel.query.explain.Probe;
+import io.evenkeel.query.explain.ListingFacts;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
@@ -19,7 +19,7 @@ import org.apache.lucene.search.Explanation;
 import org.apache.lucene.util.SmallFloat;
 
 /** An index of one listing or nested object, for explaining its score. */
-public final class LoneListing implements Probe {
+public final class LoneListing implements ListingFacts {
   private final ShownSegment shown;
 
   private LoneListing(Delta delta) {

@@ -3,7 +3,7 @@ package io.evenkeel.index;
 import com.carrotsearch.hppc.LongHashSet;
 import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.Identity;
-import io.evenkeel.index.segment.Role;
+import io.evenkeel.index.segment.Visibility;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
@@ -33,7 +33,7 @@ final class Reconciliation implements AutoCloseable {
 
   /** Takes over the scan. */
   Reconciliation(Ranges ranges, int group, int depth, RecordReader.Scan scan, LocalIndex index) {
-    range = Role.range(group, depth);
+    range = Visibility.range(group, depth);
     this.group = GroupFilter.of(ranges.atDepth(depth), group);
     this.scan = scan;
     this.index = index;
@@ -53,7 +53,7 @@ final class Reconciliation implements AutoCloseable {
   }
 
   int group() {
-    return Role.groupIn(range);
+    return Visibility.groupIn(range);
   }
 
   /** The newest placement generation that the scan has shown. */

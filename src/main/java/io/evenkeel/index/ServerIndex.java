@@ -20,7 +20,7 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
   private final long id;
   private final Clock clock;
   private final Backlog backlog;
-  private final Lag lag = new Lag();
+  private final IndexingLag lag = new IndexingLag();
   private final Indexer indexer;
   private final List<Runnable> progressTasks = new CopyOnWriteArrayList<>();
   private volatile Snapshot snapshot;
@@ -92,7 +92,7 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
 
   @Override
   public long searchablePosition(int group) {
-    Mark mark = snapshot.mark(group, backlog);
+    GroupProgress mark = snapshot.mark(group, backlog);
     return mark == null ? NOT_READY : mark.position();
   }
 
@@ -102,7 +102,7 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
   }
 
   boolean isFarBehind() {
-    return Lag.isFarBehind(backlog, clock.nowNanos());
+    return IndexingLag.isFarBehind(backlog, clock.nowNanos());
   }
 
   @Override

@@ -24,7 +24,7 @@ final class Snapshot {
   private final long indexId;
   private final ServedListings served;
   private final List<LiveSegment> segments = new ArrayList<>();
-  private final Map<Integer, Mark> marks;
+  private final Map<Integer, GroupProgress> marks;
 
   /** Whether it answers no group yet, although some may be reconciled. */
   private final boolean withheld;
@@ -36,7 +36,7 @@ final class Snapshot {
       long indexId,
       ServedListings served,
       List<LiveSegment> standby,
-      Map<Integer, Mark> marks,
+      Map<Integer, GroupProgress> marks,
       boolean withheld) {
     this.withheld = withheld;
     this.indexId = indexId;
@@ -57,24 +57,24 @@ final class Snapshot {
   }
 
   /** How far a group is searchable, or null if it has been reset since it was last reconciled. */
-  @Nullable Mark mark(int group, Backlog backlog) {
+  @Nullable GroupProgress mark(int group, Backlog backlog) {
     if (withheld) {
       return null;
     }
-    Mark own = reconciled(group, backlog);
+    GroupProgress own = reconciled(group, backlog);
     Backlog.Split origin = own == null ? backlog.origin(group) : null;
     if (origin == null) {
       return own;
     }
     // Until the indexer gets to a split, both halves are searchable as far as the whole is.
-    Mark whole = mark(origin.group(), backlog);
+    GroupProgress whole = mark(origin.group(), backlog);
     return whole != null && whole.depth() <= origin.depth() ? whole : null;
   }
 
   HeldListings held(Backlog backlog) {
     Map<Integer, Long> positions = new HashMap<>();
     for (int group : marks.keySet()) {
-      Mark mark = reconciled(group, backlog);
+      GroupProgress mark = reconciled(group, backlog);
       if (mark != null) {
         positions.put(group, mark.position());
       }
@@ -82,8 +82,8 @@ final class Snapshot {
     return new HeldListings(indexId, segments, positions);
   }
 
-  private @Nullable Mark reconciled(int group, Backlog backlog) {
-    Mark mark = marks.get(group);
+  private @Nullable GroupProgress reconciled(int group, Backlog backlog) {
+    GroupProgress mark = marks.get(group);
     return mark != null && mark.resets() == backlog.heard(group).resets() ? mark : null;
   }
 
@@ -127,13 +127,13 @@ final class Snapshot {
     if (asOf.index(indexId) == null || group >= asOf.groups().size()) {
       return false;
     }
-    record Copy(int group, Mark mark) {}
+    record Copy(int group, GroupProgress mark) {}
     List<Copy> copies =
         asOf.ranges()
             .cover(
                 group,
                 id -> {
-                  Mark mark = mark(id, backlog);
+                  GroupProgress mark = mark(id, backlog);
                   // A group that was dropped keeps an empty mark, which says nothing of its later
                   // halves.
                   return mark == null || (id != group && mark.position() == 0)
@@ -150,7 +150,7 @@ final class Snapshot {
     return !copies.isEmpty();
   }
 
-  private static boolean answers(long generation, int group, Mark mark, Backlog backlog) {
+  private static boolean answers(long generation, int group, GroupProgress mark, Backlog backlog) {
     boolean movesPending = backlog.heard(group).generation() > mark.generation();
     return generation >= mark.floor() && !(movesPending && generation > mark.generation());
   }

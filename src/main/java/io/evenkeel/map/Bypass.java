@@ -86,7 +86,7 @@ public final class Bypass {
         : callBy(to, to, request, timeout);
   }
 
-  /** The same, for a caller that already doubts the direct way. */
+  /** The same, for a caller that already suspects the direct way. */
   public <R> CompletableFuture<R> callByAnyWay(Address to, Passable<R> request, Duration timeout) {
     return request instanceof CoordinatorCalls.Submit || request.bulky()
         ? race(to, new Knock(), timeout).thenCompose(way -> callBy(way.hop, to, request, timeout))

@@ -161,13 +161,13 @@ public final class MapFollower extends MapHistory {
   private void receive(Address from, MapMessage message) {
     switch (message) {
       case MapMessage.Pull pull -> {
-        if (current().version() > 0 && (rejoining == null || !rejoining.doubts(current()))) {
+        if (current().version() > 0 && (rejoining == null || !rejoining.isUnconfirmed(current()))) {
           feed.answer(from, pull);
         }
       }
       case MapMessage.Deltas(long version, List<MapDelta> deltas) -> {
         upstreams.heard(from);
-        if (rejoining != null && rejoining.doubtsAfterWord(current())) {
+        if (rejoining != null && rejoining.isUnconfirmedAfterWord(current())) {
           rejoin(rejoining, from, version, deltas);
           return;
         }
@@ -182,7 +182,7 @@ public final class MapFollower extends MapHistory {
       }
       case MapMessage.Whole(ClusterMap map) -> {
         upstreams.heard(from);
-        if (rejoining != null && rejoining.doubtsAfterWord(current())) {
+        if (rejoining != null && rejoining.isUnconfirmedAfterWord(current())) {
           rejoining.compare(current(), map);
         }
         takeWhole(map);

@@ -20,7 +20,7 @@ final class Rejoining {
   private long heardNanos;
   private long askedNanos;
   private long claimedNanos;
-  private boolean doubts;
+  private boolean unconfirmed;
 
   Rejoining(List<Address> coordinators, Clock clock, Network network) {
     this.coordinators = coordinators;
@@ -31,15 +31,16 @@ final class Rejoining {
     claimedNanos = askedNanos;
   }
 
-  boolean doubts(ClusterMap own) {
-    return doubts || (own.version() > 0 && clock.nowNanos() - heardNanos > Upstreams.SILENCE_NANOS);
+  boolean isUnconfirmed(ClusterMap own) {
+    return unconfirmed
+        || (own.version() > 0 && clock.nowNanos() - heardNanos > Upstreams.SILENCE_NANOS);
   }
 
-  /** Notes word of the map from another node, and says whether the router's own is in doubt. */
-  boolean doubtsAfterWord(ClusterMap own) {
-    doubts = doubts(own);
+  /** Notes word of the map from another node, and says whether the router's own is unconfirmed. */
+  boolean isUnconfirmedAfterWord(ClusterMap own) {
+    unconfirmed = isUnconfirmed(own);
     heardNanos = clock.nowNanos();
-    return doubts;
+    return unconfirmed;
   }
 
   void askForWhole(Address node) {
@@ -52,7 +53,7 @@ final class Rejoining {
   /** A version cannot be replaced. If it has two meanings, the router claims the next one. */
   void compare(ClusterMap own, ClusterMap whole) {
     if (whole.version() > own.version() || whole.equals(own)) {
-      doubts = false;
+      unconfirmed = false;
     } else {
       claim(whole.version() == own.version() ? own.version() + 1 : own.version());
     }

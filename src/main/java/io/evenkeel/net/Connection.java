@@ -39,7 +39,7 @@ final class Connection extends ByteToMessageDecoder {
   private final long createdNanos = System.nanoTime();
   private final boolean dialled;
   private volatile long usedNanos = createdNanos;
-  private @Nullable Lane lane;
+  private @Nullable PeerLane lane;
 
   // Changed under this lock. While frames wait and the connection is open, a flush is on its way.
   private List<byte[]> waiting = new ArrayList<>();
@@ -47,7 +47,7 @@ final class Connection extends ByteToMessageDecoder {
   private volatile @Nullable ChannelHandlerContext open;
 
   /** The lane is null for an accepted connection, until its hello arrives. */
-  Connection(NettyNetwork network, @Nullable Lane lane) {
+  Connection(NettyNetwork network, @Nullable PeerLane lane) {
     this.network = network;
     this.lane = lane;
     dialled = lane != null;
@@ -152,7 +152,7 @@ final class Connection extends ByteToMessageDecoder {
       var frame = new ByteReader(bytes, length);
       if (lane == null) {
         Hello hello = Hello.read(frame, network.clusterId());
-        lane = new Lane(hello.sender(), hello.kind());
+        lane = new PeerLane(hello.sender(), hello.kind());
         network.accepted(lane, this, context.channel());
       } else {
         receive(lane.peer(), frame);

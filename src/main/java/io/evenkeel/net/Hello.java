@@ -11,7 +11,7 @@ import io.evenkeel.wire.MalformedException;
  * The first frame on a connection. The levels that its sender speaks come first, and its layout
  * never changes.
  */
-record Hello(String clusterId, Address sender, Lane.Kind kind) {
+record Hello(String clusterId, Address sender, PeerLane.Kind kind) {
 
   private static final int MAGIC = 0x45564b4c; // "EVKL"
   private static final Codec<Hello> CODEC = Codec.of(Hello.class);

@@ -43,7 +43,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   private final EventLoopGroup threads;
   private final List<EventLoop> threadsInOrder;
   private final EventLoopGroup liveness = Sockets.threads("liveness", 1);
-  private final Map<Lane, Connection> connections = new ConcurrentHashMap<>();
+  private final Map<PeerLane, Connection> connections = new ConcurrentHashMap<>();
   final Unsent unsent = new Unsent(connections.values());
   private final Map<Address, Long> failedAtNanos = new ConcurrentHashMap<>();
 
@@ -122,11 +122,13 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     if (to.equals(self)) {
       threadsInOrder.getFirst().execute(() -> deliver(self, message));
     } else {
-      connections.computeIfAbsent(new Lane(to, Lane.Kind.of(message)), this::dial).send(message);
+      connections
+          .computeIfAbsent(new PeerLane(to, PeerLane.Kind.of(message)), this::dial)
+          .send(message);
     }
   }
 
-  private Connection dial(Lane lane) {
+  private Connection dial(PeerLane lane) {
     var connection = new Connection(this, lane);
     Long failed = failedAtNanos.remove(lane.peer());
     boolean justFailed = failed != null && System.nanoTime() - failed < TimeUnit.SECONDS.toNanos(1);
@@ -139,7 +141,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   }
 
   /** Runs off the network's thread, where a slow name lookup would hold up every message. */
-  private void connect(Lane lane, Connection connection) {
+  private void connect(PeerLane lane, Connection connection) {
     var resolved = new InetSocketAddress(lane.peer().host(), lane.peer().port());
     if (resolved.isUnresolved() || threads.isShuttingDown()) {
       connection.forget(true);
@@ -193,14 +195,14 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     return clusterId;
   }
 
-  private EventLoop threadOf(Lane lane) {
-    return lane.kind() == Lane.Kind.LIVENESS
+  private EventLoop threadOf(PeerLane lane) {
+    return lane.kind() == PeerLane.Kind.LIVENESS
         ? liveness.next()
         : threadsInOrder.get(Math.floorMod(lane.peer().hashCode(), threadsInOrder.size()));
   }
 
   /** Only its hello says which thread a connection is for. Nothing is sent until it is there. */
-  void accepted(Lane lane, Connection connection, Channel channel) {
+  void accepted(PeerLane lane, Connection connection, Channel channel) {
     EventLoop thread = threadOf(lane);
     if (thread.inEventLoop()) {
       use(lane, connection);
@@ -219,7 +221,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
    * The newest connection wins: a peer that dials again has given up on the one before. When two
    * dials cross, both ends take that of the lower address, and the other falls idle.
    */
-  private void use(Lane lane, Connection connection) {
+  private void use(PeerLane lane, Connection connection) {
     boolean lower = self.toString().compareTo(lane.peer().toString()) < 0;
     connections.merge(
         lane, connection, (held, _) -> lower && held.isFreshlyDialled() ? held : connection);
@@ -234,7 +236,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     deliver(from, message);
   }
 
-  void closed(Lane lane, Connection connection, boolean failed) {
+  void closed(PeerLane lane, Connection connection, boolean failed) {
     if (connections.remove(lane, connection) && failed && !threads.isShuttingDown()) {
       failedAtNanos.put(lane.peer(), System.nanoTime());
       reportUnreachable(lane.peer());

@@ -50,7 +50,7 @@ final class Admitter implements Placer {
   private final Passes passes;
 
   /** By part. */
-  private final Map<Object, Plan> plans = new ConcurrentHashMap<>();
+  private final Map<Object, PartPlacement> plans = new ConcurrentHashMap<>();
 
   /** By the hash of the listing's id. */
   private final Map<Long, CompletableFuture<?>> learning = new ConcurrentHashMap<>();
@@ -89,7 +89,7 @@ final class Admitter implements Placer {
     }
     KnownListings known = moves.known(write.group());
     Waiter waiter = write.waiter();
-    Plan plan = plans.get(waiter.part());
+    PartPlacement plan = plans.get(waiter.part());
     if (plan != null && !plan.isReadyFor(waiter)) {
       return WAIT;
     }
@@ -132,7 +132,7 @@ final class Admitter implements Placer {
 
   @Override
   public void tried(Waiter waiter) {
-    Plan plan = plans.get(waiter.part());
+    PartPlacement plan = plans.get(waiter.part());
     if (plan != null && plan.isUsed()) {
       plans.remove(waiter.part());
       plan.end();
@@ -142,7 +142,7 @@ final class Admitter implements Placer {
   /**
    * The attempt may have run out while the claims were answered, and its router may not renew it.
    */
-  private void abandonLater(CompletableFuture<Void> claimed, Object part, Plan plan) {
+  private void abandonLater(CompletableFuture<Void> claimed, Object part, PartPlacement plan) {
     var _ =
         claimed
             .thenCompose(_ -> loop.after(UNUSED_PLAN_KEPT))
@@ -152,8 +152,8 @@ final class Admitter implements Placer {
                         part, (_, found) -> found.equals(plan) && plan.abandon() ? null : found));
   }
 
-  private Plan planFrom(Unplaced first, Write write, KnownListings known) {
-    var plan = new Plan(loop, tickets, passes, placing);
+  private PartPlacement planFrom(Unplaced first, Write write, KnownListings known) {
+    var plan = new PartPlacement(loop, tickets, passes, placing);
     plan.add(first);
     for (Step step : write.preview().get()) {
       Unplaced next = unplaced(write, step, known);

@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * The bank's post on a real network. Two servers that share no group can lose their link for good
- * and both stay up, so a link in doubt has its messages copied through a third. Thread-safe.
+ * and both stay up, so a suspected link has its messages copied through a third. Thread-safe.
  */
 public final class Courier implements Post {
   /** The third servers take turns, since one of them may lack the same link. */
@@ -39,17 +39,17 @@ public final class Courier implements Post {
     network.listen(
         Detour.class,
         Runnable::run,
-        (_, detour) -> send(detour.server, detour.message, /* doubtful= */ false));
+        (_, detour) -> send(detour.server, detour.message, /* suspected= */ false));
   }
 
   @Override
-  public void send(int server, BankMessage message, boolean doubtful) {
+  public void send(int server, BankMessage message, boolean suspected) {
     List<ServerInfo> servers = maps.current().servers();
     if (server >= servers.size()) {
       return;
     }
     network.send(servers.get(server).address(), message);
-    if (doubtful && server != self) {
+    if (suspected && server != self) {
       List<ServerInfo> others =
           servers.stream().filter(it -> it.live() && it.id() != self && it.id() != server).toList();
       if (!others.isEmpty()) {

@@ -13,14 +13,14 @@ import io.evenkeel.placement.bank.Beat;
 import io.evenkeel.placement.bank.Lapse;
 import io.evenkeel.placement.bank.Orders;
 import io.evenkeel.placement.bank.Teller;
+import io.evenkeel.placement.counts.CountReporter;
 import io.evenkeel.placement.counts.Inflow;
-import io.evenkeel.placement.counts.Reporter;
-import io.evenkeel.placement.counts.Scratch;
+import io.evenkeel.placement.counts.OffHeap;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.placement.counts.WriteQueue;
 import io.evenkeel.placement.gate.Desk;
+import io.evenkeel.placement.gate.GateProtocol.Room;
 import io.evenkeel.placement.gate.Passes;
-import io.evenkeel.placement.gate.Protocol.Room;
 import io.evenkeel.placement.gate.Shortages;
 import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.gate.Window;
@@ -91,21 +91,21 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Loop counting;
   private final Loop planning;
   private final Loads loads;
-  private final Scratch scratch;
+  private final OffHeap scratch;
   private final ShareCounter counter;
   private final Desk desk;
   private final WriteQueue writes;
   private final Inflow inflow;
   private final Shortages shortages;
 
-  private final Reporter reporter;
+  private final CountReporter reporter;
   private final Watcher watcher;
   private final MoveDriver moves;
   private final Banking banking;
   private final Teller teller;
   private final Answers answers;
   private final Beat plans;
-  private final Waits waits;
+  private final BalanceWaits waits;
 
   /** By index id. */
   private final Map<Long, Window> windows = new ConcurrentSkipListMap<>();
@@ -113,7 +113,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Admitter admitter;
 
   /** The latest report of each server, until the planning thread takes it. */
-  private final ConcurrentNavigableMap<Integer, Reporter.Update> unread =
+  private final ConcurrentNavigableMap<Integer, CountReporter.Update> unread =
       new ConcurrentSkipListMap<>();
 
   private final AtomicBoolean reconsidering = new AtomicBoolean();
@@ -134,7 +134,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     ownGroups = new OwnGroups(host.server());
     loads = new Loads(host.server());
     reconsideredAtNanos = planning.nowNanos();
-    scratch = new Scratch(host.scratchFolder());
+    scratch = new OffHeap(host.scratchFolder());
     counter =
         new ShareCounter(
             host.server(),
@@ -152,9 +152,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     var tickets =
         new Tickets(
             host.calls(), host.network(), host.maps(), shortages, planning.random().nextLong());
-    reporter = new Reporter(host.server(), counting, host.network(), counter, loads::means);
+    reporter = new CountReporter(host.server(), counting, host.network(), counter, loads::means);
     watcher = new Watcher(planning, loads, () -> writes.executeInTurn(teller::hurry));
-    waits = new Waits(counting, () -> counting.execute(teller::hurry));
+    waits = new BalanceWaits(counting, () -> counting.execute(teller::hurry));
     moves =
         new MoveDriver(
             host.maps(),
@@ -204,7 +204,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     banking.start(this::toTeller);
     if (steers) {
 
-      host.network().listen(Reporter.Update.class, Runnable::run, (_, update) -> reported(update));
+      host.network()
+          .listen(CountReporter.Update.class, Runnable::run, (_, update) -> reported(update));
       host.network()
           .listen(
               Room.class, Runnable::run, (_, room) -> shortages.met(room.server(), room.needs()));
@@ -273,7 +274,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     writes.executeInTurn(() -> counter.recount(group));
   }
 
-  private void reported(Reporter.Update update) {
+  private void reported(CountReporter.Update update) {
     unread.put(update.server(), update);
     reconsider();
   }

@@ -30,11 +30,15 @@ final class Placing {
   private final Choice choice;
   private final Ledger ledger;
   private final Shortages shortages;
-  private final Waits waits;
+  private final BalanceWaits waits;
   private final LongFunction<Window> windows;
 
   Placing(
-      Loads loads, Ledger ledger, Shortages shortages, Waits waits, LongFunction<Window> windows) {
+      Loads loads,
+      Ledger ledger,
+      Shortages shortages,
+      BalanceWaits waits,
+      LongFunction<Window> windows) {
     this.windows = windows;
     this.loads = loads;
     this.ledger = ledger;

@@ -16,7 +16,7 @@ import io.evenkeel.placement.report.Questions.NameUnlevelable;
 import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.placement.steering.SteeredWords;
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.placement.steward.Steward;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Platform;
@@ -85,7 +85,7 @@ public final class TreeBalanceClient implements BalanceClient {
   }
 
   private Balance balance(Survey survey, List<String> names) {
-    Tally tally = survey.counted().tally();
+    WordTally tally = survey.counted().tally();
     var words = new ArrayList<Balance.Word>();
     for (int rank = 0; rank < names.size(); rank++) {
       int i = survey.tracked()[rank];

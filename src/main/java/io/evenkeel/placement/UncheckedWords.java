@@ -7,7 +7,7 @@ import io.evenkeel.map.Health;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.runtime.SharedCall;
 import io.evenkeel.tree.Question;
@@ -24,7 +24,7 @@ import java.util.function.Supplier;
  * Tells a router's health whether the words are level again after writes that claimed no room for
  * them. There are such writes while a server is away or filling, and before a redefinition's
  * switch. The start of a drain has the same effect, since its server leaves the means. After any
- * sign of these in the map, the words are in doubt until one whole count has found them level, or
+ * sign of these in the map, the words are unchecked until one whole count has found them level, or
  * as level as they can be. Claims keep them so from then on. A router's first map is such a sign,
  * since it cannot know what came before. Thread-safe.
  */
@@ -47,8 +47,8 @@ public final class UncheckedWords {
   private ClusterMap last = ClusterMap.EMPTY;
   private long changedAtNanos = Platform.nanoTime();
 
-  // Versions of the map. The words are in doubt while the first is the later.
-  private long doubtedAt;
+  // Versions of the map. The words are unchecked while the first is the later.
+  private long uncheckedAt;
   private long levelAt;
 
   /** {@code counting} reports at least the words that are above the promised ratio. */
@@ -57,7 +57,7 @@ public final class UncheckedWords {
     maps.subscribe(Runnable::run, this::follow);
   }
 
-  /** For a router. The root counts once for all the routers that are in doubt. */
+  /** For a router. The root counts once for all the routers that need it. */
   public static UncheckedWords askingTheRoot(SharedWork shared, MapSource maps) {
     return new UncheckedWords(
         () ->
@@ -81,16 +81,16 @@ public final class UncheckedWords {
             worst ->
                 worst.words().size() == FEW_WORDS
                         && worst.words().getLast().ratio() > PROMISED_RATIO
-                    ? client.balance(Tally.TRACKED_WORDS)
+                    ? client.balance(WordTally.TRACKED_WORDS)
                     : CompletableFuture.completedFuture(worst));
   }
 
   /**
-   * What is wrong with the words, if the map is otherwise green. It asks only while they are in
-   * doubt, and never fails.
+   * What is wrong with the words, if the map is otherwise green. It asks only while they are
+   * unchecked, and never fails.
    */
   public CompletableFuture<Optional<String>> problem(ClusterMap green) {
-    if (!isInDoubt(green)) {
+    if (!isUnchecked(green)) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     long waitNanos = nanosUntilLanded();
@@ -99,11 +99,11 @@ public final class UncheckedWords {
             .thenCompose(_ -> reports.get())
             .thenApply(report -> judge(green, report))
             .exceptionally(_ -> Optional.of(UNCOUNTED));
-    // A count that comes too late for this caller still ends the doubt.
+    // A count that comes too late for this caller still serves the next.
     return Platform.orElse(verdict, Optional.of(UNCOUNTED), PATIENCE.plusNanos(waitNanos));
   }
 
-  /** A handover is no cause for doubt, because claims go on. */
+  /** A handover is no cause for a count, because claims go on. */
   private synchronized void follow(ClusterMap map) {
     if (map.version() <= last.version()) {
       return;
@@ -115,25 +115,25 @@ public final class UncheckedWords {
     }
     if (serversChanged
         || changed.stream().anyMatch(group -> map.serving(group).size() < group.members().size())) {
-      doubtedAt = map.version();
+      uncheckedAt = map.version();
     }
     last = map;
   }
 
-  private boolean isInDoubt(ClusterMap map) {
+  private boolean isUnchecked(ClusterMap map) {
     List<Edition> redefined =
         map.indexes().stream().map(Edition::searched).filter(each -> each.number() > 0).toList();
     synchronized (this) {
       follow(map);
       redefinitions.removeIf(edition -> edition.hasEnded(map));
       if (redefinitions.addAll(redefined)) {
-        doubtedAt = Math.max(doubtedAt, map.version());
+        uncheckedAt = Math.max(uncheckedAt, map.version());
         changedAtNanos = Platform.nanoTime();
       }
       if (map.indexes().isEmpty()) {
         foundLevel(map);
       }
-      return doubtedAt > levelAt;
+      return uncheckedAt > levelAt;
     }
   }
 

@@ -1,6 +1,6 @@
 package io.evenkeel.placement;
 
-import io.evenkeel.placement.counts.Reporter.Update;
+import io.evenkeel.placement.counts.CountReporter.Update;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.rule.Watch;

@@ -107,7 +107,7 @@ final class Contact {
       long now = clock.nowNanos();
       boolean inGap = now - Math.max(lastHeard, startNanos) >= GAP.toNanos();
       boolean afterGap = gapNanos - startNanos >= GAP.toNanos() && now - clearNanos < 0;
-      return inGap || afterGap ? Permit.State.IN_DOUBT : Permit.State.HOLDS;
+      return inGap || afterGap ? Permit.State.SUSPENDED : Permit.State.HOLDS;
     };
   }
 }

@@ -15,28 +15,28 @@ import io.evenkeel.rest.cluster.Balances;
 import io.evenkeel.rest.cluster.Cat;
 import io.evenkeel.rest.cluster.ClusterHealth;
 import io.evenkeel.rest.cluster.ClusterMetrics;
-import io.evenkeel.rest.cluster.Identity;
 import io.evenkeel.rest.cluster.Monitoring;
 import io.evenkeel.rest.cluster.Operations;
+import io.evenkeel.rest.cluster.RootEndpoint;
 import io.evenkeel.rest.cluster.Status;
 import io.evenkeel.rest.cluster.TaskEndpoints;
 import io.evenkeel.rest.document.Export;
-import io.evenkeel.rest.document.Reads;
-import io.evenkeel.rest.document.Writes;
+import io.evenkeel.rest.document.ReadEndpoints;
+import io.evenkeel.rest.document.WriteEndpoints;
 import io.evenkeel.rest.index.Admin;
 import io.evenkeel.rest.index.Aliases;
 import io.evenkeel.rest.index.Analyze;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Inspection;
+import io.evenkeel.rest.index.NoopEndpoints;
 import io.evenkeel.rest.index.Redefine;
-import io.evenkeel.rest.index.Upkeep;
 import io.evenkeel.rest.search.ByQuery;
 import io.evenkeel.rest.search.Explanations;
 import io.evenkeel.rest.search.Pipelines;
 import io.evenkeel.rest.search.Scrolls;
+import io.evenkeel.rest.search.SearchEndpoints;
 import io.evenkeel.rest.search.SearchLog;
 import io.evenkeel.rest.search.Searcher;
-import io.evenkeel.rest.search.Searches;
 import io.evenkeel.rest.snapshot.SnapshotApi;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
@@ -134,17 +134,17 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
     List<Route> routes =
         Stream.of(
                 Monitoring.probes(ready),
-                Identity.routes(cluster, name),
+                RootEndpoint.routes(cluster, name),
                 new Admin(indexes, coordination, refresher).routes(),
                 new Redefine(indexes, coordination, tasks, time).routes(),
-                new Upkeep(indexes, coordination, tasks).routes(),
+                new NoopEndpoints(indexes, coordination, tasks).routes(),
                 new Inspection(indexes).routes(),
                 new Aliases(indexes, coordination).routes(),
                 new Analyze(indexes).routes(),
-                new Writes(indexes, documents, refresher, writes).routes(),
-                new Reads(indexes, documents, refresher).routes(),
+                new WriteEndpoints(indexes, documents, refresher, writes).routes(),
+                new ReadEndpoints(indexes, documents, refresher).routes(),
                 new Export(indexes, documents, coordination).routes(),
-                new Searches(searcher, log).routes(),
+                new SearchEndpoints(searcher, log).routes(),
                 ByQuery.routes(searcher, refresher, tasks),
                 snapshots.routes(),
                 new TaskEndpoints(tasks).routes(),

@@ -6,7 +6,7 @@ import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.http.Departure;
 import io.evenkeel.http.HttpServer;
 import io.evenkeel.http.HttpSettings;
-import io.evenkeel.http.Rehearsal;
+import io.evenkeel.http.HttpWarmUp;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.net.NettyNetwork;
 import io.evenkeel.rest.Traffic;
@@ -94,7 +94,7 @@ public final class RouterNode implements AutoCloseable {
     if (REHEARSAL.isPositive()) {
       var searches = new MockSearches();
       int count =
-          Rehearsal.run(settings.security(), searches.script(REHEARSED_SEARCHES), REHEARSAL);
+          HttpWarmUp.run(settings.security(), searches.script(REHEARSED_SEARCHES), REHEARSAL);
       LOG.info("Warmed up on {} made-up searches", count);
       new DressRehearsal(searcher, clients, settings.security()).start();
     }

@@ -58,24 +58,24 @@ public final class Lateness {
 
   /** An overdue request. It keeps its peer late until it is settled. */
   public final class Debt {
-    private final Doubt doubt;
+    private final Suspect suspect;
     private final long sinceNanos = loop.nowNanos();
     private int periodsLeft;
 
-    private Debt(Doubt doubt, int periods) {
+    private Debt(Suspect suspect, int periods) {
       periodsLeft = periods;
-      this.doubt = doubt;
+      this.suspect = suspect;
     }
 
     public void settle() {
       synchronized (Lateness.this) {
-        doubt.debts.remove(this);
+        suspect.debts.remove(this);
       }
     }
   }
 
   /** A peer that is being pinged. */
-  private static final class Doubt {
+  private static final class Suspect {
     final Ping ping;
     final List<Debt> debts = new ArrayList<>();
     boolean owesPong = true;
@@ -87,7 +87,7 @@ public final class Lateness {
     int silentPeriods;
     int unwantedPeriods;
 
-    Doubt(Ping ping) {
+    Suspect(Ping ping) {
       this.ping = ping;
     }
   }
@@ -95,7 +95,7 @@ public final class Lateness {
   private final Network network;
   private final Loop loop;
   private final RetryBudget budget;
-  private final Map<Address, Doubt> doubts = new ConcurrentHashMap<>();
+  private final Map<Address, Suspect> suspects = new ConcurrentHashMap<>();
   private double raisedPatienceSeconds;
   private long raisedAtNanos;
 
@@ -118,12 +118,12 @@ public final class Lateness {
   }
 
   public boolean isLate(Address peer) {
-    return is(peer, doubt -> doubt.silentPeriods > 0 || !doubt.debts.isEmpty());
+    return is(peer, suspect -> suspect.silentPeriods > 0 || !suspect.debts.isEmpty());
   }
 
   /** Whether it is late for ignoring a ping, and not just for work that it owes. */
   public boolean isSilent(Address peer) {
-    return is(peer, doubt -> doubt.silentPeriods > 0);
+    return is(peer, suspect -> suspect.silentPeriods > 0);
   }
 
   /**
@@ -134,16 +134,16 @@ public final class Lateness {
   public synchronized Set<Address> toRelieve(Stream<Address> peers, int mostSlow) {
     Set<Address> relieved = new HashSet<>();
     List<Debt> slow = new ArrayList<>();
-    for (Doubt doubt : peers.map(doubts::get).filter(Objects::nonNull).toList()) {
-      if (doubt.silentPeriods > 0 || (isStalled(doubt) && !doubt.debts.isEmpty())) {
-        doubt.unwantedPeriods = 0;
-        relieved.add(doubt.ping.peer);
-      } else if (!doubt.debts.isEmpty()) {
-        slow.add(doubt.debts.getFirst());
+    for (Suspect suspect : peers.map(suspects::get).filter(Objects::nonNull).toList()) {
+      if (suspect.silentPeriods > 0 || (isStalled(suspect) && !suspect.debts.isEmpty())) {
+        suspect.unwantedPeriods = 0;
+        relieved.add(suspect.ping.peer);
+      } else if (!suspect.debts.isEmpty()) {
+        slow.add(suspect.debts.getFirst());
       }
     }
     slow.sort(comparingLong(debt -> debt.sinceNanos));
-    slow.stream().limit(mostSlow).forEach(debt -> relieved.add(debt.doubt.ping.peer));
+    slow.stream().limit(mostSlow).forEach(debt -> relieved.add(debt.suspect.ping.peer));
     return relieved;
   }
 
@@ -152,27 +152,28 @@ public final class Lateness {
     return is(peer, this::isStalled);
   }
 
-  private boolean isStalled(Doubt doubt) {
-    return doubt.owesPong && loop.nowNanos() - doubt.pingedAtNanos > 2 * GRACE_NANOS;
+  private boolean isStalled(Suspect suspect) {
+    return suspect.owesPong && loop.nowNanos() - suspect.pingedAtNanos > 2 * GRACE_NANOS;
   }
 
   /** Whether it has been silent for a fifth of the patience, as a starved peer seldom is. */
   public boolean isGone(Address peer) {
-    return is(peer, doubt -> 5L * doubt.silentPeriods * PING_PERIOD.toNanos() >= patienceNanos());
+    return is(
+        peer, suspect -> 5L * suspect.silentPeriods * PING_PERIOD.toNanos() >= patienceNanos());
   }
 
   public boolean isLost(Address peer) {
     return is(peer, this::hasOutlastedPatience);
   }
 
-  private boolean is(Address peer, Predicate<Doubt> test) {
-    Doubt doubt = doubts.get(peer);
-    if (doubt == null) {
+  private boolean is(Address peer, Predicate<Suspect> test) {
+    Suspect suspect = suspects.get(peer);
+    if (suspect == null) {
       return false;
     }
     synchronized (this) {
-      doubt.unwantedPeriods = 0;
-      return test.test(doubt);
+      suspect.unwantedPeriods = 0;
+      return test.test(suspect);
     }
   }
 
@@ -190,56 +191,56 @@ public final class Lateness {
   }
 
   /** Pings the peer until it answers, and at most once a period. */
-  public void doubt(Address peer) {
-    if (!doubts.containsKey(peer)) {
-      var _ = doubtOf(peer);
+  public void suspect(Address peer) {
+    if (!suspects.containsKey(peer)) {
+      var _ = suspectOf(peer);
     }
   }
 
   /**
-   * As {@link #doubt}, and pings again at once if the last ping is answered and not very recent.
+   * As {@link #suspect}, and pings again at once if the last ping is answered and not very recent.
    */
   public void pingNow(Address peer) {
-    Doubt doubt = doubtOf(peer);
+    Suspect suspect = suspectOf(peer);
     synchronized (this) {
-      if (doubt.owesPong || loop.nowNanos() - doubt.pingedAtNanos < 2 * GRACE_NANOS) {
+      if (suspect.owesPong || loop.nowNanos() - suspect.pingedAtNanos < 2 * GRACE_NANOS) {
         return;
       }
-      doubt.owesPong = true;
-      doubt.pingedMidway = true;
-      doubt.pingedAtNanos = loop.nowNanos();
+      suspect.owesPong = true;
+      suspect.pingedMidway = true;
+      suspect.pingedAtNanos = loop.nowNanos();
     }
-    network.send(peer, doubt.ping);
+    network.send(peer, suspect.ping);
   }
 
   /** Notes an overdue request. */
   public Debt overdue(Address peer) {
-    return owe(doubtOf(peer), FORGIVEN_PERIODS);
+    return owe(suspectOf(peer), FORGIVEN_PERIODS);
   }
 
   /** Notes a peer that left out what could be had elsewhere. It is late for a few seconds. */
   public void blame(Address peer) {
-    var _ = owe(doubtOf(peer), FORGOTTEN_PERIODS / 2);
+    var _ = owe(suspectOf(peer), FORGOTTEN_PERIODS / 2);
   }
 
-  private synchronized Debt owe(Doubt doubt, int periods) {
-    doubt.debts.add(new Debt(doubt, periods));
-    return doubt.debts.getLast();
+  private synchronized Debt owe(Suspect suspect, int periods) {
+    suspect.debts.add(new Debt(suspect, periods));
+    return suspect.debts.getLast();
   }
 
   /** Notes a connection that was refused or broke. The peer is late until it answers a ping. */
   public void unreachable(Address peer) {
-    Doubt doubt = doubtOf(peer);
+    Suspect suspect = suspectOf(peer);
     synchronized (this) {
-      doubt.owesPong = true;
-      doubt.silentPeriods = Math.max(1, doubt.silentPeriods);
+      suspect.owesPong = true;
+      suspect.silentPeriods = Math.max(1, suspect.silentPeriods);
     }
   }
 
-  private Doubt doubtOf(Address peer) {
-    var fresh = new Doubt(new Ping(peer));
+  private Suspect suspectOf(Address peer) {
+    var fresh = new Suspect(new Ping(peer));
     fresh.pingedAtNanos = loop.nowNanos();
-    Doubt held = doubts.putIfAbsent(peer, fresh);
+    Suspect held = suspects.putIfAbsent(peer, fresh);
     if (held != null) {
       return held;
     }
@@ -247,28 +248,28 @@ public final class Lateness {
     return fresh;
   }
 
-  private void ping(Doubt doubt) {
-    network.send(doubt.ping.peer, doubt.ping);
+  private void ping(Suspect suspect) {
+    network.send(suspect.ping.peer, suspect.ping);
     loop.schedule(
         PING_PERIOD,
         () -> {
-          if (outlastsPeriod(doubt)) {
-            ping(doubt);
+          if (outlastsPeriod(suspect)) {
+            ping(suspect);
           }
         });
   }
 
-  private synchronized boolean outlastsPeriod(Doubt doubt) {
-    doubt.silentPeriods += doubt.owesPong && !doubt.pingedMidway ? 1 : 0;
-    doubt.pingedMidway = false;
-    doubt.debts.removeIf(debt -> --debt.periodsLeft == 0);
-    boolean cleared = !doubt.owesPong && doubt.debts.isEmpty();
-    if (cleared || ++doubt.unwantedPeriods > FORGOTTEN_PERIODS) {
-      doubts.remove(doubt.ping.peer);
+  private synchronized boolean outlastsPeriod(Suspect suspect) {
+    suspect.silentPeriods += suspect.owesPong && !suspect.pingedMidway ? 1 : 0;
+    suspect.pingedMidway = false;
+    suspect.debts.removeIf(debt -> --debt.periodsLeft == 0);
+    boolean cleared = !suspect.owesPong && suspect.debts.isEmpty();
+    if (cleared || ++suspect.unwantedPeriods > FORGOTTEN_PERIODS) {
+      suspects.remove(suspect.ping.peer);
       return false;
     }
-    doubt.pingedAtNanos = doubt.owesPong ? doubt.pingedAtNanos : loop.nowNanos();
-    doubt.owesPong = true;
+    suspect.pingedAtNanos = suspect.owesPong ? suspect.pingedAtNanos : loop.nowNanos();
+    suspect.owesPong = true;
     return true;
   }
 
@@ -281,19 +282,19 @@ public final class Lateness {
 
   /** Notes a sign of life. */
   public synchronized void heard(Address peer) {
-    Doubt doubt = doubts.get(peer);
-    if (doubt != null) {
-      if (doubt.silentPeriods > 0 && !hasOutlastedPatience(doubt)) {
+    Suspect suspect = suspects.get(peer);
+    if (suspect != null) {
+      if (suspect.silentPeriods > 0 && !hasOutlastedPatience(suspect)) {
         raisedPatienceSeconds = patienceSeconds() + PATIENCE_STEP_SECONDS;
         raisedAtNanos = loop.nowNanos();
       }
-      doubt.owesPong = false;
-      doubt.silentPeriods = 0;
+      suspect.owesPong = false;
+      suspect.silentPeriods = 0;
     }
   }
 
-  private boolean hasOutlastedPatience(Doubt doubt) {
-    return doubt.silentPeriods * PING_PERIOD.toNanos() >= patienceNanos();
+  private boolean hasOutlastedPatience(Suspect suspect) {
+    return suspect.silentPeriods * PING_PERIOD.toNanos() >= patienceNanos();
   }
 
   private double patienceSeconds() {

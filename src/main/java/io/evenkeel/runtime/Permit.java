@@ -15,7 +15,7 @@ public interface Permit {
   enum State {
     HOLDS,
     /** This node has stalled, and has yet to learn what happened meanwhile. */
-    IN_DOUBT,
+    SUSPENDED,
     /** For good. */
     ENDED
   }
@@ -31,7 +31,7 @@ public interface Permit {
     };
   }
 
-  /** Blocks while it is in doubt, and throws a 503 if it has ended. */
+  /** Blocks while it is suspended, and throws a 503 if it has ended. */
   default void require() {
     for (State now = state(); now != State.HOLDS; now = state()) {
       if (now == State.ENDED) {

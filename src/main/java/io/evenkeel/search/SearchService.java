@@ -62,7 +62,7 @@ public final class SearchService {
   private final Track costly;
   private final StatisticsClients statistics;
   private final Pins pins;
-  private final Absences absences;
+  private final AbsenceWatch absences;
 
   /**
    * Each lane has a loop of its own, so that merging a large page holds up no cheap search.
@@ -89,7 +89,7 @@ public final class SearchService {
     costly = track.apply(costlyLoop, Lane.COSTLY);
     statistics = new StatisticsClients(costlyLoop, calls, maps, unpacking);
     pins = new Pins(statistics);
-    absences = new Absences(costlyLoop, maps);
+    absences = new AbsenceWatch(costlyLoop, maps);
   }
 
   /** Where the time of its cheap searches has gone. */
@@ -160,7 +160,8 @@ public final class SearchService {
     BiFunction<SearchRequest, Statistics, CompletableFuture<SearchResult>> start =
         (parsed, used) -> {
           int mark = markOf(index, parsed, used, () -> fixed != null || weighsTerms.getAsBoolean());
-          return new Search(parts, index, parsed, mark, onlyServers, caller).start(startNanos);
+          return new RunningSearch(parts, index, parsed, mark, onlyServers, caller)
+              .start(startNanos);
         };
     return Futures.attempt(
             () -> {

@@ -9,7 +9,7 @@ import io.evenkeel.replication.server.Replication;
 import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.blob.Storage;
-import io.evenkeel.snapshot.work.Copies;
+import io.evenkeel.snapshot.work.LocalCopies;
 import io.evenkeel.snapshot.work.RecentWrites;
 import io.evenkeel.snapshot.work.Shipper;
 import io.evenkeel.snapshot.work.Uploader;
@@ -88,8 +88,8 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
       InstantSource time) {
     Replication replication = wiring.replication();
     var copies =
-        new Copies(
-            new Copies.Source(
+        new LocalCopies(
+            new LocalCopies.Source(
                 replication::scan,
                 (group, indexId) -> Mark.of(replication.leasedState(group), indexId)),
             host.loop(),

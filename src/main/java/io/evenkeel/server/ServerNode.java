@@ -103,7 +103,7 @@ public final class ServerNode implements AutoCloseable {
             node.address(),
             node.machine(),
             node.zone(),
-            Replica.bootId(Seat.of(node), new SecureRandom().nextInt()));
+            Replica.bootId(SocketIdentity.of(node), new SecureRandom().nextInt()));
     Registration.start(
             self,
             server.kept.version() > 0,

@@ -72,9 +72,9 @@ public record Archive(Blobs blobs) {
     }
   }
 
-  static final Packing<Start> START = Packing.of(Start.class);
-  static final Packing<End> END = Packing.of(End.class);
-  static final Packing<Manifest> MANIFEST = Packing.of(Manifest.class);
+  static final ValueFormat<Start> START = ValueFormat.of(Start.class);
+  static final ValueFormat<End> END = ValueFormat.of(End.class);
+  static final ValueFormat<Manifest> MANIFEST = ValueFormat.of(Manifest.class);
 
   /** These change whenever a snapshot begins, ends or is deleted. */
   public Set<String> recordFiles() {

@@ -24,7 +24,7 @@ public record Block(int file, int offset, int length) {
       this.name = name;
     }
 
-    <T> Block add(Packing<T> packing, T value) {
+    <T> Block add(ValueFormat<T> packing, T value) {
       byte[] bytes = packing.pack(place(name, file, unwritten.size()), value);
       var block = new Block(file, unwritten.size(), bytes.length);
       unwritten.writeBytes(bytes);
@@ -44,7 +44,7 @@ public record Block(int file, int offset, int length) {
 
   /** Reads blocks that were written one after another, with one request for each file. */
   static <T> void read(
-      Blobs blobs, String name, List<Block> blocks, Packing<T> packing, Consumer<T> reader) {
+      Blobs blobs, String name, List<Block> blocks, ValueFormat<T> packing, Consumer<T> reader) {
     for (List<Block> run :
         blocks.stream()
             .collect(Collectors.groupingBy(Block::file, TreeMap::new, Collectors.toList()))

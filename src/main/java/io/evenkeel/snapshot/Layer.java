@@ -25,9 +25,9 @@ public record Layer(String name, long items, int files, long storedBytes) {
   /** Each hash, and after it a hash of its items. The next snapshot finds what changed by these. */
   record Fingerprints(long[] pairs) {}
 
-  static final Packing<Items> ITEMS = Packing.of(Items.class);
-  static final Packing<Contents> CONTENTS = Packing.of(Contents.class);
-  static final Packing<Fingerprints> FINGERPRINTS = Packing.of(Fingerprints.class);
+  static final ValueFormat<Items> ITEMS = ValueFormat.of(Items.class);
+  static final ValueFormat<Contents> CONTENTS = ValueFormat.of(Contents.class);
+  static final ValueFormat<Fingerprints> FINGERPRINTS = ValueFormat.of(Fingerprints.class);
 
   /** The name of the layer, or the like, that a file is part of. */
   static String nameOf(String file) {

@@ -46,7 +46,7 @@ public record Log(Blobs blobs) {
     }
   }
 
-  static final Packing<Round> ROUND = Packing.of(Round.class);
+  static final ValueFormat<Round> ROUND = ValueFormat.of(Round.class);
 
   static String changesOf(long roundMillis) {
     return hourOf(roundMillis) + digits(roundMillis);

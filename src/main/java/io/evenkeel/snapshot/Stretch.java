@@ -26,7 +26,7 @@ public record Stretch(
 
   record Writes(List<Write> writes) {}
 
-  static final Packing<Writes> WRITES = Packing.of(Writes.class);
+  static final ValueFormat<Writes> WRITES = ValueFormat.of(Writes.class);
 
   /** Whether the index had been deleted, so that no write can follow. */
   public boolean isLast() {

@@ -90,13 +90,13 @@ public final class Publisher {
   private final Sizes sizes;
   private final Announcements announcements;
   private final Calls calls;
-  private final Versions versions = new Versions();
+  private final EditionVersions versions = new EditionVersions();
 
   /** The version that each other keeper has been sent. */
   private final Map<Replica, Integer> shared = new HashMap<>();
 
   private CompletableFuture<Void> lastReview = completedFuture(null);
-  private final Recounts recounts;
+  private final RecountSchedule recounts;
   private final Mirror mirror;
   private boolean askedReviewWaits;
   private @Nullable Size reviewed;
@@ -115,7 +115,7 @@ public final class Publisher {
     announcements = host.announcements;
     owners = host.owners;
     mirror = new Mirror(edition, loop, calls, tree);
-    recounts = new Recounts(loop.nowNanos());
+    recounts = new RecountSchedule(loop.nowNanos());
   }
 
   /**

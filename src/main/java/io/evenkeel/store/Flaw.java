@@ -6,5 +6,5 @@ public enum Flaw {
   /** Some listings could not be read from a damaged store. The others and the log are right. */
   HOLES,
   /** It may lack writes that it had synced, or hold wrong listings. */
-  DOUBTED
+  UNTRUSTED
 }

@@ -158,8 +158,8 @@ public final class GroupLog {
   }
 
   /** Notes for good that the listings cannot be trusted. They stay until a copy replaces them. */
-  public void doubt() {
-    flaw = Flaw.DOUBTED;
+  public void distrust() {
+    flaw = Flaw.UNTRUSTED;
     store.disk().writeAndSync(List.of(RecordStore.mark(slot, flaw)), () -> {});
   }
 

@@ -134,7 +134,7 @@ public final class GroupRepair {
   }
 
   /**
-   * Makes the copy a doubted one at that later point, so that it outlasts whoever knew of it.
+   * Makes the copy an untrusted one at that later point, so that it outlasts whoever knew of it.
    *
    * @param outdated whether it may have missed deletes whose tombstones were forgotten
    */
@@ -147,7 +147,7 @@ public final class GroupRepair {
         RecordStore.begin(
             slot,
             new GroupState(committed, lastMarks, state.moved(), state.shares(), state.depth())));
-    steps.addAll(List.of(RecordStore.dropLog(slot), RecordStore.mark(slot, Flaw.DOUBTED)));
+    steps.addAll(List.of(RecordStore.dropLog(slot), RecordStore.mark(slot, Flaw.UNTRUSTED)));
     return steps;
   }
 
@@ -170,7 +170,7 @@ public final class GroupRepair {
    * are newer. No count can show the copy whole after that.
    */
   public List<Disk.Step> promote(List<Listing> listings) {
-    var steps = new ArrayList<>(List.of(RecordStore.mark(slot, Flaw.DOUBTED)));
+    var steps = new ArrayList<>(List.of(RecordStore.mark(slot, Flaw.UNTRUSTED)));
     for (Listing listing : Spares.newest(listings)) {
       Listing stored = store.get(group, listing.indexId(), listing.hash(), listing.id());
       if (Spares.isNewer(listing, stored)) {

@@ -195,8 +195,8 @@ public final class GroupSplit {
             childSlot, new GroupState(whole.applied(), whole.marks(), 0, shares, depth + 1)));
     if (flaw != Flaw.NONE) {
       // Nothing tells which half the holes are in, so no count can show either whole again.
-      steps.add(RecordStore.mark(slot, Flaw.DOUBTED));
-      steps.add(RecordStore.mark(childSlot, Flaw.DOUBTED));
+      steps.add(RecordStore.mark(slot, Flaw.UNTRUSTED));
+      steps.add(RecordStore.mark(childSlot, Flaw.UNTRUSTED));
     }
     // Only a damaged store can have both a whole copy and one of its upper half.
     GroupState rival = stateIn(Keys.besides(childSlot));

@@ -78,7 +78,7 @@ final class Rescue {
 
   private static boolean lacksStamp(RocksFolder folder) throws IOException, RocksDBException {
     try (var store = new RocksRemains(folder)) {
-      return !store.doubted() && store.lacks(Keys.STAMP);
+      return !store.untrusted() && store.lacks(Keys.STAMP);
     }
   }
 
@@ -114,7 +114,7 @@ final class Rescue {
           remains != null && (rescue(remains, group) || rescue(remains, Keys.besides(group)));
       if (!copied && gleaning.groups().contains(group) && !wasDropped(group)) {
         LOG.warn("Group {} has only scraps in the damaged store", group);
-        end(group, gleaning.state(group), Flaw.DOUBTED);
+        end(group, gleaning.state(group), Flaw.UNTRUSTED);
       }
     }
     flush();
@@ -181,7 +181,7 @@ final class Rescue {
 
   private boolean wasDropped(int group) {
     return remains != null
-        && !remains.doubted()
+        && !remains.untrusted()
         && remains.lacks(Keys.of(group, Keys.STATE))
         && remains.lacks(Keys.of(Keys.besides(group), Keys.STATE));
   }
@@ -196,7 +196,7 @@ final class Rescue {
       GroupState state = gleaning.stateIn(stored);
       Flaw flaw = copyRows(remains, slot, state);
       GroupState newest = gleaning.state(Keys.groupIn(slot));
-      boolean passed = flaw == Flaw.DOUBTED && newest.applied().compareTo(state.applied()) > 0;
+      boolean passed = flaw == Flaw.UNTRUSTED && newest.applied().compareTo(state.applied()) > 0;
       if (passed) {
         batch.add(RecordStore.dropLog(slot));
       }
@@ -206,7 +206,7 @@ final class Rescue {
           listings,
           state.size(),
           Keys.groupIn(slot),
-          flaw == Flaw.DOUBTED ? ", but they may be out of date" : "");
+          flaw == Flaw.UNTRUSTED ? ", but they may be out of date" : "");
       return true;
     } catch (MalformedException e) {
       LOG.error("Group {} has a record that makes no sense", Keys.groupIn(slot));
@@ -276,17 +276,17 @@ final class Rescue {
   /** Ends the copying, and judges the copy. */
   private Flaw copyLog(RocksRemains remains, int slot, GroupState state, boolean allRead) {
     byte[] earlier = remains.get(Keys.of(slot, Keys.FLAW));
-    boolean wasDoubted =
+    boolean wasUntrusted =
         earlier == null
             ? !remains.lacks(Keys.of(slot, Keys.FLAW))
-            : RecordStore.FLAW.decode(earlier) == Flaw.DOUBTED;
-    if (!copyUnapplied(remains, slot, state) || remains.doubted() || wasDoubted) {
-      return Flaw.DOUBTED;
+            : RecordStore.FLAW.decode(earlier) == Flaw.UNTRUSTED;
+    if (!copyUnapplied(remains, slot, state) || remains.untrusted() || wasUntrusted) {
+      return Flaw.UNTRUSTED;
     }
     if (listings == state.size()) {
       return Flaw.NONE;
     }
-    return allRead && earlier == null ? Flaw.DOUBTED : Flaw.HOLES;
+    return allRead && earlier == null ? Flaw.UNTRUSTED : Flaw.HOLES;
   }
 
   /** Copies the entries up to the first that is missing, and says whether none is. */

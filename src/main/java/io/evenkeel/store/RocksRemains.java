@@ -31,7 +31,7 @@ final class RocksRemains implements AutoCloseable {
   private final RocksTables tables = new RocksTables(new ArrayList<>());
   private final RocksDB db;
   private final boolean condemned;
-  private final boolean doubted;
+  private final boolean untrusted;
 
   /** Throws if the files that say what the store consists of are damaged. */
   RocksRemains(RocksFolder folder) throws IOException, RocksDBException {
@@ -48,13 +48,13 @@ final class RocksRemains implements AutoCloseable {
         throw e;
       }
       condemned = folder.isCondemned();
-      doubted = condemned || db.getLatestSequenceNumber() < synced;
+      untrusted = condemned || db.getLatestSequenceNumber() < synced;
     }
   }
 
   /** Whether rows that pass their checksums may still be old or wrong. */
-  boolean doubted() {
-    return doubted;
+  boolean untrusted() {
+    return untrusted;
   }
 
   /** Null if the record is absent or unreadable. */

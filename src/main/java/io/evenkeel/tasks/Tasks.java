@@ -78,7 +78,7 @@ public final class Tasks {
   }
 
   /** Does the work on this thread, as a task that can be seen and cancelled meanwhile. */
-  public void run(Operation operation) {
+  public void run(TaskWork operation) {
     finish(begin(operation, false), operation);
   }
 
@@ -88,7 +88,7 @@ public final class Tasks {
    *
    * @param client that of the request. One that has gone would never learn the id
    */
-  public String start(Operation operation, Permit client) {
+  public String start(TaskWork operation, Permit client) {
     Task task = begin(operation, true);
     report();
     try {
@@ -133,7 +133,7 @@ public final class Tasks {
     return found;
   }
 
-  private synchronized Task begin(Operation operation, boolean background) {
+  private synchronized Task begin(TaskWork operation, boolean background) {
     if (background
         && running.stream().filter(task -> task.label.background()).count() >= MOST_IN_BACKGROUND) {
       throw ApiException.overloaded(
@@ -152,7 +152,7 @@ public final class Tasks {
     return task;
   }
 
-  private void finish(Task task, Operation operation) {
+  private void finish(Task task, TaskWork operation) {
     try {
       end(task, operation.run(task));
     } finally {

@@ -20,7 +20,7 @@ public record Delay(double lateMillis, double overduePerSecond, double coveredPe
   private static final double NOTABLE_MILLIS = 0.5;
 
   /** The notable delays in one asker's readings, by server id. */
-  static Map<Integer, Delay> in(Window<Map<Integer, PeerFigures>> readings) {
+  static Map<Integer, Delay> in(RateWindow<Map<Integer, PeerFigures>> readings) {
     var delays = new HashMap<Integer, Delay>();
     readings
         .latest()
@@ -41,7 +41,9 @@ public record Delay(double lateMillis, double overduePerSecond, double coveredPe
   }
 
   private static double rate(
-      Window<Map<Integer, PeerFigures>> readings, int server, ToLongFunction<PeerFigures> counter) {
+      RateWindow<Map<Integer, PeerFigures>> readings,
+      int server,
+      ToLongFunction<PeerFigures> counter) {
     return readings.perSecond(
         all -> all.containsKey(server) ? counter.applyAsLong(all.get(server)) : 0);
   }

@@ -23,13 +23,13 @@ public final class Reporter {
 
   private final Loop loop;
   private final Sources sources;
-  private final Window<Map<Integer, PeerFigures>> peers;
+  private final RateWindow<Map<Integer, PeerFigures>> peers;
   private long reportedNanos;
 
   private Reporter(Loop loop, Sources sources) {
     this.loop = loop;
     this.sources = sources;
-    peers = new Window<>(loop, Map.of());
+    peers = new RateWindow<>(loop, Map.of());
     reportedNanos = loop.nowNanos();
   }
 

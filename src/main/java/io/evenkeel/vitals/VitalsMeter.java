@@ -51,7 +51,7 @@ public final class VitalsMeter {
 
   private final Loop loop;
   private final Sources sources;
-  private final Window<Counters> own;
+  private final RateWindow<Counters> own;
 
   private long dueNanos;
   private long searches;
@@ -62,7 +62,7 @@ public final class VitalsMeter {
     this.loop = loop;
     this.sources = sources;
     dueNanos = loop.nowNanos();
-    own = new Window<>(loop, counters());
+    own = new RateWindow<>(loop, counters());
   }
 
   /** The loop must have little else to do, or its own backlog would count as a stall. */

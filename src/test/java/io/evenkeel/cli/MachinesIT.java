@@ -6,8 +6,8 @@ import io.evenkeel.testing.Launcher;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Endpoint;
 import io.evenkeel.tools.client.Request;
-import io.evenkeel.tools.local.Layout;
 import io.evenkeel.tools.local.NodeFolder;
+import io.evenkeel.tools.local.NodeLayout;
 import io.evenkeel.tools.local.PortBlock;
 import io.evenkeel.tools.local.SettingsFolder;
 import io.evenkeel.tools.local.Wait;
@@ -41,7 +41,7 @@ class MachinesIT {
   void initAndOneStartPerMachineGiveASecureCluster() throws IOException {
     try (PortBlock ports = PortBlock.claim()) {
       var settings = new SettingsFolder(dir.resolve("settings"));
-      var layout = new Layout(1, 1, ports.port());
+      var layout = new NodeLayout(1, 1, ports.port());
       String coordinators =
           IntStream.range(0, 3)
               .mapToObj(i -> "127.0.0.1:" + layout.coordinatorPort(i))

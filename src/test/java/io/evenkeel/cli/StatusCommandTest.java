@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import org.junit.jupiter.api.Test;
 
 class StatusCommandTest {
   @Test
   void oneLateCountMakesTheTotalUnknown() {
-    ObjectNode status = Json.object().put("index", "jobs");
+    ObjectNode status = ClientJson.object().put("index", "jobs");
     ArrayNode servers = status.putArray("servers");
     servers.addObject().put("listings", 0);
     servers.addObject().put("listings", 7);

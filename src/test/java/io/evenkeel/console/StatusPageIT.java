@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.testing.StubServer;
 import io.evenkeel.testing.StubServer.Reply;
 import io.evenkeel.testing.TestCluster;
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -71,7 +71,7 @@ class StatusPageIT {
   }
 
   private static ObjectNode status() {
-    ObjectNode status = Json.object().put("health", "yellow").put("index", "jobs");
+    ObjectNode status = ClientJson.object().put("health", "yellow").put("index", "jobs");
     status.put("cluster", "stub").put("map_version", 1).putArray("coordinators");
     status.putArray("problems").add("Some servers are down.");
     status.putArray("history");
@@ -88,7 +88,7 @@ class StatusPageIT {
   }
 
   private static ObjectNode slowLog() {
-    ObjectNode log = Json.object();
+    ObjectNode log = ClientJson.object();
     log.putArray("searches")
         .addObject()
         .put("took_millis", 900)
@@ -98,7 +98,7 @@ class StatusPageIT {
   }
 
   private static ObjectNode heatMap() {
-    ObjectNode map = Json.object();
+    ObjectNode map = ClientJson.object();
     ArrayNode words = map.putArray("words").add(MARKUP);
     while (words.size() < 30) {
       words.add("word" + words.size());

@@ -44,11 +44,11 @@ class CoordinatorsIT {
   }
 
   private static Path storeOf(LocalCluster local, int coordinator) {
-    return local.node(Member.name(coordinator)).data().resolve("map.log");
+    return local.node(RaftMember.name(coordinator)).data().resolve("map.log");
   }
 
   private static void loseDisk(LocalCluster local, int coordinator) throws IOException {
-    local.node(Member.name(coordinator)).kill();
+    local.node(RaftMember.name(coordinator)).kill();
     Files.delete(storeOf(local, coordinator));
   }
 

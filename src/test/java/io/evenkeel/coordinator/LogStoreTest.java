@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LogStoreTest {
-  private static final Member SELF = new Member(0, 0);
+  private static final RaftMember SELF = new RaftMember(0, 0);
   private static final Roster ROSTER = Roster.founding(List.of(SELF));
 
   private final SimDisk disk = new SimDisk();
@@ -92,10 +92,10 @@ class LogStoreTest {
   void theRecordsChangeOnlyWithTheFormatNumber() {
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(RecordFile.CODEC.describe()))
         .as(RecordFile.CODEC.describe())
-        .isEqualTo("9:2175524547125680280");
+        .isEqualTo("9:664332768771444238");
   }
 
-  private static LogStore filled(Disk disk) {
+  private static LogStore filled(DurableFile disk) {
     LogStore store =
         LogStore.create(
             new RecordFile(disk), new Stored.Identity("cluster", SELF, ROSTER), List.of());
@@ -104,7 +104,7 @@ class LogStoreTest {
     return store;
   }
 
-  private static LogStore open(Disk disk) {
+  private static LogStore open(DurableFile disk) {
     LogStore store = LogStore.open(new RecordFile(disk), "cluster", 0);
     if (store != null) {
       store.rewrite();

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.Layout;
 import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
@@ -228,7 +228,7 @@ class LostMapTest {
   @Test
   void afterMostCoordinatorsRestartTheLastServerIsAwaitedUntilItIsDeclaredLost() {
     restartCoordinatorsWithoutTheLastServer(List.of(0, 1));
-    String absent = Layout.exampleServer(2).name();
+    String absent = FirstAssignment.exampleServer(2).name();
     for (int election = 0; election < 2; election++) {
       assertThat(rig.submit(creation("next"))).isInstanceOf(Outcome.Unknown.class);
       int leader = rig.coordinators.leader();
@@ -267,7 +267,7 @@ class LostMapTest {
 
     assertThat(rig.leadersMap().servers())
         .extracting(ServerInfo::name)
-        .endsWith(Layout.exampleServer(3).name(), Layout.exampleServer(4).name());
+        .endsWith(FirstAssignment.exampleServer(3).name(), FirstAssignment.exampleServer(4).name());
   }
 
   @Test

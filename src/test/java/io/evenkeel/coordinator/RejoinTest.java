@@ -46,7 +46,7 @@ class RejoinTest {
      * Sends A's entries on as a bare heartbeat, so that it keeps its lead and nobody catches up.
      */
     boolean stripEntries(Address to, Message message) {
-      if (message instanceof RaftPacket(Member from, Member member, int term, Append append)
+      if (message instanceof RaftPacket(RaftMember from, RaftMember member, int term, Append append)
           && !append.entries().isEmpty()) {
         var bare =
             new Append(append.previous(), append.commitIndex(), List.of(), append.sequence());

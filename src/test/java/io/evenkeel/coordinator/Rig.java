@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Registration;
@@ -58,7 +58,7 @@ final class Rig {
   }
 
   Follower server(int i, boolean holdsGroups) {
-    return server(Layout.exampleServer(i), holdsGroups);
+    return server(FirstAssignment.exampleServer(i), holdsGroups);
   }
 
   Follower server(Command.RegisterServer self, boolean holdsGroups) {
@@ -67,7 +67,7 @@ final class Rig {
 
   /** Starts a new run of a server whose disk has kept that map. */
   Follower restart(int i, ClusterMap kept) {
-    Command.RegisterServer first = Layout.exampleServer(i);
+    Command.RegisterServer first = FirstAssignment.exampleServer(i);
     var self =
         new Command.RegisterServer(
             first.name(),

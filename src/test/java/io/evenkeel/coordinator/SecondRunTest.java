@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.coordinator.Rig.Follower;
 import io.evenkeel.map.Command.RegisterServer;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import java.time.Duration;
@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** Two runs of one server's name, at two addresses. */
 class SecondRunTest {
   private final Rig rig = new Rig(1, 3);
-  private final RegisterServer first = Layout.exampleServer(0);
+  private final RegisterServer first = FirstAssignment.exampleServer(0);
   private final RegisterServer second =
       new RegisterServer(
           first.name(), new Address("elsewhere", 1), first.machine(), first.zone(), 99);

@@ -7,8 +7,8 @@ import io.evenkeel.index.ListingsIndex;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.plan.AggPlan;
@@ -59,7 +59,7 @@ class CoveredFacetsTest {
   /** The first of some equal facets, within a filter. */
   private static AggPartial.Terms tags(int values, int facets) {
     var world = new SimWorld(1);
-    ClusterMap laidOut = Layout.example(3, 1, 3, 1);
+    ClusterMap laidOut = FirstAssignment.example(3, 1, 3, 1);
     var map =
         new ClusterMap(
             laidOut.version(), laidOut.servers(), laidOut.groups(), List.of(INDEX), List.of());

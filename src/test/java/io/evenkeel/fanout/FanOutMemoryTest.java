@@ -123,7 +123,7 @@ class FanOutMemoryTest {
     SimNode loop = rig.world.boot(new Address("loop", 1));
     var memory = new AnswerMemory(new AnswerRoom(500), AnswerRoom.ofHeap(), new Glossaries(loop));
     var peers = new Peers(loop, rig.router.calls(), rig.maps, Lane.CHEAP, memory);
-    var cuts = new Cuts(new Ownership(), _ -> List.of());
+    var cuts = new ScopeCutter(new Ownership(), _ -> List.of());
     var fanOut = new FanOut(peers, Lane.CHEAP, Topology.DIRECT, cuts, FanOut.Role.ROUTER);
     IntStream.range(0, 12).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(10 + id)));
     Supplier<CompletableFuture<Answer>> search =

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.RouterRoster;
 import io.evenkeel.map.ServerInfo;
@@ -67,7 +67,7 @@ final class FanOutRig {
   private final FanOut costly;
 
   FanOutRig(long seed, int count, int otherRouters) {
-    this(seed, Layout.example(count, 4 * count, 3, seed), otherRouters);
+    this(seed, FirstAssignment.example(count, 4 * count, 3, seed), otherRouters);
   }
 
   FanOutRig(long seed, ClusterMap map, int otherRouters) {

@@ -3,8 +3,8 @@ package io.evenkeel.fanout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
-import io.evenkeel.map.Layout;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -26,7 +26,7 @@ class OwnershipTest {
     if (version == 0) {
       return ClusterMap.EMPTY;
     }
-    ClusterMap map = Layout.example(6 + version % 3, 24, 3, version / 2);
+    ClusterMap map = FirstAssignment.example(6 + version % 3, 24, 3, version / 2);
     return new ClusterMap(version, map.servers(), map.groups(), List.of(), List.of());
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.RouterRoster;
@@ -212,15 +212,15 @@ class RelaysTest {
   void anEqualSearchThatBeginsLaterIsNotGivenAKeptAnswer() {
     PackedJob job = PackedJob.of(Job.inFull(Plan.of(Node.ALL, 1)));
     PackedJob other = PackedJob.of(Job.inFull(Plan.of(Node.ALL, 2)));
-    var backlog = new Backlog();
-    var kind = new Backlog.Kind(Scope.ALL, 1, 1, List.of());
+    var backlog = new JobQueue();
+    var kind = new JobQueue.Kind(Scope.ALL, 1, 1, List.of());
     backlog.add(kind, relayed(List.of(job, other), 11, 12));
     backlog.add(kind, relayed(List.of(job), 21));
 
     assertThat(backlog.take(10, 0).jobIds(() -> 99)).containsExactly(99, 12);
   }
 
-  private static Backlog.Ticket relayed(List<PackedJob> jobs, long... ids) {
+  private static JobQueue.Ticket relayed(List<PackedJob> jobs, long... ids) {
     var frame =
         new Frame(
             new Address("router", 1),
@@ -236,7 +236,7 @@ class RelaysTest {
             Jobs.plain(new byte[0]),
             ids,
             true);
-    return new Backlog.Ticket(
+    return new JobQueue.Ticket(
         jobs, frame, ClusterMap.EMPTY, new Deadline(0, 1), (_, _) -> {}, () -> {});
   }
 
@@ -458,7 +458,7 @@ class RelaysTest {
       maps.apply(new Command.RegisterServer(name, new Address(name, 1), name, zone, 1));
     }
     gone.forEach(id -> maps.apply(new Command.DeclareLost(id)));
-    maps.apply(Layout.initial(maps.current(), 48, 3, new SplittableRandom(1)));
+    maps.apply(FirstAssignment.initial(maps.current(), 48, 3, new SplittableRandom(1)));
     return maps.current();
   }
 }

@@ -30,14 +30,14 @@ public final class SimHttp {
   private final SimThreads threads;
   private final RouteTable routes;
   private final MemoryBudget memory;
-  private final StallWatch stalls;
+  private final IoStallWatch stalls;
 
   public SimHttp(SimThreads threads, List<Route> routes, MemoryBudget memory) {
     this.threads = threads;
     this.routes = new RouteTable(routes);
     this.memory = memory;
-    stalls = new StallWatch(threads);
-    threads.every(StallWatch.TICK, stalls::tick);
+    stalls = new IoStallWatch(threads);
+    threads.every(IoStallWatch.TICK, stalls::tick);
   }
 
   /**
@@ -52,11 +52,11 @@ public final class SimHttp {
     long readNanos = threads.nowNanos();
     Permit open = () -> closed.getAsBoolean() ? Permit.State.ENDED : Permit.State.HOLDS;
     return open.and(
-        () -> stalls.isCurrentFor(readNanos) ? Permit.State.HOLDS : Permit.State.IN_DOUBT);
+        () -> stalls.isCurrentFor(readNanos) ? Permit.State.HOLDS : Permit.State.SUSPENDED);
   }
 
   private void read(Call call, Arrived arrived, Permit permit, Consumer<Answer> then) {
-    QueryStringDecoder url = Urls.parse(call.url);
+    QueryStringDecoder url = UrlParser.parse(call.url);
     RouteTable.Match match = routes.find(call.method, url.rawPath());
     Route route = match.route();
     route.refuseUnknown(url.rawPath(), url.parameters().keySet());

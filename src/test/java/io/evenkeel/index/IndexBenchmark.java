@@ -24,8 +24,8 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.tools.bench.Corpora;
+import io.evenkeel.tools.corpus.Advert;
 import io.evenkeel.tools.corpus.Corpus;
-import io.evenkeel.tools.corpus.Job;
 import io.evenkeel.tools.corpus.Search;
 import io.evenkeel.tools.corpus.Searches;
 import io.evenkeel.wire.Hashes;
@@ -174,7 +174,7 @@ public final class IndexBenchmark implements Callable<Integer> {
   }
 
   private Listing listing(long number, int server) {
-    String id = Job.id(number);
+    String id = Advert.id(number);
     byte[] source = corpus.job(number).json();
     return new Listing(1, Hashes.of(id), id, source, 1, false, 0, 1, 1, Owner.of(server));
   }

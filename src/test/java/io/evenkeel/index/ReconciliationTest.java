@@ -30,7 +30,7 @@ class ReconciliationTest {
     var random = new Random(seed);
     var store = new IndexedServer(folder, Sample.MAPPINGS);
     try (var follower =
-        new Follower(
+        new StoreFollower(
             0, new LocalIndex(folder, new Edition(1, 0), 0, () -> {}, () -> 0), store, backlog)) {
       for (int round = 0; round < 5; round++) {
         IntStream.range(0, IDS).forEach(_ -> write(store, random)); // The index misses these.

@@ -3,8 +3,8 @@ package io.evenkeel.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
-import io.evenkeel.map.Layout;
 import io.evenkeel.runtime.Headroom;
 import java.time.Duration;
 import java.util.List;
@@ -66,7 +66,7 @@ class RestsTest {
 
   /** The part of that time spent reconciling a group that is in sync on those servers. */
   private double partWorked(int seconds, List<Integer> inSync) {
-    ClusterMap example = Layout.example(4, 1, 3, 1);
+    ClusterMap example = FirstAssignment.example(4, 1, 3, 1);
     var replicas = inSync.stream().map(id -> example.server(id).replica()).toList();
     var group = new Group(0, 1, 1, List.of(SELF, 1, 2), replicas, inSync, 1, inSync, 0);
     var servers = example.servers().stream().map(each -> each.withFilling(filling)).toList();

@@ -33,7 +33,7 @@ class HealthTest {
   @Test
   void aMachineThatJoinedLaterAndWasLostCountsToo() {
     var state = new MapState(3, MapState.Snapshot.of(layOut(2, List.of(0, 1))));
-    state.apply(List.of(Layout.exampleServer(2)));
+    state.apply(List.of(FirstAssignment.exampleServer(2)));
     state.apply(List.of(new Command.DeclareLost(2)));
     ClusterMap map = state.map();
 
@@ -89,7 +89,8 @@ class HealthTest {
 
   private static ClusterMap layOut(int servers, List<Integer> members) {
     var state = new MapState(3);
-    IntStream.range(0, servers).forEach(id -> state.apply(List.of(Layout.exampleServer(id))));
+    IntStream.range(0, servers)
+        .forEach(id -> state.apply(List.of(FirstAssignment.exampleServer(id))));
     state.apply(List.of(new Command.LayOut(List.of(members))));
     return state.map();
   }

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 public final class LocalCoordinator extends MapHistory implements CoordinatorClient {
   private final MapState state;
 
-  /** Starts from a map such as {@link Layout#example}'s. */
+  /** Starts from a map such as {@link FirstAssignment#example}'s. */
   public LocalCoordinator(ClusterMap map, Clock clock) {
     super(clock);
     state = new MapState(3, MapState.Snapshot.of(map));

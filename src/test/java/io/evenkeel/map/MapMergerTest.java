@@ -11,7 +11,7 @@ class MapMergerTest {
   private static final IndexInfo SECOND = new IndexInfo(20, "jobs", "{}", 1, 2_000);
 
   private static ClusterMap upgraded(long version, IndexInfo... indexes) {
-    ClusterMap example = Layout.example(3, 2, 3, 1);
+    ClusterMap example = FirstAssignment.example(3, 2, 3, 1);
     return new ClusterMap(version, example.servers(), example.groups(), List.of(indexes), List.of())
         .upgraded();
   }

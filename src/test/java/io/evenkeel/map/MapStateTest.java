@@ -28,7 +28,7 @@ class MapStateTest {
 
   @BeforeEach
   void layOut() {
-    IntStream.range(0, 5).forEach(i -> accept(Layout.exampleServer(i)));
+    IntStream.range(0, 5).forEach(i -> accept(FirstAssignment.exampleServer(i)));
     accept(new Command.LayOut(List.of(List.of(0, 1, 2))));
   }
 
@@ -197,7 +197,7 @@ class MapStateTest {
   @Test
   void aLostServerComesBackUnderANewId() {
     accept(new Command.DeclareLost(2));
-    reject(Layout.exampleServer(2), INVALID);
+    reject(FirstAssignment.exampleServer(2), INVALID);
     restart(2);
 
     assertThat(state.map().server(2).state()).isEqualTo(State.GONE);
@@ -240,7 +240,7 @@ class MapStateTest {
 
   @Test
   void aNewOrReturningServerKeepsTheClusterYellowUntilThatRunIsFilled() {
-    accept(Layout.exampleServer(5));
+    accept(FirstAssignment.exampleServer(5));
     accept(new Command.MarkServer(new Replica(4, 1), false));
     reject(new Command.Filled(new Replica(4, 1)), CONFLICT);
     restart(4);
@@ -273,7 +273,7 @@ class MapStateTest {
   }
 
   private void restart(int server) {
-    var self = Layout.exampleServer(server);
+    var self = FirstAssignment.exampleServer(server);
     accept(new Command.RegisterServer(self.name(), self.address(), self.machine(), self.zone(), 2));
   }
 

@@ -56,7 +56,7 @@ class RangesTest {
 
   @Test
   void splitsInOneBatchTakeTheirTurnsUpToTheFirstThatIsMissing() {
-    var state = new MapState(3, MapState.Snapshot.of(Layout.example(3, 4, 3, 1)));
+    var state = new MapState(3, MapState.Snapshot.of(FirstAssignment.example(3, 4, 3, 1)));
     long version = state.map().version();
 
     state.apply(

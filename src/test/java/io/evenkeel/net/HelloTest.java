@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class HelloTest {
   @Test
   void aPeerIsRefusedOnlyIfNoLevelIsCommon() {
-    var hello = new Hello("ours", new Address("a.example", 1), Lane.Kind.BULKY);
+    var hello = new Hello("ours", new Address("a.example", 1), PeerLane.Kind.BULKY);
     byte[] frame = hello.encode().toByteArray();
     assertThat(Hello.read(new ByteReader(frame), "ours")).isEqualTo(hello);
 

@@ -17,7 +17,7 @@ public final class Admitters {
 
   public static Placer beside(
       MoveDriver moves, MoveDriver.Tools tools, MapSource maps, Ledger ledger, Network network) {
-    var waits = new Waits(tools.loop(), () -> {});
+    var waits = new BalanceWaits(tools.loop(), () -> {});
     var windows = new HashMap<Long, Window>();
     var placing =
         new Placing(

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
-import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Replica;
@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
 
 class UncheckedWordsTest {
   private final LocalCoordinator maps =
-      new LocalCoordinator(Layout.example(5, 1, 3, 1), new SimWorld(1).boot(new Address("a", 1)));
+      new LocalCoordinator(
+          FirstAssignment.example(5, 1, 3, 1), new SimWorld(1).boot(new Address("a", 1)));
   private final Counts counts = new Counts();
   private final UncheckedWords words = new UncheckedWords(counts, maps);
   private final int member = maps.current().group(0).members().getLast();

@@ -2,7 +2,7 @@ package io.evenkeel.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.placement.counts.Reporter.Update;
+import io.evenkeel.placement.counts.CountReporter.Update;
 import io.evenkeel.placement.rule.Choice;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report;

@@ -50,7 +50,7 @@ class ConvoysTest {
 
   @Test
   void oneWhoseClientLeavesIsDroppedAndTheOthersAreNot() {
-    impatient = Permit.State.IN_DOUBT;
+    impatient = Permit.State.SUSPENDED;
     var first = edit("one");
     var second = edit("two");
     var givenUp = rig.router.write(List.of(rig.op("a", "given up")), () -> impatient);

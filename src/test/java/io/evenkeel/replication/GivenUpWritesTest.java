@@ -54,7 +54,7 @@ class GivenUpWritesTest {
 
   @Test
   void aWriteWaitsWhileItsRouterCannotTellWhetherTheClientIsThere() {
-    client = Permit.State.IN_DOUBT;
+    client = Permit.State.SUSPENDED;
     var edit = edit();
     rig.run(1);
     assertThat(rig.get("a")).isEqualTo("first");

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.runtime.Address;
@@ -115,7 +115,7 @@ class LeasesTest {
       rig.cutBothWays(other, loner);
     }
     for (int other : far.subList(0, replaced)) {
-      Command.RegisterServer first = Layout.exampleServer(other);
+      Command.RegisterServer first = FirstAssignment.exampleServer(other);
       rig.coordinator.apply(
           new Command.RegisterServer(
               first.name(),

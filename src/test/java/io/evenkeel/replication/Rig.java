@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.map.Bypass;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
-import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.runtime.Address;
@@ -56,7 +56,8 @@ final class Rig {
   Rig(int serverCount, int groups, long seed) {
     world = new SimWorld(seed);
     coordinator =
-        new LocalCoordinator(Layout.example(serverCount, groups, 3, seed), world::nowNanos);
+        new LocalCoordinator(
+            FirstAssignment.example(serverCount, groups, 3, seed), world::nowNanos);
     for (int server = 0; server < serverCount; server++) {
       boot(server);
     }
@@ -100,11 +101,11 @@ final class Rig {
 
   /** Starts a new run of a server, on whatever disk {@link #disks} has for it; or a new server. */
   void start(int server) {
-    startAs(server, Layout.exampleServer(server).name());
+    startAs(server, FirstAssignment.exampleServer(server).name());
   }
 
   void startAs(int server, String name) {
-    Command.RegisterServer first = Layout.exampleServer(server);
+    Command.RegisterServer first = FirstAssignment.exampleServer(server);
     coordinator.apply(
         new Command.RegisterServer(name, first.address(), first.machine(), first.zone(), ++boots));
     boot(server);

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.tree.RollCall;
@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** A router of three servers, which no coordinator answers. */
 class CatchUpTest {
-  private final LocalCoordinator maps = new LocalCoordinator(Layout.example(3, 1, 3, 1), () -> 0);
+  private final LocalCoordinator maps =
+      new LocalCoordinator(FirstAssignment.example(3, 1, 3, 1), () -> 0);
   private final long version = maps.current().version();
 
   @Test

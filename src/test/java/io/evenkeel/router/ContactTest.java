@@ -49,11 +49,11 @@ class ContactTest {
     coordinators = 0;
     members = 0;
     run(Duration.ofSeconds(1));
-    assertThat(permit.state()).as("when a write would be resent").isEqualTo(Permit.State.IN_DOUBT);
+    assertThat(permit.state()).as("when a write would be resent").isEqualTo(Permit.State.SUSPENDED);
 
     coordinators = 3;
     run(Duration.ofMillis(1200));
-    assertThat(permit.state()).isEqualTo(Permit.State.IN_DOUBT);
+    assertThat(permit.state()).isEqualTo(Permit.State.SUSPENDED);
     assertThat(contact.permit(Duration.ZERO).state()).isEqualTo(Permit.State.HOLDS);
 
     run(Duration.ofSeconds(1));
@@ -74,7 +74,7 @@ class ContactTest {
   void aSuspendedMachineCountsAsCutOff() {
     Permit permit = contact.permit(Duration.ZERO);
     nowNanos += Contact.SILENCE.toNanos();
-    assertThat(permit.state()).isEqualTo(Permit.State.IN_DOUBT);
+    assertThat(permit.state()).isEqualTo(Permit.State.SUSPENDED);
 
     run(Duration.ofSeconds(1));
     assertThat(permit.state()).isEqualTo(Permit.State.ENDED);

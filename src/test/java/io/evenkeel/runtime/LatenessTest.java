@@ -40,7 +40,7 @@ class LatenessTest {
   @Test
   void aFrozenPeerIsLateThenLostAndAtOnceNeitherWhenItWakes() {
     peer.pause();
-    lateness.doubt(peer.self());
+    lateness.suspect(peer.self());
 
     runMillis(110);
     assertThat(lateness.isLate(peer.self())).isTrue();
@@ -55,7 +55,7 @@ class LatenessTest {
   @Test
   void theAskersOwnPauseLosesNobody() {
     world.cut(peer.self(), asker.self());
-    lateness.doubt(peer.self());
+    lateness.suspect(peer.self());
 
     asker.pause();
     runMillis(5000);
@@ -70,7 +70,7 @@ class LatenessTest {
     long least = lateness.patienceNanos();
     for (int alarm = 0; alarm < 10; alarm++) {
       peer.pause();
-      lateness.doubt(peer.self());
+      lateness.suspect(peer.self());
       runMillis(150);
       peer.resume();
       runMillis(100);

@@ -9,8 +9,8 @@ import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.fanout.Topology;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.RouterRoster;
 import io.evenkeel.map.ServerInfo;
@@ -93,7 +93,7 @@ final class LoadRig {
   LoadRig(int routerCount) {
     Arrays.fill(slowness, 1);
     world.encodeMessages(false);
-    ClusterMap laidOut = Layout.example(SERVERS, SERVERS * SHARES_EACH / 3, 3, 1);
+    ClusterMap laidOut = FirstAssignment.example(SERVERS, SERVERS * SHARES_EACH / 3, 3, 1);
     var map =
         new ClusterMap(
             laidOut.version(), laidOut.servers(), laidOut.groups(), List.of(INDEX), List.of());

@@ -1,6 +1,6 @@
 package io.evenkeel.sim;
 
-import io.evenkeel.coordinator.Disk;
+import io.evenkeel.coordinator.DurableFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /** A coordinator's file in memory, which can lose what was not synced. */
-public final class SimDisk implements Disk {
+public final class SimDisk implements DurableFile {
   private final ByteArrayOutputStream contents = new ByteArrayOutputStream();
   private int syncedBytes;
   private boolean full;

@@ -24,7 +24,9 @@ class LayoutTest {
                 Stretch.WRITES)
             .map(each -> each.codec().describe())
             .collect(Collectors.joining("\n"));
-    assertThat(Packing.FORMAT + ":" + Hashes.of(all)).as(all).isEqualTo("1:2241040108067100587");
+    assertThat(ValueFormat.FORMAT + ":" + Hashes.of(all))
+        .as(all)
+        .isEqualTo("1:2241040108067100587");
   }
 
   @Test

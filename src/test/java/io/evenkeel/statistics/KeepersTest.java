@@ -7,8 +7,8 @@ import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.SmallIndex;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
-import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.Address;
@@ -35,7 +35,7 @@ class KeepersTest {
 
   private final SimWorld world = new SimWorld(1);
   private final LocalCoordinator maps =
-      new LocalCoordinator(Layout.example(SERVERS, 8, 3, 1), world::nowNanos);
+      new LocalCoordinator(FirstAssignment.example(SERVERS, 8, 3, 1), world::nowNanos);
   private final SimNode[] nodes = new SimNode[SERVERS];
   private final int[] listings = {10, 10, 10, 10};
   private final boolean[] rebuilding = new boolean[SERVERS];

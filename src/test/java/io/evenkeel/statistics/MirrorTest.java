@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimNode;
@@ -23,7 +23,7 @@ class MirrorTest {
   private static final Edition INDEX = new Edition(7_000, 0);
 
   private final SimWorld world = new SimWorld(1);
-  private final ClusterMap map = Layout.example(100, 100, 3, 1);
+  private final ClusterMap map = FirstAssignment.example(100, 100, 3, 1);
   private final Address root = map.server(0).address();
   private final List<StatisticsClient> routers = new ArrayList<>();
   private Published newest = version(1);

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.map.Command;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.schema.Schema;
@@ -26,7 +26,7 @@ class PublisherTest {
 
   private final SimWorld world = new SimWorld(1);
   private final LocalCoordinator maps =
-      new LocalCoordinator(Layout.example(3, 1, 3, 1), world::nowNanos);
+      new LocalCoordinator(FirstAssignment.example(3, 1, 3, 1), world::nowNanos);
   private long listingsEach = 20_000;
   private int countings;
 

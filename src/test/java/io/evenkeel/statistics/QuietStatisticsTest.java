@@ -7,7 +7,7 @@ import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.SmallIndex;
 import io.evenkeel.map.Command;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.schema.Schema;
@@ -37,7 +37,7 @@ class QuietStatisticsTest {
 
   private final SimWorld world = new SimWorld(1);
   private final LocalCoordinator maps =
-      new LocalCoordinator(Layout.example(SERVERS, SERVERS, 3, 1), world::nowNanos);
+      new LocalCoordinator(FirstAssignment.example(SERVERS, SERVERS, 3, 1), world::nowNanos);
   private final SimNode[] nodes = new SimNode[SERVERS];
   private final ServedListings[] listings = new ServedListings[SERVERS];
   private SimNode router;

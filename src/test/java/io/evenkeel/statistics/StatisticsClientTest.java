@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
@@ -28,7 +28,7 @@ class StatisticsClientTest {
 
   @BeforeEach
   void start() {
-    ClusterMap map = Layout.example(3, 12, 3, 1);
+    ClusterMap map = FirstAssignment.example(3, 12, 3, 1);
     var maps = new LocalCoordinator(map, world::nowNanos);
     root = world.boot(map.server(0).address());
     root.calls()

@@ -62,7 +62,7 @@ class GroupSplitTest extends FilledStore {
       assertThat(spares(store, 0)).extracting(Listing::id).containsExactly(LOWER.getFirst());
       assertThat(spares(store, CHILD)).extracting(Listing::id).containsExactly(UPPER.getFirst());
       assertThat(List.of(logOf(store, 0), logOf(store, CHILD)))
-          .allMatch(log -> log.flaw() == Flaw.DOUBTED);
+          .allMatch(log -> log.flaw() == Flaw.UNTRUSTED);
     }
   }
 

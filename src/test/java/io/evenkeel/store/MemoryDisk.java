@@ -82,7 +82,7 @@ public final class MemoryDisk {
   public void loseLogAndSpare(int group, Listing... listings) {
     syncAll();
     int slot = slotOf(group);
-    var steps = new ArrayList<>(List.of(RecordStore.mark(slot, Flaw.DOUBTED)));
+    var steps = new ArrayList<>(List.of(RecordStore.mark(slot, Flaw.UNTRUSTED)));
     for (Listing each : listings) {
       byte[] key = Keys.withId(slot, Keys.SPARE, each.indexId(), each.hash(), each.id());
       steps.add(RecordStore.put(key, RecordStore.LISTING.encode(each)));

@@ -7,7 +7,7 @@ import io.evenkeel.sim.scale.Preload;
 import io.evenkeel.sim.scale.Scheduler;
 import io.evenkeel.sim.scale.Steps;
 import io.evenkeel.sim.scale.TextPool.Text;
-import io.evenkeel.tools.corpus.Job;
+import io.evenkeel.tools.corpus.Advert;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,7 +82,7 @@ public final class PreloadedDisk implements Disk {
   }
 
   private byte[] keyOf(int slot, Preload.Rows rows, int row) {
-    return Keys.listing(slot, preload.index.id(), rows.hash(row), Job.id(rows.number(row)));
+    return Keys.listing(slot, preload.index.id(), rows.hash(row), Advert.id(rows.number(row)));
   }
 
   private NavigableMap<byte[], Value> rowsOf(Table table) {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapMerger;
 import io.evenkeel.wire.Hashes;
@@ -85,13 +85,13 @@ class RescueTest extends FilledStore {
     flipAfter(file(".log"), "synced", 0);
     try (RecordStore store = open()) {
       assertThat(ids(store, 0)).hasSize(LISTINGS);
-      assertThat(store.flaw(0)).isEqualTo(Flaw.DOUBTED);
+      assertThat(store.flaw(0)).isEqualTo(Flaw.UNTRUSTED);
       RecordStore.writeNow(store.disk(), List.of(RecordStore.mark(0, Flaw.NONE)));
       var _ = store.condemn("it is wrong");
     }
     try (RecordStore store = open()) {
       assertThat(ids(store, 0)).hasSize(LISTINGS);
-      assertThat(store.flaw(0)).isEqualTo(Flaw.DOUBTED);
+      assertThat(store.flaw(0)).isEqualTo(Flaw.UNTRUSTED);
     }
   }
 
@@ -169,7 +169,7 @@ class RescueTest extends FilledStore {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aStoreOfFormat3KeepsItsMapAndListings(boolean damaged) throws IOException {
-    ClusterMap example = Layout.example(3, 2, 3, 1);
+    ClusterMap example = FirstAssignment.example(3, 2, 3, 1);
     var map =
         new ClusterMap(
             9,
@@ -204,7 +204,7 @@ class RescueTest extends FilledStore {
 
   @Test
   void aStoreWhoseMapCannotBeReadTakesThatOfItsCluster() throws IOException {
-    ClusterMap example = Layout.example(60, 2, 3, 1);
+    ClusterMap example = FirstAssignment.example(60, 2, 3, 1);
     var map =
         new ClusterMap(
             9,
@@ -248,7 +248,7 @@ class RescueTest extends FilledStore {
 
     try (RecordStore store = open()) {
       assertThat(ids(store, 0)).hasSize(LISTINGS);
-      assertThat(store.flaw(0)).isEqualTo(Flaw.DOUBTED);
+      assertThat(store.flaw(0)).isEqualTo(Flaw.UNTRUSTED);
       assertThat(spares(store, 0))
           .extracting(Listing::id, Listing::term)
           .containsOnly(tuple("late", 2L), tuple("logged", 1L));
@@ -277,7 +277,7 @@ class RescueTest extends FilledStore {
 
     try (RecordStore store = open()) {
       for (int group : List.of(0, 1)) {
-        assertThat(store.flaw(store.slot(group))).isEqualTo(Flaw.DOUBTED);
+        assertThat(store.flaw(store.slot(group))).isEqualTo(Flaw.UNTRUSTED);
         assertThat(store.read(Keys.of(group, Keys.STATE), RecordStore.STATE)).isEqualTo(STATE);
         assertThat(spares(store, group)).extracting(Listing::id).hasSameElementsAs(IDS);
       }
@@ -339,14 +339,14 @@ class RescueTest extends FilledStore {
   @Test
   void aCopyWhoseFlawCannotBeReadIsDoubted() throws IOException {
     try (RecordStore store = open()) {
-      RecordStore.writeNow(store.disk(), List.of(RecordStore.mark(0, Flaw.DOUBTED)));
+      RecordStore.writeNow(store.disk(), List.of(RecordStore.mark(0, Flaw.UNTRUSTED)));
     }
     open().close();
     flipAfter(file(".sst"), "", 5);
     new RocksFolder(folder).markDamaged("by a test", false);
 
     try (RecordStore store = open()) {
-      assertThat(store.flaw(0)).isEqualTo(Flaw.DOUBTED);
+      assertThat(store.flaw(0)).isEqualTo(Flaw.UNTRUSTED);
     }
   }
 

@@ -4,10 +4,10 @@ import io.evenkeel.config.ClusterConfig.Placement;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
-import io.evenkeel.tools.local.Layout;
 import io.evenkeel.tools.local.Lifetime;
 import io.evenkeel.tools.local.LocalCluster;
 import io.evenkeel.tools.local.NodeFolder;
+import io.evenkeel.tools.local.NodeLayout;
 import io.evenkeel.tools.local.PortBlock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,7 +31,7 @@ public final class TestCluster implements AutoCloseable {
       throws IOException {
     ports = PortBlock.claim();
     Path dir = Files.createTempDirectory(Files.createDirectories(Path.of("target/clusters")), "");
-    var layout = new Layout(servers, routers, ports.port());
+    var layout = new NodeLayout(servers, routers, ports.port());
     cluster = LocalCluster.create(dir, layout, placement, secure, Lifetime.BRIEF);
     client = new ClusterClient(cluster.endpoint());
     try {

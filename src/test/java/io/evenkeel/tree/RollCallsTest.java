@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Health;
-import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RollCallsTest {
-  private static final ClusterMap WIDE = Layout.example(2_000, 2_000, 3, 1);
+  private static final ClusterMap WIDE = FirstAssignment.example(2_000, 2_000, 3, 1);
 
   record Trouble(int server) {}
 
@@ -68,7 +68,7 @@ class RollCallsTest {
 
   @Test
   void aSmallClustersServerHearsFromARouterAtMostTwentyTimesASecond() {
-    start(Layout.example(12, 48, 3, 1), 1);
+    start(FirstAssignment.example(12, 48, 3, 1), 1);
 
     probeForFourSeconds(Duration.ofMillis(1));
 

@@ -3,8 +3,8 @@ package io.evenkeel.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
-import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.Address;
@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class SuccessionTest {
   private final LocalCoordinator maps =
-      new LocalCoordinator(Layout.example(90, 360, 3, 1), () -> 0);
+      new LocalCoordinator(FirstAssignment.example(90, 360, 3, 1), () -> 0);
   private final SimNode node = new SimWorld(1).boot(new Address("router", 1));
   private final Tree tree = new Tree(node.self(), maps, node.calls());
 

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
@@ -31,7 +31,7 @@ class TreeTest {
 
   @BeforeEach
   void start() {
-    ClusterMap map = Layout.example(SERVERS, SERVERS, 3, 1);
+    ClusterMap map = FirstAssignment.example(SERVERS, SERVERS, 3, 1);
     var maps = new LocalCoordinator(map, world::nowNanos);
     for (ServerInfo server : map.servers()) {
       SimNode node = world.boot(server.address());

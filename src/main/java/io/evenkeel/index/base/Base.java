@@ -5,13 +5,13 @@ import io.evenkeel.index.segment.Cohorts;
 import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.NumberField;
-import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.Sight;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TieLeaders;
 import io.evenkeel.index.segment.VectorField;
+import io.evenkeel.index.segment.Visibility;
 import io.evenkeel.schema.LuceneLayout;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,7 +35,7 @@ public final class Base extends Segment {
 
   private final MappedFile file;
   private final int size;
-  private final List<Role> roles;
+  private final List<Visibility> roles;
   private final Cohorts cohorts;
   private final long idEntries;
   private final long rows;
@@ -149,7 +149,7 @@ public final class Base extends Segment {
   }
 
   @Override
-  public List<Role> roles() {
+  public List<Visibility> roles() {
     return roles;
   }
 

@@ -24,7 +24,7 @@ final class BaseBins extends Bins {
     bySlot = file + bins.fineBySlot();
     sorted = bins.sorted() == 0 ? 0 : file + bins.sorted();
     atLeast = file + bins.atLeast();
-    bitmapBytes = 8L * Entry.words(slots);
+    bitmapBytes = 8L * KeyEntry.words(slots);
   }
 
   @Override
@@ -51,7 +51,7 @@ final class BaseBins extends Bins {
   }
 
   private void and(int bin, long flip, Slots in, Slots out) {
-    Fetch.ifWide(atLeast + bin * bitmapBytes, in);
+    CacheFill.ifWide(atLeast + bin * bitmapBytes, in);
     out.setAnd(in, atLeast + bin * bitmapBytes, flip);
   }
 
@@ -62,7 +62,7 @@ final class BaseBins extends Bins {
 
   @Override
   public void values(int[] slots, int count, long missing, long[] out) {
-    Fetch.entries(values, Long.BYTES, slots, 0, count);
+    CacheFill.entries(values, Long.BYTES, slots, 0, count);
     for (int i = 0; i < count; i++) {
       long present = full ? -1 : -((Memory.i64(atLeast + 8L * (slots[i] >>> 6)) >>> slots[i]) & 1);
       out[i] = (Memory.i64(values + 8L * slots[i]) & present) | (missing & ~present);
@@ -71,7 +71,7 @@ final class BaseBins extends Bins {
 
   @Override
   public void fineBins(int[] slots, int from, int to, int[] out) {
-    Fetch.entries(bySlot, 1, slots, from, to);
+    CacheFill.entries(bySlot, 1, slots, from, to);
     for (int i = from; i < to; i++) {
       out[i - from] = Memory.u8(bySlot + slots[i]);
     }

@@ -44,7 +44,7 @@ final class BaseImpacts implements ImpactOrder {
 
   @Override
   public void match(int length, Slots in, Slots out) {
-    Fetch.ifWide(lengths + length * bitmapBytes, in);
+    CacheFill.ifWide(lengths + length * bitmapBytes, in);
     out.setAnd(in, lengths + length * bitmapBytes, 0);
   }
 

@@ -6,7 +6,7 @@ import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.Vectors;
 import java.lang.invoke.VarHandle;
 
-/** What the two forms of an {@link Entry} have in common. */
+/** What the two forms of an {@link KeyEntry} have in common. */
 abstract sealed class BasePostings extends Postings permits BitmapPostings, ListPostings {
   /** Stands for the detail of a slot that it lacks. Its low bits pass for a whole detail. */
   static final int ABSENT = 3 << (Detail.BITS - 1);
@@ -24,9 +24,9 @@ abstract sealed class BasePostings extends Postings permits BitmapPostings, List
     this.field = field;
     this.entry = entry;
     this.buffer = buffer;
-    count = Memory.i32(entry + Entry.COUNT);
-    runs = Memory.i64(entry + Entry.RUNS);
-    peak = Memory.u8(entry + Entry.PEAK);
+    count = Memory.i32(entry + KeyEntry.COUNT);
+    runs = Memory.i64(entry + KeyEntry.RUNS);
+    peak = Memory.u8(entry + KeyEntry.PEAK);
     VarHandle.loadLoadFence();
   }
 
@@ -53,7 +53,7 @@ abstract sealed class BasePostings extends Postings permits BitmapPostings, List
   }
 
   final int key() {
-    return Memory.i32(entry + Entry.NUMBER);
+    return Memory.i32(entry + KeyEntry.NUMBER);
   }
 
   @Override
@@ -68,7 +68,7 @@ abstract sealed class BasePostings extends Postings permits BitmapPostings, List
 
   @Override
   public final float peak() {
-    return peak / Entry.PEAK_STEPS;
+    return peak / KeyEntry.PEAK_STEPS;
   }
 
   @Override

@@ -5,7 +5,7 @@ import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Slots;
 
-/** An {@link Entry} in the form of a bitmap. */
+/** An {@link KeyEntry} in the form of a bitmap. */
 final class BitmapPostings extends BasePostings {
   private final int wordCount;
   private final long words;
@@ -14,8 +14,8 @@ final class BitmapPostings extends BasePostings {
 
   BitmapPostings(BaseTerms field, long entry, Buffer buffer) {
     super(field, entry, buffer);
-    wordCount = Entry.words(field.capacity());
-    words = Entry.aligned(Entry.body(entry));
+    wordCount = KeyEntry.words(field.capacity());
+    words = KeyEntry.aligned(KeyEntry.body(entry));
     marks = words + 8L * wordCount;
     details = marks + 4L * wordCount;
   }
@@ -27,7 +27,7 @@ final class BitmapPostings extends BasePostings {
 
   @Override
   public void match(Slots in, Slots out) {
-    Fetch.ifWide(words, in);
+    CacheFill.ifWide(words, in);
     out.setAnd(in, words, 0);
   }
 
@@ -71,7 +71,7 @@ final class BitmapPostings extends BasePostings {
 
   @Override
   public void addTo(long[] bitmap, Slots in) {
-    Fetch.ifWide(words, in);
+    CacheFill.ifWide(words, in);
     in.addTo(bitmap, words);
   }
 }

@@ -2,8 +2,8 @@ package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Boxes;
 import io.evenkeel.index.segment.Cuts;
-import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.segment.Visibility;
 import io.evenkeel.wire.Codec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Contents(
     int size,
-    List<Role> roles,
+    List<Visibility> roles,
     long rows,
     List<Terms> terms,
     List<Numbers> numbers,
@@ -27,15 +27,15 @@ record Contents(
   /**
    * A text or keyword field.
    *
-   * @param entries each term's {@link Entry}. The other sections give places within this one
-   * @param places an int for each {@linkplain Keys key}: its entry's place, or 0
+   * @param entries each term's {@link KeyEntry}. The other sections give places within this one
+   * @param places an int for each {@linkplain FieldKeys key}: its entry's place, or 0
    * @param cells an open-addressed table: half of a term's hash, and its entry's place
    * @param norms a byte for each slot, for text
    */
   record Terms(
       String name,
       boolean text,
-      Keys keys,
+      FieldKeys keys,
       TermField.Totals totals,
       long entries,
       long places,
@@ -59,7 +59,7 @@ record Contents(
   /**
    * Each slot's terms.
    *
-   * @param starts an int for each slot and one more: where its {@link Units} start
+   * @param starts an int for each slot and one more: where its {@link TokenUnits} start
    * @param width if there are no starts, every slot has one keyword at most, and {@code units} has
    *     its number plus one in this many bytes
    */

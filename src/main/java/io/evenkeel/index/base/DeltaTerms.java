@@ -37,7 +37,7 @@ sealed class DeltaTerms extends BaseTerms permits UninvertedTerms {
 
   @Override
   public BytesRef term(int number, BytesRefBuilder buffer) {
-    return Entry.term(entryIfAny(number), buffer);
+    return KeyEntry.term(entryIfAny(number), buffer);
   }
 
   @Override
@@ -71,7 +71,7 @@ sealed class DeltaTerms extends BaseTerms permits UninvertedTerms {
     for (int i = 0; i < entries.length; i++) {
       entries[i] = Memory.u32(places + 4 * entries[i]);
     }
-    Fetch.each(region, entries, entries.length);
+    CacheFill.each(region, entries, entries.length);
   }
 
   @Override

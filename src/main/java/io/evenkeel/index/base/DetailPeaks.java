@@ -3,7 +3,7 @@ package io.evenkeel.index.base;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Tables of the highest {@linkplain Entry peak} that each {@link Detail} can stand for. */
+/** Tables of the highest {@linkplain KeyEntry peak} that each {@link Detail} can stand for. */
 final class DetailPeaks {
   private static final int MOST_KEPT = 256;
   private static final Map<Float, byte[]> BY_AVERAGE_LENGTH = new ConcurrentHashMap<>();
@@ -22,7 +22,7 @@ final class DetailPeaks {
     byte[] peaks = new byte[1 << Detail.BITS];
     for (int detail = 0; detail < peaks.length; detail++) {
       int norm = Detail.hasNorm(detail) ? Detail.norm(detail, floor) : 0;
-      peaks[detail] = (byte) Entry.peak(Detail.mostTimes(detail), (byte) norm, averageLength);
+      peaks[detail] = (byte) KeyEntry.peak(Detail.mostTimes(detail), (byte) norm, averageLength);
     }
     return peaks;
   }

@@ -8,7 +8,7 @@ import java.lang.foreign.MemorySegment;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a field's {@linkplain Entry entries} as one section, from its sightings. */
+/** Writes a field's {@linkplain KeyEntry entries} as one section, from its sightings. */
 final class EntriesWriter implements AutoCloseable {
   /** No entry takes more. */
   private static final int MOST_ENTRY_BYTES = 1 << 20;
@@ -64,13 +64,13 @@ final class EntriesWriter implements AutoCloseable {
   }
 
   private int peak(int frequency, byte norm) {
-    return Entry.peak(frequency, norm, averageLength);
+    return KeyEntry.peak(frequency, norm, averageLength);
   }
 
   /**
    * Takes a key's postings from that many sightings at an address and any trunk, and counts them.
    */
-  int gather(@Nullable Trunk trunk, Keys keys, int key, long sightings, int length) {
+  int gather(@Nullable Trunk trunk, FieldKeys keys, int key, long sightings, int length) {
     int carried = trunk == null ? 0 : trunk.read(keys, key, slots, details);
     if (carried == 0) {
       return gather(sightings, length, slots, details);
@@ -97,18 +97,18 @@ final class EntriesWriter implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       runs |= 1L << (slots[i] >>> Slots.RUN_SHIFT);
     }
-    boolean bitmap = Entry.takesBitmap(count, norms.length, busy);
+    boolean bitmap = KeyEntry.takesBitmap(count, norms.length, busy);
     long entry = buffer.address() + buffered;
-    Memory.put32(entry + Entry.COUNT, count);
-    Memory.put32(entry + Entry.NUMBER, key);
-    Memory.put64(entry + Entry.RUNS, runs);
-    Memory.put16(entry + Entry.TERM_LENGTH, term.length);
-    Memory.put8(entry + Entry.PEAK, peak);
-    Memory.put8(entry + Entry.STARTS, bitmap ? 0 : Long.bitCount(runs) + 1);
+    Memory.put32(entry + KeyEntry.COUNT, count);
+    Memory.put32(entry + KeyEntry.NUMBER, key);
+    Memory.put64(entry + KeyEntry.RUNS, runs);
+    Memory.put16(entry + KeyEntry.TERM_LENGTH, term.length);
+    Memory.put8(entry + KeyEntry.PEAK, peak);
+    Memory.put8(entry + KeyEntry.STARTS, bitmap ? 0 : Long.bitCount(runs) + 1);
     for (int i = 0; i < term.length; i++) {
-      Memory.put8(entry + Entry.TERM + i, term.bytes[term.offset + i]);
+      Memory.put8(entry + KeyEntry.TERM + i, term.bytes[term.offset + i]);
     }
-    long body = Entry.body(entry);
+    long body = KeyEntry.body(entry);
     long end = bitmap ? writeBitmap(body, count) : writeList(body, Long.bitCount(runs), count);
     int place = Math.toIntExact(bufferPlace + buffered);
     buffered = (int) (end - buffer.address());
@@ -164,16 +164,16 @@ final class EntriesWriter implements AutoCloseable {
       lastRun = run;
       Memory.put16(start + 2, i + 1);
       int bits = details[i] << Slots.RUN_SHIFT | (slots[i] & (Slots.RUN - 1));
-      Memory.put16(postings + (long) Entry.POSTING_BYTES * i, bits);
-      Memory.put8(postings + (long) Entry.POSTING_BYTES * i + 2, bits >>> 16);
+      Memory.put16(postings + (long) KeyEntry.POSTING_BYTES * i, bits);
+      Memory.put8(postings + (long) KeyEntry.POSTING_BYTES * i + 2, bits >>> 16);
     }
-    return postings + (long) Entry.POSTING_BYTES * count;
+    return postings + (long) KeyEntry.POSTING_BYTES * count;
   }
 
   private long writeBitmap(long body, int count) {
-    long words = Entry.aligned(body);
-    long marks = words + 8L * Entry.words(norms.length);
-    long list = marks + 4L * Entry.words(norms.length);
+    long words = KeyEntry.aligned(body);
+    long marks = words + 8L * KeyEntry.words(norms.length);
+    long list = marks + 4L * KeyEntry.words(norms.length);
     buffer.asSlice(body - buffer.address(), list - body).fill((byte) 0);
     int lastWord = -1;
     long bits = 0;

@@ -6,7 +6,8 @@ import java.lang.invoke.VarHandle;
 import org.apache.lucene.util.BytesRef;
 
 /**
- * Adds postings to {@linkplain Entry entries} in a {@link Region}, while other threads read them.
+ * Adds postings to {@linkplain KeyEntry entries} in a {@link Region}, while other threads read
+ * them.
  *
  * <p>A new posting's slot is above all that any reader can see, so a reader may meet it or not. It
  * is written before whatever leads to it. An entry starts a cache line, after a count of the
@@ -21,7 +22,7 @@ final class EntryAppender {
 
   private static final int FIRST_ROOM = 4;
   private static final int STARTS = Slots.runsOf(GrowingTerms.CAPACITY) + 1;
-  private static final int WORDS = Entry.words(GrowingTerms.CAPACITY);
+  private static final int WORDS = KeyEntry.words(GrowingTerms.CAPACITY);
   private static final int MARKS = Long.BYTES * WORDS;
   private static final int DETAILS = MARKS + Integer.BYTES * WORDS;
 
@@ -29,13 +30,13 @@ final class EntryAppender {
 
   /** Makes an entry without postings, and returns its place. */
   static long create(Region region, int key, BytesRef term) {
-    long place = take(region, Entry.TERM + term.length + 1L + listBytes(FIRST_ROOM), FIRST_ROOM);
+    long place = take(region, KeyEntry.TERM + term.length + 1L + listBytes(FIRST_ROOM), FIRST_ROOM);
     long entry = region.start() + place;
-    Memory.put32(entry + Entry.NUMBER, key);
-    Memory.put16(entry + Entry.TERM_LENGTH, term.length);
-    Memory.put8(entry + Entry.STARTS, STARTS);
+    Memory.put32(entry + KeyEntry.NUMBER, key);
+    Memory.put16(entry + KeyEntry.TERM_LENGTH, term.length);
+    Memory.put8(entry + KeyEntry.STARTS, STARTS);
     for (int i = 0; i < term.length; i++) {
-      Memory.put8(entry + Entry.TERM + i, term.bytes[term.offset + i]);
+      Memory.put8(entry + KeyEntry.TERM + i, term.bytes[term.offset + i]);
     }
     return place;
   }
@@ -47,21 +48,21 @@ final class EntryAppender {
   }
 
   private static long listBytes(int postings) {
-    return 2L * STARTS + (long) Entry.POSTING_BYTES * postings;
+    return 2L * STARTS + (long) KeyEntry.POSTING_BYTES * postings;
   }
 
   private static boolean isBitmap(long entry) {
-    return Memory.u8(entry + Entry.STARTS) == 0;
+    return Memory.u8(entry + KeyEntry.STARTS) == 0;
   }
 
   /**
    * Lists the lines that a posting will be written to, besides the header's, and returns the end.
    */
   static int listLines(long entry, int slot, long[] lines, int from) {
-    int count = Memory.i32(entry + Entry.COUNT);
-    long body = Entry.body(entry);
-    long words = Entry.aligned(body);
-    int isBitmap = (Memory.u8(entry + Entry.STARTS) - 1) >> 31;
+    int count = Memory.i32(entry + KeyEntry.COUNT);
+    long body = KeyEntry.body(entry);
+    long words = KeyEntry.aligned(body);
+    int isBitmap = (Memory.u8(entry + KeyEntry.STARTS) - 1) >> 31;
     long inBitmap = words + DETAILS + 2L * count;
     lines[from] = (inBitmap & isBitmap) | ((body + listBytes(count)) & ~isBitmap);
     lines[from + 1] = words + 8L * (slot >>> 6);
@@ -85,17 +86,17 @@ final class EntryAppender {
   }
 
   static boolean isFull(long entry) {
-    return Memory.i32(entry + Entry.COUNT) == Memory.i32(entry + ROOM);
+    return Memory.i32(entry + KeyEntry.COUNT) == Memory.i32(entry + ROOM);
   }
 
   /** Copies a full entry of a delta of that many slots, and returns the place of the copy. */
   static long enlarge(Region region, long place, int slots) {
     long old = region.start() + place;
-    int count = Memory.i32(old + Entry.COUNT);
-    long header = Entry.body(old) - old;
+    int count = Memory.i32(old + KeyEntry.COUNT);
+    long header = KeyEntry.body(old) - old;
     // The fewer its postings, the less they say of those to come.
     int room = (int) GrowingTerms.foresee(count, slots, count);
-    boolean bitmap = isBitmap(old) || Entry.takesBitmap(count, slots, false);
+    boolean bitmap = isBitmap(old) || KeyEntry.takesBitmap(count, slots, false);
     if (!bitmap && count <= Slots.WORDS) {
       room = Math.min(room, Slots.WORDS + 1); // Then it is known whether it takes a bitmap.
     }
@@ -108,23 +109,24 @@ final class EntryAppender {
       Region.copy(old, entry, header + listBytes(count));
     } else if (isBitmap(old)) {
       Region.copy(old, entry, header);
-      Region.copy(Entry.aligned(old + header), Entry.aligned(entry + header), DETAILS + 2L * count);
+      Region.copy(
+          KeyEntry.aligned(old + header), KeyEntry.aligned(entry + header), DETAILS + 2L * count);
     } else {
       Region.copy(old, entry, header);
-      Memory.put8(entry + Entry.STARTS, 0);
-      spread(old, Entry.aligned(entry + header));
+      Memory.put8(entry + KeyEntry.STARTS, 0);
+      spread(old, KeyEntry.aligned(entry + header));
     }
     return copy;
   }
 
   /** Writes a list's postings as a bitmap. Each of their words gets the whole list's peak. */
   private static void spread(long list, long words) {
-    long start = Entry.body(list);
+    long start = KeyEntry.body(list);
     long postings = start + 2L * STARTS;
-    int peak = Memory.u8(list + Entry.PEAK);
-    for (long runs = Memory.i64(list + Entry.RUNS); runs != 0; runs &= runs - 1, start += 2) {
+    int peak = Memory.u8(list + KeyEntry.PEAK);
+    for (long runs = Memory.i64(list + KeyEntry.RUNS); runs != 0; runs &= runs - 1, start += 2) {
       for (int i = Memory.u16(start); i < Memory.u16(start + 2); i++) {
-        long posting = postings + (long) Entry.POSTING_BYTES * i;
+        long posting = postings + (long) KeyEntry.POSTING_BYTES * i;
         int bits = Memory.u16(posting) | Memory.u8(posting + 2) << 16;
         int slot = Slots.lowest(runs) << Slots.RUN_SHIFT | (bits & (Slots.RUN - 1));
         addToBitmap(words, i, slot, bits >>> Slots.RUN_SHIFT, peak);
@@ -134,11 +136,11 @@ final class EntryAppender {
 
   /** Adds a posting to an entry that has room for it. */
   static void add(long entry, int slot, int detail, int peak) {
-    int count = Memory.i32(entry + Entry.COUNT);
-    long runs = Memory.i64(entry + Entry.RUNS) | 1L << (slot >>> Slots.RUN_SHIFT);
-    long body = Entry.body(entry);
+    int count = Memory.i32(entry + KeyEntry.COUNT);
+    long runs = Memory.i64(entry + KeyEntry.RUNS) | 1L << (slot >>> Slots.RUN_SHIFT);
+    long body = KeyEntry.body(entry);
     if (isBitmap(entry)) {
-      addToBitmap(Entry.aligned(body), count, slot, detail, peak);
+      addToBitmap(KeyEntry.aligned(body), count, slot, detail, peak);
     } else {
       int bits = detail << Slots.RUN_SHIFT | (slot & (Slots.RUN - 1));
       Memory.put16(body + listBytes(count), bits);
@@ -147,9 +149,9 @@ final class EntryAppender {
       Memory.put16(body + 2L * Long.bitCount(runs), count + 1);
     }
     VarHandle.storeStoreFence();
-    Memory.put32(entry + Entry.COUNT, count + 1);
-    Memory.put64(entry + Entry.RUNS, runs);
-    Memory.put8(entry + Entry.PEAK, Math.max(peak, Memory.u8(entry + Entry.PEAK)));
+    Memory.put32(entry + KeyEntry.COUNT, count + 1);
+    Memory.put64(entry + KeyEntry.RUNS, runs);
+    Memory.put8(entry + KeyEntry.PEAK, Math.max(peak, Memory.u8(entry + KeyEntry.PEAK)));
   }
 
   private static void addToBitmap(long words, int index, int slot, int detail, int peak) {
@@ -164,9 +166,9 @@ final class EntryAppender {
 
   /** How many of an entry's postings are below a slot. Any thread may ask. */
   static int countBelow(long entry, int slot) {
-    long body = Entry.body(entry);
+    long body = KeyEntry.body(entry);
     if (isBitmap(entry)) {
-      long words = Entry.aligned(body);
+      long words = KeyEntry.aligned(body);
       int count = Long.bitCount(Memory.i64(words + 8L * (slot >>> 6)) & ~(-1L << slot));
       for (int word = 0; word < slot >>> 6; word++) {
         count += Long.bitCount(Memory.i64(words + 8L * word));
@@ -174,7 +176,7 @@ final class EntryAppender {
       return count;
     }
 
-    long runs = Memory.i64(entry + Entry.RUNS);
+    long runs = Memory.i64(entry + KeyEntry.RUNS);
     VarHandle.loadLoadFence();
     int run = slot >>> Slots.RUN_SHIFT;
     int first = Memory.u16(body + 2L * Long.bitCount(runs & ~(-1L << run)));

@@ -1,8 +1,8 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.LiveSegment;
-import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.Visibility;
 import io.evenkeel.schema.LuceneLayout;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,7 +73,7 @@ public record Fold(Base base, Seating seating) {
       writer.write(out).ifPresent(terms::add);
       idPlaces = name.equals(LuceneLayout.ID) ? writer.placesOfSoleKeywords() : idPlaces;
     }
-    Map<Role, Integer> roles = new LinkedHashMap<>();
+    Map<Visibility, Integer> roles = new LinkedHashMap<>();
     long rowsAt = Rows.write(seating, idPlaces, roles, out, cancellation);
     List<Contents.Nested> nested =
         ChildrenWriter.write(

@@ -18,7 +18,7 @@ final class GrowingDictionary {
   /** Its other keys are numbered from here, since terms are still to come. */
   private static final int MOST_TERMS = 1 << 25;
 
-  final Keys keys;
+  final FieldKeys keys;
 
   /** Where the places of the keys that are not terms begin. */
   final long otherPlaces;
@@ -34,9 +34,9 @@ final class GrowingDictionary {
   private int size;
   private long termBytes;
 
-  /** Its {@link Keys} pair that many terms. */
+  /** Its {@link FieldKeys} pair that many terms. */
   GrowingDictionary(Region region, int paired) {
-    keys = new Keys(MOST_TERMS, paired);
+    keys = new FieldKeys(MOST_TERMS, paired);
     otherPlaces = region.take(4L * (keys.size() - MOST_TERMS), Integer.BYTES);
     this.region = region;
     places = region.new Array();
@@ -121,7 +121,7 @@ final class GrowingDictionary {
   int cellOf(BytesRef term, long hash) {
     int at = BaseTerms.firstCell(hash, cellCount);
     for (long cell = cell(at); cell != 0; cell = cell(at)) {
-      if ((cell ^ hash) >>> 32 == 0 && Entry.spells(region.start() + (cell & PLACE), term)) {
+      if ((cell ^ hash) >>> 32 == 0 && KeyEntry.spells(region.start() + (cell & PLACE), term)) {
         return at;
       }
       at = next(at);
@@ -160,10 +160,10 @@ final class GrowingDictionary {
   void follow(long place) {
     VarHandle.storeStoreFence();
     long entry = region.start() + place;
-    int key = Memory.i32(entry + Entry.NUMBER);
+    int key = Memory.i32(entry + KeyEntry.NUMBER);
     Memory.put32(addressOfPlace(key), (int) place);
     if (key < MOST_TERMS) {
-      BytesRef term = Entry.term(entry, new BytesRefBuilder());
+      BytesRef term = KeyEntry.term(entry, new BytesRefBuilder());
       int at = cellOf(term, Hashes.of(term.bytes, term.offset, term.length));
       Memory.put64(region.start() + cells + 8L * at, (cell(at) & ~PLACE) | place);
     }

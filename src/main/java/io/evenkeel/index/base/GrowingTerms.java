@@ -99,7 +99,7 @@ public final class GrowingTerms {
       }
       // A delta has about an eighth of its base's listings at most.
       int listings = Math.min(CAPACITY, base.totals().listings() / 8);
-      int paired = Keys.ofText(base.keys().paired(), listings).paired();
+      int paired = FieldKeys.ofText(base.keys().paired(), listings).paired();
       var terms = new BytesRef[paired];
       Arrays.setAll(terms, number -> base.term(number, new BytesRefBuilder()));
       return new Model(base.averageLength(), terms);
@@ -137,7 +137,7 @@ public final class GrowingTerms {
       tokens[length++] = TermField.gap(1);
     }
     buffer.units = ArrayUtil.grow(buffer.units, 2 * length);
-    texts.add(slot, buffer.units, Units.write(tokens, length, buffer.units, 0));
+    texts.add(slot, buffer.units, TokenUnits.write(tokens, length, buffer.units, 0));
   }
 
   /** Finds each term's number. */
@@ -154,20 +154,20 @@ public final class GrowingTerms {
       lines[i] = dictionary.firstCell(given.hash(i));
       lines[count + i] = lines[i] + 8L * (GrowingDictionary.LIKELY_CELLS - 1);
     }
-    Fetch.each(0, lines, 2 * count);
+    CacheFill.each(0, lines, 2 * count);
     for (int i = 0; i < count; i++) {
       lines[i] = dictionary.likelyEntry(given.hash(i), lines[i]);
     }
-    Fetch.each(0, lines, count);
+    CacheFill.each(0, lines, count);
 
     long start = region.start();
     for (int i = 0; i < count; i++) {
       BytesRef term = buffer.term(i);
       long place = lines[i] - start;
-      if (place == 0 || !Entry.spells(lines[i], term)) {
+      if (place == 0 || !KeyEntry.spells(lines[i], term)) {
         place = dictionary.placeIn(dictionary.cellOf(term, given.hash(i)));
       }
-      buffer.numbers[i] = Memory.i32(region.start() + place + Entry.NUMBER);
+      buffer.numbers[i] = Memory.i32(region.start() + place + KeyEntry.NUMBER);
     }
   }
 

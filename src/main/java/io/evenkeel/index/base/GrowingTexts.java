@@ -26,7 +26,7 @@ final class GrowingTexts {
     isColumn = !text;
   }
 
-  /** Takes the {@link Units} of a slot that is above all earlier ones. */
+  /** Takes the {@link TokenUnits} of a slot that is above all earlier ones. */
   void add(int slot, char[] given, int length) {
     if (isColumn && length == 1) {
       Memory.put16(column.reserve(WIDTH * (slot + 1L)) + (long) WIDTH * slot, given[0] + 1);

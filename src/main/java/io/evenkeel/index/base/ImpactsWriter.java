@@ -14,20 +14,20 @@ final class ImpactsWriter {
   private static final int FEWEST_TEXTS = 256;
 
   private final byte[] norms;
-  private final Keys keys;
+  private final FieldKeys keys;
   private final int[] distinctTerms;
 
   /** Each a key above a slot. */
   private final LongArrayList repeats = new LongArrayList();
 
-  private ImpactsWriter(byte[] norms, Keys keys) {
+  private ImpactsWriter(byte[] norms, FieldKeys keys) {
     this.norms = norms;
     this.keys = keys;
     distinctTerms = new int[norms.length];
   }
 
   /** Null unless a text field has many texts, and they are short on average. */
-  static @Nullable ImpactsWriter ifShort(byte[] norms, Keys keys, int texts, long tokens) {
+  static @Nullable ImpactsWriter ifShort(byte[] norms, FieldKeys keys, int texts, long tokens) {
     boolean many = texts >= Math.max(FEWEST_TEXTS, norms.length / 16);
     return many && tokens < (long) LONGEST * texts ? new ImpactsWriter(norms, keys) : null;
   }

@@ -13,7 +13,7 @@ final class Inverter {
   private final Region region;
   private final GrowingDictionary dictionary;
   private final BaseTerms field;
-  private final Keys keys;
+  private final FieldKeys keys;
   private final TokenBuffer tokenBuffer = new TokenBuffer();
   private final int atOnce;
   private final long[] lines;
@@ -53,7 +53,7 @@ final class Inverter {
   private void sight(int[] tokens, int length) {
     int units = 0;
     for (int i = 0; i < length; i++) {
-      units += Units.length(tokens[i]);
+      units += TokenUnits.length(tokens[i]);
     }
 
     long hintsPerUnit = Detail.hintsPerUnit(units);
@@ -68,7 +68,7 @@ final class Inverter {
         }
         sightings[count] = keys.pair(token, next) << Detail.HINT_BITS | hint;
         count += keys.arePaired(token, next);
-        unit += Units.length(token);
+        unit += TokenUnits.length(token);
       }
       tally(count);
     }
@@ -79,7 +79,7 @@ final class Inverter {
       lines[i] = dictionary.placeOf(sightings[i] >>> Detail.HINT_BITS);
     }
     long start = region.start();
-    Fetch.each(start, lines, count);
+    CacheFill.each(start, lines, count);
 
     distinct = ArrayUtil.grow(distinct, distinctCount + count);
     int end = distinctCount;
@@ -93,7 +93,7 @@ final class Inverter {
   private void post(int slot) {
     byte norm = field.norm(slot);
     for (int frequency = 1; frequency < peaks.length; frequency++) {
-      peaks[frequency] = Entry.peak(frequency, norm, field.averageLength());
+      peaks[frequency] = KeyEntry.peak(frequency, norm, field.averageLength());
     }
 
     for (int from = 0; from < distinctCount; from += atOnce) {
@@ -102,7 +102,7 @@ final class Inverter {
       for (int i = from; i < to; i++) {
         count = EntryAppender.listLines(region.start() + distinct[i], slot, lines, count);
       }
-      Fetch.each(0, lines, count);
+      CacheFill.each(0, lines, count);
       post(slot, norm, from, to);
     }
   }
@@ -120,7 +120,7 @@ final class Inverter {
       int peak =
           frequency < peaks.length
               ? peaks[frequency]
-              : Entry.peak(frequency, norm, field.averageLength());
+              : KeyEntry.peak(frequency, norm, field.averageLength());
       EntryAppender.add(region.start() + place, slot, normDetail | Detail.ofTerm(tally), peak);
     }
   }

@@ -7,7 +7,9 @@ import io.evenkeel.index.segment.Slots;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
-/** An {@link Entry} in the form of a list. Matching spreads one run of it at a time into words. */
+/**
+ * An {@link KeyEntry} in the form of a list. Matching spreads one run of it at a time into words.
+ */
 final class ListPostings extends BasePostings {
   /** A slot is searched for if its run has this many postings for each slot that is asked about. */
   private static final int POSTINGS_WORTH_SEARCHING = 14;
@@ -24,8 +26,8 @@ final class ListPostings extends BasePostings {
 
   ListPostings(BaseTerms field, long entry, Buffer buffer) {
     super(field, entry, buffer);
-    starts = Entry.body(entry);
-    postings = starts + 2L * Memory.u8(entry + Entry.STARTS);
+    starts = KeyEntry.body(entry);
+    postings = starts + 2L * Memory.u8(entry + KeyEntry.STARTS);
     runs = runs();
   }
 
@@ -42,7 +44,7 @@ final class ListPostings extends BasePostings {
   }
 
   private long posting(int index) {
-    return postings + (long) Entry.POSTING_BYTES * index;
+    return postings + (long) KeyEntry.POSTING_BYTES * index;
   }
 
   private int slotInRun(int index) {
@@ -110,7 +112,7 @@ final class ListPostings extends BasePostings {
     long back = posting(first + length - 1);
     for (long at = posting(first), end = posting(first + Math.max(0, length + 1) / 2);
         at != end;
-        at += Entry.POSTING_BYTES, back -= Entry.POSTING_BYTES) {
+        at += KeyEntry.POSTING_BYTES, back -= KeyEntry.POSTING_BYTES) {
       set(words, firstWord, Memory.u16(at));
       set(words, firstWord, Memory.u16(back));
     }

@@ -43,7 +43,7 @@ final class NumbersWriter {
     if (values.isEmpty()) {
       return Optional.empty();
     }
-    long[] present = new long[Entry.words(slots)];
+    long[] present = new long[KeyEntry.words(slots)];
     long[] indexed = several ? values.toArray() : new long[slots];
     var boxes = new BoxMaker(slots);
     for (int slot = 0; slot < slots; slot++) {

@@ -7,7 +7,7 @@ import io.evenkeel.index.segment.Slots;
 
 /**
  * The slots in which one <em>common</em> term of a text field follows another, unless the two have
- * {@linkplain Keys postings as a pair}. A phrase with a rarer term has few listings to check.
+ * {@linkplain FieldKeys postings as a pair}. A phrase with a rarer term has few listings to check.
  *
  * <p>There are millions of such pairs, and most are in a few slots, so they get no entries. Each is
  * shuffled to a <em>bucket</em> and a <em>tag</em>, which together are its alone. A bucket has

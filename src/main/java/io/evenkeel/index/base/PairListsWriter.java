@@ -10,7 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the {@link PairLists} of one text field, from each slot's {@link Units} in turn. */
+/** Writes the {@link PairLists} of one text field, from each slot's {@link TokenUnits} in turn. */
 final class PairListsWriter implements AutoCloseable {
   /** A term is common if so many of one owner's listings have it. See journal/phrases.md. */
   private static final int COMMON_LISTINGS = 2_500;
@@ -24,7 +24,7 @@ final class PairListsWriter implements AutoCloseable {
   private final @Nullable Sightings sightings;
   private final int[] pairs = new int[1024];
 
-  PairListsWriter(Vocabulary vocabulary, FileWriter out, Cancellation cancellation) {
+  PairListsWriter(BaseVocabulary vocabulary, FileWriter out, Cancellation cancellation) {
     this.cancellation = cancellation;
     int count = 0;
     for (int number = 0; number < Math.min(MOST_COMMON, vocabulary.size()); number++) {

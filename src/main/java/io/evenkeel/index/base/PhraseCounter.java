@@ -48,7 +48,7 @@ final class PhraseCounter implements PhraseIndex.Counter {
     int from = 0;
     for (int i = 0; i < numbers.length; i++) {
       from = i == anchorAt ? at : from;
-      at = Units.write(numbers[i], units, at);
+      at = TokenUnits.write(numbers[i], units, at);
     }
     length = at;
     fours = new long[length];
@@ -59,7 +59,8 @@ final class PhraseCounter implements PhraseIndex.Counter {
       }
     }
     anchorFrom = from;
-    anchorTo = from + (anchor.number() == TermField.NO_TERM ? 2 : Units.length(anchor.number()));
+    anchorTo =
+        from + (anchor.number() == TermField.NO_TERM ? 2 : TokenUnits.length(anchor.number()));
     sought = units[anchorTo - 1] > units[anchorFrom] ? anchorTo - 1 : anchorFrom;
   }
 
@@ -169,6 +170,6 @@ final class PhraseCounter implements PhraseIndex.Counter {
       return true;
     }
     long after = phrase + 2L * length;
-    return after < end && Units.read(after) >= 0 && next.test(Units.read(after));
+    return after < end && TokenUnits.read(after) >= 0 && next.test(TokenUnits.read(after));
   }
 }

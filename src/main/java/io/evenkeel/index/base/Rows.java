@@ -1,8 +1,8 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Memory;
-import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.Visibility;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -36,7 +36,7 @@ final class Rows {
   static long write(
       Seating seating,
       int[] idPlaces,
-      Map<Role, Integer> roles,
+      Map<Visibility, Integer> roles,
       FileWriter out,
       Cancellation cancellation)
       throws IOException {
@@ -76,7 +76,7 @@ final class Rows {
   static BytesRef id(long row, long idEntries, BytesRefBuilder buffer) {
     int length = Memory.i32(row + ROLE) & 0xFF;
     return length == TOO_LONG
-        ? Entry.term(idEntries + Memory.u32(row + ID), buffer)
+        ? KeyEntry.term(idEntries + Memory.u32(row + ID), buffer)
         : Memory.read(row + ID, length, buffer);
   }
 }

@@ -47,7 +47,7 @@ final class SlopCounter implements PhraseIndex.NearCounter {
     // Two anchors can share a word if they are up to twice the slop apart. The later one notices.
     reachBack = Math.max(2 * slop, slop - Arrays.stream(offsets).min().orElseThrow());
     reachOn = slop + Arrays.stream(offsets).max().orElseThrow();
-    neighbour = Units.sought(others[0]);
+    neighbour = TokenUnits.sought(others[0]);
     // One more unit on each side shows whether the farthest word in reach is stacked.
     nearFrom = 2 * (Math.min(0, offsets[0] - slop) - 1);
     nearTo = 2 * (Math.max(0, offsets[0] + slop) + 1);
@@ -70,15 +70,15 @@ final class SlopCounter implements PhraseIndex.NearCounter {
 
   private float count(long start, long end, int detail) {
     int number = anchor.number();
-    char wanted = (char) Units.sought(number);
-    int lastUnit = Units.length(number) - 1;
+    char wanted = (char) TokenUnits.sought(number);
+    int lastUnit = TokenUnits.length(number) - 1;
     int anchorsLeft = Detail.mostTimes(detail);
     long from = PhraseCounter.hinted(start, end, detail) & -Vectors.BYTES;
     float frequency = 0;
     for (long at = from; anchorsLeft > 0 && at < end; at += Vectors.BYTES) {
       for (long equal = Vectors.places(at, wanted); equal != 0; equal &= equal - 1) {
         long token = at + 2L * (Long.numberOfTrailingZeros(equal) - lastUnit);
-        if (token < start || token >= end || (lastUnit > 0 && Units.read(token) != number)) {
+        if (token < start || token >= end || (lastUnit > 0 && TokenUnits.read(token) != number)) {
           continue;
         }
         anchorsLeft--;
@@ -101,7 +101,7 @@ final class SlopCounter implements PhraseIndex.NearCounter {
     }
     long notable = 0;
     for (long at = token + nearFrom; at <= token + nearTo; at += Long.BYTES) {
-      notable |= Units.notable(at, neighbour);
+      notable |= TokenUnits.notable(at, neighbour);
     }
     return notable != 0;
   }
@@ -114,8 +114,8 @@ final class SlopCounter implements PhraseIndex.NearCounter {
     int position = 0;
     int step = 1;
     for (long at = anchorToken; at > start && position >= -reachBack; ) {
-      at = Units.before(at);
-      int token = Units.read(at);
+      at = TokenUnits.before(at);
+      int token = TokenUnits.read(at);
       if (token >= 0) {
         position -= step;
         note(token, position);
@@ -126,8 +126,8 @@ final class SlopCounter implements PhraseIndex.NearCounter {
     position = 0;
     step = 0;
     for (long at = anchorToken; at < end && position <= reachOn; ) {
-      int token = Units.read(at);
-      at += 2L * Units.length(token);
+      int token = TokenUnits.read(at);
+      at += 2L * TokenUnits.length(token);
       if (token >= 0) {
         position += step;
         note(token, position);

@@ -86,10 +86,10 @@ public final class SlotContents {
     for (int i = 0; i < entries.length; i++) {
       entries[i] = field.entryIfAny(numbers[i]);
     }
-    Fetch.each(0, entries, entries.length);
+    CacheFill.each(0, entries, entries.length);
     var spellings = new ByteWriter(Long.BYTES * entries.length);
     for (long entry : entries) {
-      BytesRef term = Entry.term(entry, termBuffer);
+      BytesRef term = KeyEntry.term(entry, termBuffer);
       spellings.writeUnsigned(term.length);
       spellings.writeRaw(term.bytes, term.offset, term.length);
     }

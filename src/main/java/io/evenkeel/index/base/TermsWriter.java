@@ -21,8 +21,8 @@ final class TermsWriter {
   private final Cancellation cancellation;
   private final int slots;
   private final boolean ofOneOwner;
-  private final Vocabulary vocabulary;
-  private final Keys keys;
+  private final BaseVocabulary vocabulary;
+  private final FieldKeys keys;
   private final byte[] norms;
   private final int[] places;
   private int[] pairs = {};
@@ -32,7 +32,7 @@ final class TermsWriter {
     this.cancellation = cancellation;
     slots = seating.size();
     ofOneOwner = seating.largestShare() > 0.9f;
-    vocabulary = new Vocabulary(seating, name, cancellation);
+    vocabulary = new BaseVocabulary(seating, name, cancellation);
     keys = vocabulary.keys();
     norms = new byte[slots];
     places = new int[keys.size()];
@@ -118,7 +118,7 @@ final class TermsWriter {
       } else {
         IntsRef tokens = vocabulary.tokens(slot);
         units = ArrayUtil.grow(units, end + 2 * tokens.length);
-        end = Units.write(tokens.ints, tokens.length, units, start);
+        end = TokenUnits.write(tokens.ints, tokens.length, units, start);
         if (tokens.length > 0) {
           sight(slot, tokens.ints, tokens.length, end - start, sightings);
           sightings.spillIfFull(cancellation);
@@ -156,7 +156,7 @@ final class TermsWriter {
       pairCount += keys.arePaired(previous, token);
       previous = token;
       previousHint = hint;
-      unit += Units.length(token);
+      unit += TokenUnits.length(token);
     }
     for (int i = 0; i < pairCount; i++) {
       sightings.add(pairs[i] >>> Detail.HINT_BITS, slot, pairs[i] & (Detail.HINTS - 1));

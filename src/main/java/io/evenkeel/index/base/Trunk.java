@@ -108,7 +108,7 @@ final class Trunk {
    * @param slots gets their new slots. It needs a spare entry, as does the next
    * @param details gets {@link Detail#frequencyAndHint}
    */
-  int read(Keys keys, int key, int[] slots, int[] details) {
+  int read(FieldKeys keys, int key, int[] slots, int[] details) {
     if (key < keys.terms()) {
       return key < field.size() ? read(field.entryIfAny(key), slots, details) : 0;
     }
@@ -119,20 +119,20 @@ final class Trunk {
     if (entry == 0) {
       return 0;
     }
-    return Memory.u8(entry + Entry.STARTS) == 0
+    return Memory.u8(entry + KeyEntry.STARTS) == 0
         ? readBitmap(entry, slots, details)
         : readList(entry, slots, details);
   }
 
   private int readList(long entry, int[] slots, int[] details) {
-    long start = Entry.body(entry);
-    long postings = start + 2L * Memory.u8(entry + Entry.STARTS);
-    int length = Memory.i32(entry + Entry.COUNT);
-    long runs = Memory.i64(entry + Entry.RUNS);
+    long start = KeyEntry.body(entry);
+    long postings = start + 2L * Memory.u8(entry + KeyEntry.STARTS);
+    int length = Memory.i32(entry + KeyEntry.COUNT);
+    long runs = Memory.i64(entry + KeyEntry.RUNS);
     int count = 0;
     // A run has few postings, so going on to the next is done without a branch.
     for (int i = 0; i < length; i++) {
-      long posting = postings + (long) Entry.POSTING_BYTES * i;
+      long posting = postings + (long) KeyEntry.POSTING_BYTES * i;
       int bits = Memory.u16(posting) | Memory.u8(posting + 2) << 16;
       int slot = newSlots[Slots.lowest(runs) << Slots.RUN_SHIFT | (bits & (Slots.RUN - 1))];
       slots[count] = slot;
@@ -146,8 +146,8 @@ final class Trunk {
   }
 
   private int readBitmap(long entry, int[] slots, int[] details) {
-    int wordCount = Entry.words(newSlots.length);
-    long words = Entry.aligned(Entry.body(entry));
+    int wordCount = KeyEntry.words(newSlots.length);
+    long words = KeyEntry.aligned(KeyEntry.body(entry));
     long detail = words + (Long.BYTES + Integer.BYTES) * (long) wordCount;
     int count = 0;
     for (int word = 0; word < wordCount; word++) {

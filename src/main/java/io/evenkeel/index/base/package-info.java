@@ -2,8 +2,8 @@
  * The segment in a mapped file, and how it is written.
  *
  * <p>A <em>fold</em> writes the live listings of some segments as one base. {@code Contents}
- * describes the file, {@code Entry} a term's postings, and {@code Units} a listing's text. Opened
- * bases are thread-safe, and each writer belongs to its fold's thread.
+ * describes the file, {@code KeyEntry} a term's postings, and {@code TokenUnits} a listing's text.
+ * Opened bases are thread-safe, and each writer belongs to its fold's thread.
  *
  * <p>The classes named {@code Growing} append to the same layout in a delta's {@code Region}.
  */

@@ -9,13 +9,13 @@ import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.Cohorts;
 import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.NumberField;
-import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TieLeaders;
 import io.evenkeel.index.segment.TokenBuffer;
 import io.evenkeel.index.segment.Uninverted;
 import io.evenkeel.index.segment.VectorField;
+import io.evenkeel.index.segment.Visibility;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.FieldTokens;
 import io.evenkeel.schema.LuceneLayout;
@@ -69,9 +69,9 @@ public final class Delta implements AutoCloseable {
   private final Map<String, GrowingNumbers> numbers = new HashMap<>();
   private final Map<String, GrowingVectorField> vectors = new HashMap<>();
   private final Map<String, GrowingChildren> children = new HashMap<>();
-  private final Map<Role, Integer> rolePlaces = new HashMap<>();
+  private final Map<Visibility, Integer> rolePlaces = new HashMap<>();
   private final Cohorts.Builder cohorts = new Cohorts.Builder();
-  private Role[] roles = {};
+  private Visibility[] roles = {};
   private long[] rows = {};
 
   /** Apart from the rows, since each new cover reads all of it. */
@@ -113,7 +113,7 @@ public final class Delta implements AutoCloseable {
     rows[ROW * slot + STAMP] = Identity.stamp(listing);
     rows[ROW * slot + DIGEST] = Identity.digest(values);
     roleBySlot = ArrayUtil.grow(roleBySlot, size);
-    roleBySlot[slot] = placeOf(new Role(group, listing.owner()));
+    roleBySlot[slot] = placeOf(new Visibility(group, listing.owner()));
     add(slot, FieldTokens.exact(LuceneLayout.ID, listing.id()));
     for (FieldTokens tokens : values.tokens()) {
       add(slot, tokens);
@@ -154,7 +154,7 @@ public final class Delta implements AutoCloseable {
     commons.terms += field.size() - before;
   }
 
-  private int placeOf(Role role) {
+  private int placeOf(Visibility role) {
     Integer place = rolePlaces.get(role);
     if (place == null) {
       place = rolePlaces.size();
@@ -239,7 +239,7 @@ public final class Delta implements AutoCloseable {
     numbers.forEach((name, field) -> numberViews.put(name, field.view(commons.region, size)));
     Map<String, VectorField> vectorViews = HashMap.newHashMap(vectors.size());
     vectors.forEach((name, field) -> vectorViews.put(name, field.view(size)));
-    List<Role> known = Arrays.asList(roles).subList(0, rolePlaces.size());
+    List<Visibility> known = Arrays.asList(roles).subList(0, rolePlaces.size());
     Map<String, List<Children>> childViews = HashMap.newHashMap(children.size());
     children.forEach((path, objects) -> childViews.put(path, objects.view()));
     return new Parts(
@@ -264,7 +264,7 @@ public final class Delta implements AutoCloseable {
       Map<String, NumberField> numbers,
       Map<String, VectorField> vectors,
       Map<String, List<Children>> children,
-      List<Role> roles,
+      List<Visibility> roles,
       Cohorts cohorts,
       int[] roleBySlot,
       long[] rows) {}
@@ -288,7 +288,7 @@ public final class Delta implements AutoCloseable {
     private final Map<String, NumberField> numbers;
     private final Map<String, VectorField> vectors;
     private final Map<String, List<Children>> children;
-    private final List<Role> roles;
+    private final List<Visibility> roles;
     private final Cohorts cohorts;
     private final int[] roleBySlot;
     private final long[] rows;
@@ -334,7 +334,7 @@ public final class Delta implements AutoCloseable {
     }
 
     @Override
-    public List<Role> roles() {
+    public List<Visibility> roles() {
       return roles;
     }
 

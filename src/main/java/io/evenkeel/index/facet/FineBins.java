@@ -22,18 +22,18 @@ final class FineBins {
   /** Counts some slots, and hands over the values of those in split bins. */
   void add(int[] slots, int count, LongConsumer values, Scratch scratch) {
     int mark = scratch.ints.mark();
-    int[] doubtful = scratch.ints.take();
+    int[] borderline = scratch.ints.take();
     for (int from = 0; from < count; from += Slots.RUN) {
       int length = Math.min(count - from, Slots.RUN);
-      bins.fineBins(slots, from, from + length, doubtful);
+      bins.fineBins(slots, from, from + length, borderline);
       int listed = 0;
       for (int i = 0; i < length; i++) {
-        int bin = doubtful[i];
+        int bin = borderline[i];
         counts[bin]++;
-        doubtful[listed] = slots[from + i];
+        borderline[listed] = slots[from + i];
         listed += isSplit[bin];
       }
-      bins.values(doubtful, listed, 0, scratch.longs);
+      bins.values(borderline, listed, 0, scratch.longs);
       for (int i = 0; i < listed; i++) {
         values.accept(scratch.longs[i]);
       }

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * from its centre. Points too close to call go to Lucene's formula.
  */
 public final class Circle extends Area {
-  // Doubt about the root of a haversine: 4 metres, and several times the error of the floats.
-  private static final double DOUBT = 3e-7;
-  private static final double RELATIVE_DOUBT = 4e-6;
+  // The margin for the root of a haversine: 4 metres, and several times the error of the floats.
+  private static final double MARGIN = 3e-7;
+  private static final double RELATIVE_MARGIN = 4e-6;
 
   private final int north;
   private final int east;
@@ -47,9 +47,9 @@ public final class Circle extends Area {
     east = encodeLongitude(longitude);
     cosine = (float) Math.cos(Math.toRadians(latitude));
     double root = Math.sin(Math.min(Math.PI, meters / GeoUtils.EARTH_MEAN_RADIUS_METERS) / 2);
-    double doubt = DOUBT + RELATIVE_DOUBT * root;
-    inner = (float) (Math.max(0, root - doubt) * (root - doubt));
-    outer = (float) ((root + doubt) * (root + doubt));
+    double margin = MARGIN + RELATIVE_MARGIN * root;
+    inner = (float) (Math.max(0, root - margin) * (root - margin));
+    outer = (float) ((root + margin) * (root + margin));
   }
 
   @Override
@@ -73,15 +73,16 @@ public final class Circle extends Area {
     long within =
         ColumnVectors.nearer(angles, 0, wanted, north, east, cosine, 0, outer, inner, surely)
             & wanted;
-    for (long doubtful = within & ~surely[0]; doubtful != 0; doubtful &= doubtful - 1) {
-      within ^= contains(points[from + Slots.lowest(doubtful)]) ? 0 : Long.lowestOneBit(doubtful);
+    for (long borderline = within & ~surely[0]; borderline != 0; borderline &= borderline - 1) {
+      within ^=
+          contains(points[from + Slots.lowest(borderline)]) ? 0 : Long.lowestOneBit(borderline);
     }
     return within;
   }
 
   @Override
   void near(NumberField field, Slots in, Slots out) {
-    double angle = meters / GeoUtils.EARTH_MEAN_RADIUS_METERS + 4 * DOUBT;
+    double angle = meters / GeoUtils.EARTH_MEAN_RADIUS_METERS + 4 * MARGIN;
     double up = Math.toDegrees(angle);
     // It reaches asin(sin(angle) / cosine) each way, and below a half an arcsine adds under 5%.
     double across = 2 * angle < cosine ? 1.05 * up / cosine : Double.NaN;

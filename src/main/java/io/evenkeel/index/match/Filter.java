@@ -19,26 +19,26 @@ public abstract class Filter extends Clause {
   /** Moves those of some slots that match to the front, in order, and counts them. */
   protected abstract int keep(int[] slots, int count);
 
-  /** Sets {@code doubtful} to those of the candidates that need a look. The others match. */
-  void doubt(Slots candidates, Slots doubtful) {
-    doubtful.set(candidates);
+  /** Sets {@code borderline} to those of the candidates that need a look. The others match. */
+  void findBorderline(Slots candidates, Slots borderline) {
+    borderline.set(candidates);
   }
 
   @Override
   public void match(Slots in, Slots out) {
     var mark = scratch.mark();
-    Slots doubtful = scratch.sets.take();
+    Slots borderline = scratch.sets.take();
     Batch batch = scratch.batches.take();
-    doubt(in, doubtful);
-    for (long runs = doubtful.runs; runs != 0; ) {
-      runs = batch.fill(doubtful, runs);
+    findBorderline(in, borderline);
+    for (long runs = borderline.runs; runs != 0; ) {
+      runs = batch.fill(borderline, runs);
       scratch.budget.spend(batch.count);
       for (int i = 0, kept = keep(batch.slots, batch.count); i < kept; i++) {
-        doubtful.words[batch.slots[i] >>> 6] &= ~(1L << batch.slots[i]);
+        borderline.words[batch.slots[i] >>> 6] &= ~(1L << batch.slots[i]);
       }
     }
     out.set(in);
-    out.andNot(doubtful);
+    out.andNot(borderline);
     scratch.release(mark);
   }
 }

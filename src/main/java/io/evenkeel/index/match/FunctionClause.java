@@ -117,7 +117,8 @@ final class FunctionClause extends Scoring {
     };
   }
 
-  private static IntToDoubleFunction function(Formula formula, Segment segment, Budget budget) {
+  private static IntToDoubleFunction function(
+      Formula formula, Segment segment, SearchBudget budget) {
     return switch (formula) {
       case Formula.One _ -> _ -> 1;
       case Formula.Random f -> {
@@ -164,7 +165,7 @@ final class FunctionClause extends Scoring {
       @Nullable NumberField field,
       LongToDoubleFunction distance,
       Rescoring.Curve curve,
-      Budget budget) {
+      SearchBudget budget) {
     DoubleUnaryOperator height = curve.height();
     return slot -> {
       if (field == null || field.start(slot) == field.end(slot)) {

@@ -70,12 +70,12 @@ final class RangeClause extends Clause {
     }
 
     @Override
-    void doubt(Slots candidates, Slots doubtful) {
+    void findBorderline(Slots candidates, Slots borderline) {
       // The candidates are in the range's bins already, so one side of this bin is settled.
       if (bins.cuts().low(bin) < min) {
-        bins.matchBelow(bin + 1, candidates, doubtful);
+        bins.matchBelow(bin + 1, candidates, borderline);
       } else {
-        bins.match(bin, bins.cuts().size(), candidates, doubtful);
+        bins.match(bin, bins.cuts().size(), candidates, borderline);
       }
     }
 

@@ -16,8 +16,8 @@ public final class Cohorts {
   /** In place of an owner, for a cohort whose roles must be judged one by one. */
   static final int MIXED = -3;
 
-  private record Cohort(Role oldest, Role newest) {
-    Cohort with(Role role) {
+  private record Cohort(Visibility oldest, Visibility newest) {
+    Cohort with(Visibility role) {
       long generation = role.owner().generation();
       return new Cohort(
           generation < oldest.owner().generation() ? role : oldest,
@@ -56,14 +56,15 @@ public final class Cohorts {
 
   /** Takes a segment's roles in order. One thread uses it at a time. */
   public static final class Builder {
-    private final Map<Role, Integer> numbers = new HashMap<>();
+    private final Map<Visibility, Integer> numbers = new HashMap<>();
     private final List<Cohort> all = new ArrayList<>();
     private int[] byRole = {};
     private int roles;
 
-    public void add(Role role) {
+    public void add(Visibility role) {
       var timeless =
-          new Role(role.range(), new Owner(role.owner().server(), role.owner().previous(), 0));
+          new Visibility(
+              role.range(), new Owner(role.owner().server(), role.owner().previous(), 0));
       int number = numbers.computeIfAbsent(timeless, _ -> all.size());
       if (number == all.size()) {
         all.add(new Cohort(role, role));

@@ -49,7 +49,7 @@ public record GroupFilter(Ranges ranges, IntPredicate groups, Predicate<Owner> o
     };
   }
 
-  private Picks picks(Role role) {
+  private Picks picks(Visibility role) {
     List<Integer> heirs = ranges.heirsOf(role.group(), role.depth());
     long picked = heirs.stream().filter(groups::test).count();
     return picked == 0 ? Picks.NONE : picked == heirs.size() ? Picks.ALL : Picks.SOME;

@@ -37,7 +37,7 @@ public abstract class Segment {
   public abstract Map<String, List<Children>> children();
 
   /** The distinct roles of its listings. */
-  public abstract List<Role> roles();
+  public abstract List<Visibility> roles();
 
   public abstract Cohorts cohorts();
 

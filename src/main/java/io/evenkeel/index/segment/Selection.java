@@ -19,21 +19,21 @@ public record Selection(Ranges first, Map<Integer, Owners> groups) {
 
   /** The wanted owners of one group at some depth, as of a placement generation. */
   public record Owners(int depth, long generation, Set<Integer> servers) {
-    private int ownerOf(Role role) {
+    private int ownerOf(Visibility role) {
       int owner = role.owner().at(generation);
       return servers.contains(owner) ? owner : UNSEEN;
     }
   }
 
   /** The server in whose share it sees the listings of a role, or {@link #UNSEEN}. */
-  int ownerOf(Role role) {
+  int ownerOf(Visibility role) {
     Owners wanted = groups.get(role.group());
     return wanted != null && wanted.depth == role.depth()
         ? wanted.ownerOf(role)
         : ownerAcrossASplit(role);
   }
 
-  private int ownerAcrossASplit(Role role) {
+  private int ownerAcrossASplit(Visibility role) {
     int found = UNSEEN;
     double partSeen = 0; // Powers of two add up exactly.
     for (var each : groups.entrySet()) {
@@ -51,7 +51,7 @@ public record Selection(Ranges first, Map<Integer, Owners> groups) {
   }
 
   /** The same for one listing. The depths are its groups'. */
-  int ownerOf(Role role, long hash, int[] depths) {
+  int ownerOf(Visibility role, long hash, int[] depths) {
     for (int depth : depths) {
       Owners wanted = groups.get(first.atDepth(depth).groupOf(hash));
       if (wanted != null && wanted.depth == depth) {
@@ -79,7 +79,8 @@ public record Selection(Ranges first, Map<Integer, Owners> groups) {
           long last = -1;
           for (var each : newest.entrySet()) {
             int range = each.getKey();
-            if (first.overlap(group, owners.depth, Role.groupIn(range), Role.depthIn(range))) {
+            if (first.overlap(
+                group, owners.depth, Visibility.groupIn(range), Visibility.depthIn(range))) {
               last = Math.max(last, each.getValue());
             }
           }

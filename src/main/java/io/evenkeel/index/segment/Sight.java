@@ -39,7 +39,7 @@ public record Sight(IntUnaryOperator owners, @Nullable Slots slots) {
   }
 
   private static Sight byRole(Segment segment, Selection selection, int[] byCohort) {
-    List<Role> roles = segment.roles();
+    List<Visibility> roles = segment.roles();
     Cohorts cohorts = segment.cohorts();
     int[] owners = new int[roles.size()];
     boolean byHash = false;

@@ -5,7 +5,7 @@ import io.evenkeel.placement.bank.BankMessage.Statement;
 import io.evenkeel.placement.bank.Book.Sheet;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.WordKeys;
 import java.time.Duration;
@@ -44,10 +44,10 @@ public final class Bank {
    * @param whole whether every server is counted, and is answering
    * @param moved the listings moved so far
    */
-  public record Survey(SteeredWords words, Tally tally, boolean whole, long moved) {}
+  public record Survey(SteeredWords words, WordTally tally, boolean whole, long moved) {}
 
   private final Open open;
-  private final Children children;
+  private final ChildTotals children;
   private final Book book;
   private final Loop loop;
   private final Beat rounds;
@@ -68,13 +68,13 @@ public final class Bank {
   /** Caps from before this version are forgotten, so no credit goes out until all obey it. */
   private int obeyed = 1;
 
-  private int doubtedUntil = 1;
+  private int uncheckedUntil = 1;
   private boolean ordersAreNew = true;
   private boolean listWanted;
   private long roundEdition;
   private volatile @Nullable Lapse lapse;
 
-  Bank(Open open, Children children, Loop loop, @Nullable Bank last) {
+  Bank(Open open, ChildTotals children, Loop loop, @Nullable Bank last) {
     this.open = open;
     this.children = children;
     this.loop = loop;
@@ -124,7 +124,7 @@ public final class Bank {
     if (summary.late() > 0) {
       lapse = new Lapse(summary.laggards());
     } else if (earlier.late() > 0) {
-      doubt();
+      recheck();
     }
     calmAtNanos = pressed ? calmAtNanos : now;
     boolean leavesOut =
@@ -146,14 +146,14 @@ public final class Bank {
       boolean changed =
           children.terms.hasChangedSince(roundEdition)
               || !Arrays.equals(unlistedCaps(), before.unlistedCaps());
-      version += changed || version < doubtedUntil ? 1 : 0;
+      version += changed || version < uncheckedUntil ? 1 : 0;
       settledBy = summary.departedBy();
     }
     boolean listsAll = listed >= mostListed || !any(Policy::overlooksWords);
     boolean hurried =
         version == 0
             || !listsAll
-            || summary.acknowledged() < doubtedUntil
+            || summary.acknowledged() < uncheckedUntil
             || any(policy -> policy.isPressed() || policy.isShrinking());
     children.outlook =
         new Outlook(version, settledBy, hurried, leavesOut, listsAll, unlistedCaps());
@@ -188,7 +188,7 @@ public final class Bank {
             summary,
             version,
             summary.acknowledged() >= obeyed,
-            summary.acknowledged() >= doubtedUntil && summary.leftOut() == 0,
+            summary.acknowledged() >= uncheckedUntil && summary.leftOut() == 0,
             now);
     boolean granted = false;
     for (Policy policy : policies) {
@@ -236,7 +236,8 @@ public final class Bank {
     if (list.size() != listed) {
       list = new SteeredWords(IntStream.range(0, listed).mapToLong(book::word).sorted().toArray());
     }
-    var tally = new Tally(summary.servers(), new long[listed], new int[listed], new int[listed]);
+    var tally =
+        new WordTally(summary.servers(), new long[listed], new int[listed], new int[listed]);
     for (int slot = 0; slot < listed; slot++) {
       int row = book.find(list.hashes()[slot]);
       tally.sums()[slot] = children.totals.get(row, Figures.SUM);
@@ -288,18 +289,18 @@ public final class Bank {
   }
 
   /** Notes that writes have been made without claims, so that old terms prove nothing. */
-  public void doubt() {
-    doubtedUntil = children.outlook.version() + 1;
-    Arrays.stream(policies).forEach(Policy::doubt);
+  public void recheck() {
+    uncheckedUntil = children.outlook.version() + 1;
+    Arrays.stream(policies).forEach(Policy::recheck);
     roundSoon();
   }
 
   /** Whether every word's bounds have been seen to keep the promise since then. */
   public boolean isSound() {
     return summary.leftOut() == 0
-        && summary.acknowledged() >= doubtedUntil
+        && summary.acknowledged() >= uncheckedUntil
         && children.outlook.listsAll()
-        && !any(Policy::isInDoubt);
+        && !any(Policy::isUnchecked);
   }
 
   /** Any thread may ask. */

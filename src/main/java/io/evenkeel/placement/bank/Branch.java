@@ -10,14 +10,14 @@ final class Branch {
   final Open open;
   private final Post post;
   private final Link link;
-  private final Children children;
+  private final ChildTotals children;
   private final Beat statements;
   private boolean urgent;
 
   Branch(Open open, int self, Loop loop, Post post) {
     this.open = open;
     this.post = post;
-    children = new Children(open, self, loop, post);
+    children = new ChildTotals(open, self, loop, post);
     link = Link.toParent(open.parent(), children.book, loop);
     statements = new Beat(loop, Beat.SLOW, this::report);
     statements.after(0);

@@ -47,8 +47,8 @@ public final class Ledger {
   private record Settling(long mapVersion, long[] words) {}
 
   final Counts counts;
-  private final Held heldGains = new Held();
-  private final Held heldLosses = new Held();
+  private final HeldRoom heldGains = new HeldRoom();
+  private final HeldRoom heldLosses = new HeldRoom();
   private final List<Passing> passing = new ArrayList<>();
 
   /** The claims of moves that have landed, and that no map here has yet. */

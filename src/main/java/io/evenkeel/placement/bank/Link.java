@@ -17,8 +17,8 @@ public final class Link {
   /** One that goes on sending is only busy, unless its answers take this long. */
   private static final long BEHIND_NANOS = Duration.ofSeconds(7).toNanos();
 
-  /** How long after being late a link stays in doubt. */
-  private static final long DOUBT_NANOS = Duration.ofMinutes(1).toNanos();
+  /** How long after being late a link stays suspected. */
+  private static final long SUSPECT_NANOS = Duration.ofMinutes(1).toNanos();
 
   /**
    * A message's place on its link.
@@ -55,7 +55,7 @@ public final class Link {
   private long tookNanos;
 
   private long heardAtNanos;
-  private long doubtedUntilNanos;
+  private long suspectedUntilNanos;
 
   /** A parent gives a {@code run} of 0, and learns the child's. */
   Link(int peer, long run, Book book, Clock clock) {
@@ -65,7 +65,7 @@ public final class Link {
     this.clock = clock;
     timedAtNanos = clock.nowNanos();
     heardAtNanos = timedAtNanos;
-    doubtedUntilNanos = timedAtNanos;
+    suspectedUntilNanos = timedAtNanos;
   }
 
   static Link toParent(int parent, Book book, Loop loop) {
@@ -156,7 +156,7 @@ public final class Link {
 
   void send(Post post, BankMessage message) {
     long now = clock.nowNanos();
-    doubtedUntilNanos = answersAfter(LATE_NANOS) ? now + DOUBT_NANOS : doubtedUntilNanos;
-    post.send(peer, message, doubtedUntilNanos - now > 0);
+    suspectedUntilNanos = answersAfter(LATE_NANOS) ? now + SUSPECT_NANOS : suspectedUntilNanos;
+    post.send(peer, message, suspectedUntilNanos - now > 0);
   }
 }

@@ -36,8 +36,8 @@ public final class Office {
   public Bank open(long mapVersion, int[] servers, List<Integer> shunned, long[] dropped) {
     var term = new Term(mapVersion, ++opened);
     var open =
-        new Open(term, Children.levelsFor(servers.length), self, 0, servers, shunned, dropped);
-    var next = new Bank(open, new Children(open, self, loop, post), loop, bank);
+        new Open(term, ChildTotals.levelsFor(servers.length), self, 0, servers, shunned, dropped);
+    var next = new Bank(open, new ChildTotals(open, self, loop, post), loop, bank);
     Bank last = bank;
     bank = next;
     if (last != null) {

@@ -6,7 +6,7 @@ import io.evenkeel.placement.bank.Book.Sheet;
 import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.placement.steering.Means;
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.schema.WordKeys;
 import java.time.Duration;
 import java.util.Arrays;
@@ -54,13 +54,13 @@ final class Policy {
   record Round(Summary summary, int version, boolean obeyed, boolean proves, long nowNanos) {}
 
   private final int space;
-  private final Children children;
+  private final ChildTotals children;
   private final Sheet totals;
   private final Sheet terms;
   private final Sheet oldCaps;
   private final IntArrayList rows = new IntArrayList();
   private final Trend trend;
-  private final BitSet doubted = new BitSet();
+  private final BitSet unchecked = new BitSet();
   private final BitSet pinned = new BitSet();
   private final IntObjectHashMap<Aim> aims = new IntObjectHashMap<>();
 
@@ -82,7 +82,7 @@ final class Policy {
   private long rarest;
   private long proved;
 
-  Policy(int space, Children children, Sheet oldCaps, @Nullable Policy last) {
+  Policy(int space, ChildTotals children, Sheet oldCaps, @Nullable Policy last) {
     this.space = space;
     this.children = children;
     this.oldCaps = oldCaps;
@@ -95,7 +95,7 @@ final class Policy {
   /** Until all have heard that it is listed, a server may treat the word as any other. */
   void list(int row, int version) {
     rows.add(row);
-    doubted.set(row);
+    unchecked.set(row);
     oldCaps.set(row, OLD_CAP, unlistedCeiling);
     oldCaps.set(row, LOWERED_IN, version);
   }
@@ -127,7 +127,7 @@ final class Policy {
       granted |= totals.get(rows.get(i), Figures.ASKED) > 0 && payOut(rows.get(i));
     }
     if (round.proves) {
-      doubted.stream().filter(this::keepsPromise).boxed().toList().forEach(doubted::clear);
+      unchecked.stream().filter(this::keepsPromise).boxed().toList().forEach(unchecked::clear);
     }
     return granted;
   }
@@ -164,8 +164,8 @@ final class Policy {
       }
     }
     trend.see(all, round.nowNanos);
-    rarest = Tally.ofRarestTracked(sums);
-    proved = Math.max(leastFloor(), Tally.ofRarestTracked(banks));
+    rarest = WordTally.ofRarestTracked(sums);
+    proved = Math.max(leastFloor(), WordTally.ofRarestTracked(banks));
   }
 
   private void setFloor(Round round) {
@@ -351,12 +351,12 @@ final class Policy {
     return trend.isGrowing() || trend.isShrinking();
   }
 
-  void doubt() {
-    Arrays.stream(rows.toArray()).forEach(doubted::set);
+  void recheck() {
+    Arrays.stream(rows.toArray()).forEach(unchecked::set);
   }
 
-  boolean isInDoubt() {
-    return !doubted.isEmpty();
+  boolean isUnchecked() {
+    return !unchecked.isEmpty();
   }
 
   /** Whether a server has more of an unlisted word than the floor allows. */

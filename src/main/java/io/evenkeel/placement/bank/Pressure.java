@@ -12,7 +12,7 @@ final class Pressure {
 
   private static final long LOGGED_EVERY_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private final Children children;
+  private final ChildTotals children;
   private long loggedAtNanos;
   private boolean pressed;
 
@@ -21,7 +21,7 @@ final class Pressure {
   private long timedAtNanos;
   private long longestTripNanos;
 
-  Pressure(Children children, long nowNanos) {
+  Pressure(ChildTotals children, long nowNanos) {
     this.children = children;
     loggedAtNanos = nowNanos;
     timedAtNanos = nowNanos;

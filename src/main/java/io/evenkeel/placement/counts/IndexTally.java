@@ -48,19 +48,19 @@ final class IndexTally implements GroupTally {
   private final BytesRefBuilder word = new BytesRefBuilder();
 
   /** An int for each term of each field: its number in the counts, or 0 until it is first met. */
-  private final Scratch.Region numbers;
+  private final OffHeap.Region numbers;
 
   /** A long for each word: the last listing that had it, above how many of this group's do. */
-  private final Scratch.Region seen;
+  private final OffHeap.Region seen;
 
   /** For each word of this group: its number, the place of a field that has it, and its term. */
-  private final Scratch.Region met;
+  private final OffHeap.Region met;
 
   private long numbersEnd;
   private long metEnd;
   private int listings;
 
-  IndexTally(WordCounts counts, Scratch scratch) {
+  IndexTally(WordCounts counts, OffHeap scratch) {
     this.counts = counts;
     numbers = scratch.region();
     seen = scratch.region();

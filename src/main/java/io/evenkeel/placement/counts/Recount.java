@@ -25,7 +25,7 @@ record Recount(
    * until all of them are reconciled, since a tally first has to learn the segments' terms, and
    * counts are of no use before they are whole.
    */
-  List<Integer> count(Map<Integer, Share> groups, Map<Edition, HeldListings> lent) {
+  List<Integer> count(Map<Integer, CountProgress> groups, Map<Edition, HeldListings> lent) {
     var editions = new LinkedHashMap<CountedEdition, HeldListings>();
     for (CountedEdition each : CountedEdition.of(map.indexes())) {
       HeldListings held = lent.get(each.edition());
@@ -38,7 +38,7 @@ record Recount(
     if (!editions.values().stream()
         .allMatch(held -> held.positions().keySet().containsAll(groups.keySet()))) {
       // Reconciling can take minutes, and will cover all of these.
-      groups.values().forEach(Share::dropWaiting);
+      groups.values().forEach(CountProgress::dropWaiting);
       return List.of();
     }
     return groups.keySet().stream()
@@ -46,7 +46,8 @@ record Recount(
         .toList();
   }
 
-  private boolean count(int group, Share share, Map<CountedEdition, HeldListings> editions) {
+  private boolean count(
+      int group, CountProgress share, Map<CountedEdition, HeldListings> editions) {
     long generation = group < map.groups().size() ? map.group(group).generation() : 0;
     share.moving.clear();
     for (var each : editions.entrySet()) {
@@ -84,7 +85,7 @@ record Recount(
 
   /** Notes the group's moving listings. Returns false if one has changed since it was indexed. */
   private boolean findMoving(
-      int group, Share share, long generation, HeldListings held, CountedEdition edition) {
+      int group, CountProgress share, long generation, HeldListings held, CountedEdition edition) {
     var buffer = new BytesRefBuilder();
     boolean[] current = {true};
     for (LiveSegment live : held.segments()) {
@@ -104,7 +105,7 @@ record Recount(
               current[0] = false;
             } else {
               var words = new Words(edition.schema(), stored, Change.UNANALYSED);
-              share.noteMoving(new Share.Version(stored, edition, words));
+              share.noteMoving(new CountProgress.Version(stored, edition, words));
             }
           });
     }

@@ -42,12 +42,12 @@ final class Recounts {
       RecordReader records,
       ShareCounter.Holdings holdings,
       WordCounts counts,
-      Scratch scratch) {}
+      OffHeap scratch) {}
 
   private final Loop loop;
   private final Parts parts;
   private final Counter counter;
-  private final Map<Integer, Share> waiting = new LinkedHashMap<>();
+  private final Map<Integer, CountProgress> waiting = new LinkedHashMap<>();
   private CompletableFuture<Void> ended = CompletableFuture.completedFuture(null);
   private long sinceNanos;
 
@@ -72,7 +72,7 @@ final class Recounts {
   }
 
   /** Has the group counted into that share, which must be empty. */
-  void add(int group, Share share) {
+  void add(int group, CountProgress share) {
     waiting.put(group, share);
     if (ended.isDone()) {
       ended = new CompletableFuture<>();
@@ -90,9 +90,10 @@ final class Recounts {
   }
 
   /** Keeps a waiting share's entry for after its recount, while there is room. */
-  void keep(Share share, Share.Entry entry) {
+  void keep(CountProgress share, CountProgress.Entry entry) {
     share.keep(entry);
-    if (waiting.values().stream().mapToLong(Share::waitingBytes).sum() > MOST_WAITING_BYTES) {
+    if (waiting.values().stream().mapToLong(CountProgress::waitingBytes).sum()
+        > MOST_WAITING_BYTES) {
       share.dropWaiting();
     }
   }

@@ -2,20 +2,20 @@ package io.evenkeel.placement.counts;
 
 import com.carrotsearch.hppc.BitMixer;
 
-/** A hash table from longs to ints, in {@link Scratch}. A key that it lacks has the value 0. */
+/** A hash table from longs to ints, in {@link OffHeap}. A key that it lacks has the value 0. */
 final class ScratchMap implements AutoCloseable {
   private static final long CELL_BYTES = Long.BYTES + Integer.BYTES;
   private static final long FIRST_CELLS = 256;
 
-  private final Scratch scratch;
-  private Scratch.Region cells;
+  private final OffHeap scratch;
+  private OffHeap.Region cells;
 
   /** One less than the number of cells, which is a power of two. */
   private long mask = FIRST_CELLS - 1;
 
   private long size;
 
-  ScratchMap(Scratch scratch) {
+  ScratchMap(OffHeap scratch) {
     this.scratch = scratch;
     cells = scratch.region();
     cells.reserve(FIRST_CELLS * CELL_BYTES);
@@ -71,7 +71,7 @@ final class ScratchMap implements AutoCloseable {
   }
 
   private void grow() {
-    try (Scratch.Region old = cells) {
+    try (OffHeap.Region old = cells) {
       long oldCells = mask + 1;
       mask = 2 * oldCells - 1;
       cells = scratch.region();
@@ -89,11 +89,11 @@ final class ScratchMap implements AutoCloseable {
     cells.setInt(cell * CELL_BYTES + Long.BYTES, value);
   }
 
-  private static long keyIn(Scratch.Region cells, long cell) {
+  private static long keyIn(OffHeap.Region cells, long cell) {
     return cells.getLong(cell * CELL_BYTES);
   }
 
-  private static int valueIn(Scratch.Region cells, long cell) {
+  private static int valueIn(OffHeap.Region cells, long cell) {
     return cells.getInt(cell * CELL_BYTES + Long.BYTES);
   }
 

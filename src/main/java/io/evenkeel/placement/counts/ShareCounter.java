@@ -49,7 +49,7 @@ public final class ShareCounter {
     void read(Collection<Edition> editions, Consumer<Map<Edition, HeldListings>> reading);
 
     /** Opens what adds their words to the counts. */
-    default GroupTally tally(WordCounts counts, Scratch scratch) {
+    default GroupTally tally(WordCounts counts, OffHeap scratch) {
       return new IndexTally(counts, scratch);
     }
   }
@@ -58,8 +58,8 @@ public final class ShareCounter {
   private final Loop loop;
   private final MapSource maps;
   private final Newcomers newcomers;
-  private final Backlog backlog;
-  private final Map<Integer, Share> shares = new HashMap<>();
+  private final AnalysisQueue backlog;
+  private final Map<Integer, CountProgress> shares = new HashMap<>();
   private final Recounts recounts;
   private final WordCounts counts;
   private final Ledger ledger;
@@ -88,7 +88,7 @@ public final class ShareCounter {
       MapSource maps,
       RecordReader records,
       Holdings holdings,
-      Scratch scratch,
+      OffHeap scratch,
       Supplier<SteeredWords> steered) {
     counts = new WordCounts(scratch);
     ledger = new Ledger(counts);
@@ -101,7 +101,7 @@ public final class ShareCounter {
             new Recounts.Parts(self, records, holdings, counts, scratch),
             new AfterRecounts());
     newcomers = new Newcomers(steered);
-    backlog = new Backlog(loop, analysts, this::count);
+    backlog = new AnalysisQueue(loop, analysts, this::count);
   }
 
   public WordCounts counts() {
@@ -126,7 +126,7 @@ public final class ShareCounter {
   /** The same, but it does not wait for long. */
   public CompletableFuture<Void> nearlyCaughtUp() {
     CompletableFuture<Void> all = caughtUp();
-    return all.isDone() ? all : all.acceptEither(loop.after(Backlog.PATIENCE), _ -> {});
+    return all.isDone() ? all : all.acceptEither(loop.after(AnalysisQueue.PATIENCE), _ -> {});
   }
 
   /** The newest version of the map whose moves have all left the counts. */
@@ -137,7 +137,7 @@ public final class ShareCounter {
     return departedBy;
   }
 
-  private boolean hasDepartures(Backlog.Part part) {
+  private boolean hasDepartures(AnalysisQueue.Part part) {
     long generation = generationIn(published, part.group);
     return part.moves()
         .map(move -> move.latest().owner())
@@ -180,7 +180,7 @@ public final class ShareCounter {
   /** How many listings are counted, by the id of their index. */
   Map<Long, Integer> listings() {
     var listings = new HashMap<Long, Integer>();
-    for (Share share : shares.values()) {
+    for (CountProgress share : shares.values()) {
       for (var index : share.listings) {
         listings.merge(index.key, index.value, Integer::sum);
       }
@@ -204,11 +204,11 @@ public final class ShareCounter {
   /** Completes, on the loop, when the counts have the changes, or a recount is to cover them. */
   public CompletableFuture<Void> apply(int group, long position, List<Change> committed) {
     followIndexes();
-    Share share = shareOf(group);
+    CountProgress share = shareOf(group);
     share.position = position;
     if (recounts.include(group)) {
       var done = new CompletableFuture<Void>();
-      recounts.keep(share, new Share.Entry(position, committed, done));
+      recounts.keep(share, new CountProgress.Entry(position, committed, done));
       return done;
     }
     publish(group, share, maps.current());
@@ -224,8 +224,8 @@ public final class ShareCounter {
   }
 
   private CompletableFuture<Void> submit(int group, long position, List<Change> committed) {
-    Share share = shareOf(group);
-    var byIndex = new TreeMap<Long, List<Backlog.Worded>>();
+    CountProgress share = shareOf(group);
+    var byIndex = new TreeMap<Long, List<AnalysisQueue.Worded>>();
     for (Change change : committed) {
       long indexId = change.latest().indexId();
       for (CountedEdition edition : editions.getOrDefault(indexId, List.of())) {
@@ -238,12 +238,12 @@ public final class ShareCounter {
     }
     return CompletableFuture.allOf(
         byIndex.entrySet().stream()
-            .map(each -> new Backlog.Part(group, position, each.getKey(), each.getValue()))
+            .map(each -> new AnalysisQueue.Part(group, position, each.getKey(), each.getValue()))
             .map(backlog::add)
             .toArray(CompletableFuture[]::new));
   }
 
-  private Backlog.Worded worded(Change change, CountedEdition edition, long generation) {
+  private AnalysisQueue.Worded worded(Change change, CountedEdition edition, long generation) {
     Schema schema = edition.schema();
     byte[] analysis = edition.searched() ? change.analysis() : Change.UNANALYSED;
     byte[] ofBefore = change.isMove() ? analysis : Change.UNANALYSED;
@@ -253,7 +253,7 @@ public final class ShareCounter {
       before.know(deletedWords.apply(change));
     }
     Words after = wordsOf(change.after(), schema, analysis, generation);
-    return new Backlog.Worded(
+    return new AnalysisQueue.Worded(
         change, edition, before, change.isMove() && before != null ? before : after);
   }
 
@@ -267,9 +267,9 @@ public final class ShareCounter {
     return listing != null && served ? new Words(schema, listing, analysis) : null;
   }
 
-  private void count(Backlog.Part part) {
-    Share share = shareOf(part.group);
-    for (Backlog.Worded each : part.changes) {
+  private void count(AnalysisQueue.Part part) {
+    CountProgress share = shareOf(part.group);
+    for (AnalysisQueue.Worded each : part.changes) {
       Change change = each.change();
       Listing latest = change.latest();
       Words after = servedOrNull(change.after(), each.after(), share.generation);
@@ -284,7 +284,7 @@ public final class ShareCounter {
         }
       }
       if (latest.owner().generation() > share.generation) {
-        share.noteMoving(new Share.Version(latest, each.edition(), each.after()));
+        share.noteMoving(new CountProgress.Version(latest, each.edition(), each.after()));
       }
     }
     listener.run();
@@ -318,9 +318,9 @@ public final class ShareCounter {
     followIndexes();
     changes += 1 + counts.clear(group);
     backlog.drop(part -> part.group == group);
-    Share old = shareOf(group);
+    CountProgress old = shareOf(group);
     old.dropWaiting();
-    var share = new Share();
+    var share = new CountProgress();
     share.position = old.position;
     share.leastIndexed = share.position;
     share.servesNone = servesNone(maps.current(), group);
@@ -338,15 +338,15 @@ public final class ShareCounter {
     backlog.drop(_ -> true);
   }
 
-  private Share shareOf(int group) {
-    return shares.computeIfAbsent(group, _ -> new Share());
+  private CountProgress shareOf(int group) {
+    return shares.computeIfAbsent(group, _ -> new CountProgress());
   }
 
   /** Counts the moves that the map has published. */
-  private void publish(int group, Share share, ClusterMap map) {
+  private void publish(int group, CountProgress share, ClusterMap map) {
     long newest = generationIn(map, group);
     if (newest > share.generation && !recounts.include(group)) {
-      for (Share.Version each : share.moving.values()) {
+      for (CountProgress.Version each : share.moving.values()) {
         Listing listing = each.listing();
         Claim difference =
             count(
@@ -472,9 +472,9 @@ public final class ShareCounter {
     /** Goes on with the changes that came meanwhile. */
     @Override
     public void recounted(int group) {
-      Share share = shareOf(group);
+      CountProgress share = shareOf(group);
       changes += Arrays.stream(share.listings.values().toArray()).sum();
-      for (Share.Entry entry : share.takeWaiting()) {
+      for (CountProgress.Entry entry : share.takeWaiting()) {
         Futures.relay(submit(group, entry.position(), entry.changes()), entry.done());
       }
     }

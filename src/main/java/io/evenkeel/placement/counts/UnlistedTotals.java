@@ -15,7 +15,7 @@ final class UnlistedTotals {
   private final WordRows rows;
 
   /** For each block of word numbers, an int that none of their totals is above. */
-  private final Scratch.Region blockBounds;
+  private final OffHeap.Region blockBounds;
 
   /** By word space, how many words have each positive total. */
   private final int[][] histograms = new int[WordKeys.SPACES][0];
@@ -23,7 +23,7 @@ final class UnlistedTotals {
   /** By word space, a total that no word is above. */
   private final int[] spaceBounds = new int[WordKeys.SPACES];
 
-  UnlistedTotals(Scratch scratch, WordRows rows) {
+  UnlistedTotals(OffHeap scratch, WordRows rows) {
     this.rows = rows;
     blockBounds = scratch.region();
   }

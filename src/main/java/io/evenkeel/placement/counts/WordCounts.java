@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * One server's exact count of every word, so that a word can join the steered list with no recount.
  * Counts are also kept by group, so that one group can be recounted alone.
  *
- * <p>Nothing bounds the number of words, so all that is kept for each is in {@link Scratch}. But
+ * <p>Nothing bounds the number of words, so all that is kept for each is in {@link OffHeap}. But
  * most of a listing's words are <em>listed</em>: on the steered list that was last asked about.
  * Their totals are in an array by slot, and their rows say 0.
  */
@@ -37,9 +37,9 @@ public final class WordCounts implements Ledger.Counts {
   /** One group's counts by word number. Nearly all are small, so they take a byte each. */
   private static final class GroupCounts {
     private final ScratchMap carried;
-    private final Scratch.Region lowBytes;
+    private final OffHeap.Region lowBytes;
 
-    GroupCounts(Scratch scratch) {
+    GroupCounts(OffHeap scratch) {
       carried = new ScratchMap(scratch);
       lowBytes = scratch.region();
     }
@@ -65,7 +65,7 @@ public final class WordCounts implements Ledger.Counts {
     }
   }
 
-  private final Scratch scratch;
+  private final OffHeap scratch;
   private final WordRows rows;
   private final IntObjectHashMap<GroupCounts> byGroup = new IntObjectHashMap<>();
 
@@ -80,7 +80,7 @@ public final class WordCounts implements Ledger.Counts {
   @SuppressWarnings("unused")
   private int prefetched;
 
-  WordCounts(Scratch scratch) {
+  WordCounts(OffHeap scratch) {
     this.scratch = scratch;
     rows = new WordRows(scratch);
     unlisted = new UnlistedTotals(scratch, rows);

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers words as they first come, so that the common ones share a few cache lines. Each has a row
- * in {@link Scratch}, with its total and perhaps its name.
+ * in {@link OffHeap}, with its total and perhaps its name.
  */
 final class WordRows {
   /** No word has this number, and its total is always 0. */
@@ -24,14 +24,14 @@ final class WordRows {
   private static final long NAME_UNIT = 8;
 
   private final ScratchMap numbers;
-  private final Scratch.Region rows;
-  private final Scratch.Region names;
+  private final OffHeap.Region rows;
+  private final OffHeap.Region names;
   private int end = UNKNOWN + 1;
   private int firstFree = UNKNOWN;
   private long namesEnd = NAME_UNIT;
   private long deadNameBytes;
 
-  WordRows(Scratch scratch) {
+  WordRows(OffHeap scratch) {
     numbers = new ScratchMap(scratch);
     rows = scratch.region();
     rows.reserve(ROW_BYTES);

@@ -5,13 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.bank.Ledger;
 import io.evenkeel.placement.bank.Needs;
-import io.evenkeel.placement.gate.Protocol.Answer;
-import io.evenkeel.placement.gate.Protocol.Ask;
-import io.evenkeel.placement.gate.Protocol.Cancel;
-import io.evenkeel.placement.gate.Protocol.Item;
-import io.evenkeel.placement.gate.Protocol.Obstacle;
-import io.evenkeel.placement.gate.Protocol.Room;
-import io.evenkeel.placement.gate.Protocol.Subject;
+import io.evenkeel.placement.gate.GateProtocol.Answer;
+import io.evenkeel.placement.gate.GateProtocol.Ask;
+import io.evenkeel.placement.gate.GateProtocol.Cancel;
+import io.evenkeel.placement.gate.GateProtocol.Item;
+import io.evenkeel.placement.gate.GateProtocol.Obstacle;
+import io.evenkeel.placement.gate.GateProtocol.Room;
+import io.evenkeel.placement.gate.GateProtocol.Subject;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
@@ -81,7 +81,7 @@ public final class Desk {
     calls.serve(Ask.class, inOrder, ask -> completedFuture(answer(ask)));
     network.listen(Cancel.class, inOrder, (_, cancel) -> cancel.tickets().forEach(this::cancel));
     network.listen(
-        Protocol.Borrow.class,
+        GateProtocol.Borrow.class,
         inOrder,
         (from, asked) -> {
           lender.borrow(from, asked, countsAreExact.getAsBoolean());
@@ -174,7 +174,7 @@ public final class Desk {
     for (long ticket : ticketsOf.getOrDefault(subjectOf(change), List.of())) {
       Granted found = granted.get(ticket);
       if (found != null
-          && found.item.purpose() == Protocol.Purpose.DELETE
+          && found.item.purpose() == GateProtocol.Purpose.DELETE
           && found.atNanos - trustedFromNanos > 0) {
         return found.item.claim().lost();
       }
@@ -217,7 +217,7 @@ public final class Desk {
       return new Obstacle(item.ticket(), List.of(Needs.ANY), 0);
     }
     int room =
-        item.purpose() == Protocol.Purpose.CHOICE
+        item.purpose() == GateProtocol.Purpose.CHOICE
             ? ledger.claimIfRoomFor(item.claim().gained(), SPARED + 1)
             : 0;
     if (room > 0) {

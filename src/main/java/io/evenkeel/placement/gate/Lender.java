@@ -2,9 +2,9 @@ package io.evenkeel.placement.gate;
 
 import io.evenkeel.placement.bank.Loans;
 import io.evenkeel.placement.bank.Loans.Loan;
-import io.evenkeel.placement.gate.Protocol.Borrow;
-import io.evenkeel.placement.gate.Protocol.Counted;
-import io.evenkeel.placement.gate.Protocol.Lent;
+import io.evenkeel.placement.gate.GateProtocol.Borrow;
+import io.evenkeel.placement.gate.GateProtocol.Counted;
+import io.evenkeel.placement.gate.GateProtocol.Lent;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Network;

@@ -3,11 +3,11 @@ package io.evenkeel.placement.gate;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.bank.Needs;
-import io.evenkeel.placement.gate.Protocol.Answer;
-import io.evenkeel.placement.gate.Protocol.Ask;
-import io.evenkeel.placement.gate.Protocol.Cancel;
-import io.evenkeel.placement.gate.Protocol.Item;
-import io.evenkeel.placement.gate.Protocol.Subject;
+import io.evenkeel.placement.gate.GateProtocol.Answer;
+import io.evenkeel.placement.gate.GateProtocol.Ask;
+import io.evenkeel.placement.gate.GateProtocol.Cancel;
+import io.evenkeel.placement.gate.GateProtocol.Item;
+import io.evenkeel.placement.gate.GateProtocol.Subject;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Network;
@@ -29,7 +29,7 @@ public final class Tickets {
 
   /** The claims that one change needs, by server. It may need none. */
   public record Ticket(
-      long number, Subject subject, Map<Integer, Claim> claims, Protocol.Purpose purpose) {}
+      long number, Subject subject, Map<Integer, Claim> claims, GateProtocol.Purpose purpose) {}
 
   /** What came of asking. A server that did not answer granted nothing. */
   public static final class Answers {
@@ -60,7 +60,7 @@ public final class Tickets {
     private Answers(List<Answer> answers) {
       for (Answer answer : answers) {
         answer.granted().forEach(ticket -> grants.merge(ticket, 1, Integer::sum));
-        for (Protocol.Obstacle each : answer.obstacles()) {
+        for (GateProtocol.Obstacle each : answer.obstacles()) {
           obstacles.computeIfAbsent(each.ticket(), _ -> new HashSet<>()).addAll(each.needs());
           rooms.put(each.ticket(), each.room());
         }
@@ -85,10 +85,10 @@ public final class Tickets {
   }
 
   public Ticket issue(Subject subject, Map<Integer, Claim> claims) {
-    return issue(subject, claims, Protocol.Purpose.OTHER);
+    return issue(subject, claims, GateProtocol.Purpose.OTHER);
   }
 
-  public Ticket issue(Subject subject, Map<Integer, Claim> claims, Protocol.Purpose purpose) {
+  public Ticket issue(Subject subject, Map<Integer, Claim> claims, GateProtocol.Purpose purpose) {
     return new Ticket(numbers.getAndIncrement(), subject, claims, purpose);
   }
 
@@ -108,7 +108,7 @@ public final class Tickets {
               List<List<Long>> unmet =
                   answer == null
                       ? List.of(List.of(Needs.ANY))
-                      : answer.obstacles().stream().map(Protocol.Obstacle::needs).toList();
+                      : answer.obstacles().stream().map(GateProtocol.Obstacle::needs).toList();
               shortages.answered(server, items.size(), unmet);
               return answer == null ? new Answer(List.of(), List.of()) : answer;
             });

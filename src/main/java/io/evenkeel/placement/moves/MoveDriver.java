@@ -6,7 +6,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.OwnGroups;
 import io.evenkeel.placement.bank.Claim;
-import io.evenkeel.placement.gate.Protocol.Subject;
+import io.evenkeel.placement.gate.GateProtocol.Subject;
 import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.gate.Tickets.Ticket;
 import io.evenkeel.placement.moves.KnownListings.Known;
@@ -85,7 +85,7 @@ public final class MoveDriver {
   private final Set<Integer> moving = new HashSet<>();
 
   /** Writes do not wait behind the listings that a search for moves has asked for. */
-  private final Turns forWrites;
+  private final IndexQueues forWrites;
 
   private final Reading forMoves;
 
@@ -102,8 +102,8 @@ public final class MoveDriver {
   public MoveDriver(MapSource maps, Tools tools) {
     this.maps = maps;
     this.tools = tools;
-    forWrites = new Turns(tools.analysts());
-    forMoves = new Reading(tools.loop(), new Turns(tools.analysts()), this::planSoon);
+    forWrites = new IndexQueues(tools.analysts());
+    forMoves = new Reading(tools.loop(), new IndexQueues(tools.analysts()), this::planSoon);
   }
 
   /** Starts to move listings. Any thread may call it. */

@@ -2,7 +2,7 @@ package io.evenkeel.placement.moves;
 
 import io.evenkeel.placement.rule.Choice;
 import io.evenkeel.placement.rule.Loads;
-import io.evenkeel.placement.rule.Relief;
+import io.evenkeel.placement.rule.MoveJudge;
 import io.evenkeel.replication.Mover;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -118,9 +118,9 @@ public final class Planner<M extends Movable> {
     }
     int mostLevelling = now.leaving().isEmpty() ? allowance(now, nowNanos) : 0;
     var wanted =
-        new Relief.Batch(
+        new MoveJudge.Batch(
             group, now.generation(), now.candidates(), mostLevelling, now.rebuilding());
-    var relief = new Relief(loads, wanted, nowNanos);
+    var relief = new MoveJudge(loads, wanted, nowNanos);
     content = relief.isAllLevel();
     if (!relief.isWanted()) {
       restNanos = now.rebuilding() ? SHORT_REST_NANOS : 0;

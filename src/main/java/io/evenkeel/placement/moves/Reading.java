@@ -15,12 +15,12 @@ final class Reading {
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Loop loop;
-  private final Turns turns;
+  private final IndexQueues turns;
   private final Runnable onRead;
   private long restingUntilNanos;
 
   /** It reads in those {@code turns}, and then runs {@code onRead} on the loop. */
-  Reading(Loop loop, Turns turns, Runnable onRead) {
+  Reading(Loop loop, IndexQueues turns, Runnable onRead) {
     this.loop = loop;
     this.turns = turns;
     this.onRead = onRead;

@@ -24,7 +24,7 @@ import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.SteeredWords;
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
@@ -188,7 +188,7 @@ public final class Answers {
     Floors floors = loads.means().floors();
     LongToIntFunction overFrom = word -> Caps.at(floors.trackedFrom(word)) + 1;
     return new Counted(
-        up ? Tally.of(self, counts) : Tally.NONE,
+        up ? WordTally.of(self, counts) : WordTally.NONE,
         leading.moved().getAsLong(),
         leading.waited().getAsLong(),
         up && map.server(self).filling() ? List.of(self) : List.of(),

@@ -1,7 +1,7 @@
 package io.evenkeel.placement.report;
 
 import io.evenkeel.placement.steering.News;
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.schema.WordKeys;
 import io.evenkeel.tree.Question;
 import java.util.Arrays;
@@ -39,7 +39,7 @@ public final class Questions {
    *     may be over their limits. Only writes that claimed no room, or a redefinition, leave any
    */
   public record Counted(
-      Tally tally,
+      WordTally tally,
       long moved,
       long waited,
       List<Integer> filling,

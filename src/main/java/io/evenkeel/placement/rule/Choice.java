@@ -45,7 +45,7 @@ public final class Choice {
     float[] worst = new float[candidates.length];
     int first = 0;
     for (int i = 0; i < candidates.length; i++) {
-      View view = loads.view(candidates[i]);
+      ServerView view = loads.view(candidates[i]);
       worst[i] = view == null ? Float.MAX_VALUE : worstLoad(levels, view, slots);
       first = worst[i] < worst[first] ? i : first;
     }
@@ -63,7 +63,7 @@ public final class Choice {
     return candidates[best];
   }
 
-  private float worstLoad(Levels levels, View view, int[] slots) {
+  private float worstLoad(Levels levels, ServerView view, int[] slots) {
     float worst = -Float.MAX_VALUE;
     float growth = othersGrowth(view);
     for (int slot : slots) {
@@ -73,7 +73,7 @@ public final class Choice {
   }
 
   private double costOfPlacing(Levels levels, int server, int[] slots) {
-    View view = loads.view(server);
+    ServerView view = loads.view(server);
     double sum = 0;
     float growth = view == null ? 0 : othersGrowth(view);
     for (int at = 0; view != null && at < slots.length; at++) {
@@ -87,7 +87,7 @@ public final class Choice {
   }
 
   /** The cost that a listing with these words adds to the server by arriving. */
-  double costOfAdding(View view, int[] slots) {
+  double costOfAdding(ServerView view, int[] slots) {
     Levels levels = loads.levels();
     double sum = 0;
     for (int slot : slots) {
@@ -98,7 +98,7 @@ public final class Choice {
   }
 
   /** The cost that it takes away by leaving. A guess can stop a move, but never start one. */
-  double costOfKeeping(View view, int[] slots) {
+  double costOfKeeping(ServerView view, int[] slots) {
     Levels levels = loads.levels();
     double sum = 0;
     for (int slot : slots) {
@@ -113,11 +113,11 @@ public final class Choice {
    * this one is, or all of them would pick the same server. But only in a burst do their listings
    * have the same words as its own. Otherwise they are taken to have the usual ones.
    */
-  float estimate(View view, int slot) {
+  float estimate(ServerView view, int slot) {
     return estimate(loads.levels(), view, slot, othersGrowth(view));
   }
 
-  private float estimate(Levels levels, View view, int slot, float growth) {
+  private float estimate(Levels levels, ServerView view, int slot, float growth) {
     int own = view.gains[slot] - view.losses[slot];
     return view.counts[slot]
         + (own != 0 && loads.isBursting(slot)
@@ -126,7 +126,7 @@ public final class Choice {
   }
 
   /** The part by which the other leaders are thought to have added to the server's listings. */
-  private float othersGrowth(View view) {
+  private float othersGrowth(ServerView view) {
     int own = view.gains[SteeredWords.TOTAL] - view.losses[SteeredWords.TOTAL];
     return IN_STEP * (view.leaders - 1) * own * loads.levels().perListing;
   }

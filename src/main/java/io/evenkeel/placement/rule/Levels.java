@@ -78,7 +78,7 @@ final class Levels {
   }
 
   @SuppressWarnings("ReferenceEquality") // The bank's means come as a new object each time.
-  void update(Means told, List<View> views, boolean watchesAll) {
+  void update(Means told, List<ServerView> views, boolean watchesAll) {
     warm = null;
     if (watchesAll) {
       average(views);
@@ -118,10 +118,10 @@ final class Levels {
    * The slots of the few words that have an aim, or are well over their means on one of these
    * servers.
    */
-  int[] warm(List<View> views) {
+  int[] warm(List<ServerView> views) {
     if (warm == null) {
       int[] most = new int[mean.length];
-      for (View view : views) {
+      for (ServerView view : views) {
         int[] counts = view.counts;
         for (int slot = 0; slot < counts.length; slot++) {
           most[slot] = Math.max(most[slot], counts[slot]);
@@ -167,9 +167,9 @@ final class Levels {
     }
   }
 
-  private void average(List<View> views) {
+  private void average(List<ServerView> views) {
     int[] sums = new int[mean.length];
-    for (View view : views) {
+    for (ServerView view : views) {
       int[] counts = view.counts;
       for (int slot = 0; slot < counts.length; slot++) {
         sums[slot] += counts[slot];

@@ -1,7 +1,7 @@
 package io.evenkeel.placement.rule;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
-import io.evenkeel.placement.steering.Growth;
+import io.evenkeel.placement.steering.Influx;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.time.Duration;
@@ -23,8 +23,8 @@ public final class Loads {
 
   private final RecentWords recent = new RecentWords();
   private final int self;
-  private final IntObjectHashMap<View> byServer = new IntObjectHashMap<>();
-  private List<View> watched = List.of();
+  private final IntObjectHashMap<ServerView> byServer = new IntObjectHashMap<>();
+  private List<ServerView> watched = List.of();
   private int servers = 1;
   private Map<Long, Integer> indexSizes = Map.of();
 
@@ -33,7 +33,7 @@ public final class Loads {
   private Levels levels = new Levels(1);
 
   private boolean outdated = true;
-  private final Growth growth = new Growth();
+  private final Influx growth = new Influx();
 
   // The list before this one, by which reports may still be on their way, and each slot's there.
   private SteeredWords formerList = SteeredWords.NONE;
@@ -59,10 +59,10 @@ public final class Loads {
     if (ids.equals(watched.stream().map(view -> view.server).toList())) {
       return;
     }
-    var next = new ArrayList<View>();
+    var next = new ArrayList<ServerView>();
     for (int id : ids) {
-      View view = byServer.get(id);
-      next.add(view != null ? view : new View(id, means));
+      ServerView view = byServer.get(id);
+      next.add(view != null ? view : new ServerView(id, means));
     }
 
     watched = next;
@@ -76,7 +76,7 @@ public final class Loads {
    * so that nothing moves to or from it on the strength of a count that has yet to be taken.
    */
   public synchronized void forgetReport(int server) {
-    View view = byServer.get(server);
+    ServerView view = byServer.get(server);
     if (view != null && view.known) {
       view.assume(means);
       outdated = true;
@@ -100,7 +100,7 @@ public final class Loads {
 
   /** Takes a report, unless it is by an unknown list or from a server that is not watched. */
   public synchronized void take(Report report) {
-    View view = byServer.get(report.server());
+    ServerView view = byServer.get(report.server());
     if (view == null) {
       return;
     }
@@ -122,7 +122,7 @@ public final class Loads {
   /** Counts a change as in flight, until it is cancelled or is logged and reported. */
   public synchronized Charge charge(int group, int server, WordChange change) {
     var charge = new Charge(group, server, change);
-    View view = byServer.get(server);
+    ServerView view = byServer.get(server);
     if (view != null) {
       view.add(charge);
     }
@@ -160,7 +160,10 @@ public final class Loads {
   /** Returns a task that forgets whatever is left of the group's changes that are in flight now. */
   public synchronized Runnable abandoning(int group) {
     List<Charge> doubtful =
-        watched.stream().flatMap(View::charges).filter(charge -> charge.group == group).toList();
+        watched.stream()
+            .flatMap(ServerView::charges)
+            .filter(charge -> charge.group == group)
+            .toList();
     return () -> cancel(doubtful);
   }
 
@@ -199,11 +202,11 @@ public final class Loads {
     return levels;
   }
 
-  List<View> watched() {
+  List<ServerView> watched() {
     return watched;
   }
 
-  @Nullable View view(int server) {
+  @Nullable ServerView view(int server) {
     return byServer.get(server);
   }
 
@@ -218,7 +221,7 @@ public final class Loads {
   }
 
   /** Whether the server is likely to grant room for a listing with these words. */
-  boolean mayFit(View view, int[] slots) {
+  boolean mayFit(ServerView view, int[] slots) {
     for (int slot : slots) {
       if (promised
           && slot != SteeredWords.TOTAL
@@ -246,7 +249,7 @@ public final class Loads {
     return Arrays.stream(slots).filter(this::isBursting).count() > slots.length / 4;
   }
 
-  /** Whether this leader has a part in fast {@link Growth}. */
+  /** Whether this leader has a part in fast {@link Influx}. */
   public synchronized boolean isLoading(long nowNanos) {
     // The bank's means stand still while it is behind, and moves would only put it further behind.
     Duration within = Duration.ofSeconds(watched.size() >= servers ? 2 : 15);

@@ -21,10 +21,10 @@ public record Floors(float[] bySpace) {
     float[] bySpace = new float[WordKeys.spaceOf(keys[keys.length - 1]) + 1];
     for (int from = 1, to; from < keys.length; from = to) {
       to = SteeredWords.endOfSpace(keys, from);
-      if (to - from >= Tally.TRACKED_WORDS) {
+      if (to - from >= WordTally.TRACKED_WORDS) {
         float[] sorted = Arrays.copyOfRange(means, from, to);
         Arrays.sort(sorted);
-        bySpace[WordKeys.spaceOf(keys[from])] = sorted[sorted.length - Tally.TRACKED_WORDS];
+        bySpace[WordKeys.spaceOf(keys[from])] = sorted[sorted.length - WordTally.TRACKED_WORDS];
       }
     }
     return new Floors(bySpace);

@@ -36,7 +36,7 @@ public final class WordList {
   }
 
   /** The words that need be steered no more, ascending. The tally is by their list. */
-  public LongStream unwanted(Means means, Tally tally) {
+  public LongStream unwanted(Means means, WordTally tally) {
     long[] words = means.words().hashes();
     BitSet common = common(words, tally, means.floors());
     return IntStream.range(1, words.length)
@@ -46,7 +46,7 @@ public final class WordList {
   }
 
   /** The slots of the words that are tracked, and of those that nearly are and have room. */
-  private static BitSet common(long[] words, Tally tally, Floors floors) {
+  private static BitSet common(long[] words, WordTally tally, Floors floors) {
     var common = new BitSet();
     Arrays.stream(tally.tracked(words, Set.of())).forEach(common::set);
     Map<Integer, List<Integer>> nearBySpace =

@@ -7,7 +7,7 @@ import io.evenkeel.map.Health;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.report.Questions.Count;
 import io.evenkeel.placement.report.Questions.Counted;
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.placement.steward.StuckWords.State;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Tree;
@@ -59,12 +59,12 @@ final class Drains {
 
   /** Whether each word would be within its limit without the server that has the most of it. */
   private static boolean sparesAnyServer(State state) {
-    Tally all = state.tally();
+    WordTally all = state.tally();
     long[] sums = new long[all.sums().length];
     Arrays.setAll(sums, slot -> all.sums()[slot] - all.max()[slot]);
     return all.servers() < 2
         || state
-            .with(new Tally(all.servers() - 1, sums, all.max(), all.busiest()))
+            .with(new WordTally(all.servers() - 1, sums, all.max(), all.busiest()))
             .overTheirLimits()
             .isEmpty();
   }

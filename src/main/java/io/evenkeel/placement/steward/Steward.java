@@ -20,8 +20,8 @@ import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
-import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.placement.steering.WordList;
+import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.tree.Tree;
@@ -200,7 +200,7 @@ public final class Steward {
       return;
     }
     Means means = state.means();
-    Tally tally = state.tally();
+    WordTally tally = state.tally();
     double worst = tally.worstRatio(tally.tracked(means.words().hashes(), means.pinned()));
     List<Long> pinned = means.pinned().stream().sorted().toList();
     current.order(new Orders(pinned, stuck.aims(), stuck.unlevelable(), (float) worst, moved));
@@ -260,7 +260,7 @@ public final class Steward {
     boolean lacksCopies =
         map.groups().stream().anyMatch(g -> map.serving(g).size() < g.members().size());
     if (!before.containsAll(filling) || (lackedCopies && !lacksCopies)) {
-      current.doubt();
+      current.recheck();
       reviews.after(2 * QUICK_NANOS);
     }
     lackedCopies = lacksCopies;

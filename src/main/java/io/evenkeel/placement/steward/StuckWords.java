@@ -10,11 +10,11 @@ import io.evenkeel.placement.report.Questions.Name;
 import io.evenkeel.placement.report.Questions.Names;
 import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.Caps;
-import io.evenkeel.placement.steering.Growth;
+import io.evenkeel.placement.steering.Influx;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.Spread;
 import io.evenkeel.placement.steering.SteeredWords;
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.WordKeys;
 import io.evenkeel.tree.Gathered;
@@ -69,7 +69,7 @@ final class StuckWords {
    * @param tally by slot
    * @param whole whether every running server is counted
    */
-  record State(Tally tally, Means means, boolean whole, ClusterMap map) {
+  record State(WordTally tally, Means means, boolean whole, ClusterMap map) {
     SteeredWords counted() {
       return means.words();
     }
@@ -81,7 +81,7 @@ final class StuckWords {
       return Caps.at(Math.max(tally.mean(slot), Math.max(Means.FLOOR, Caps.FLOOR_PART * floor)));
     }
 
-    State with(Tally other) {
+    State with(WordTally other) {
       return new State(other, Means.of(counted(), other.means(), means.pinned()), whole, map);
     }
 
@@ -137,7 +137,7 @@ final class StuckWords {
   private final Map<Long, String> names = new HashMap<>();
   private long reviewedAtNanos;
   private long judgedAtNanos;
-  private final Growth growth = new Growth();
+  private final Influx growth = new Influx();
   private @Nullable State before;
   private @Nullable State last;
   private long lastAtNanos;
@@ -277,7 +277,7 @@ final class StuckWords {
     }
     boolean moving = state.whole() && coordinated.getAsBoolean();
     boolean due = settled && state.map().servers().stream().noneMatch(ServerInfo::fillsNow);
-    Tally tally = state.tally();
+    WordTally tally = state.tally();
     Set<Integer> jammed = spacesOf(jamming());
     words.forEach(
         (word, stuck) -> {

@@ -32,7 +32,7 @@ public final class Explainer {
     words = new WordScores(text, statistics, docFreqs);
   }
 
-  public Explanation explain(Probe listing) {
+  public Explanation explain(ListingFacts listing) {
     return explain(query, listing);
   }
 
@@ -50,7 +50,7 @@ public final class Explainer {
     json.writeEndObject();
   }
 
-  private Explanation explain(Node node, Probe listing) {
+  private Explanation explain(Node node, ListingFacts listing) {
     float score = listing.score(node);
     if (Float.isNaN(score)) {
       return whyNot(node, listing);
@@ -82,7 +82,7 @@ public final class Explainer {
     };
   }
 
-  private Explanation sum(Node.Bool bool, float score, Probe listing) {
+  private Explanation sum(Node.Bool bool, float score, ListingFacts listing) {
     List<Explanation> parts = new ArrayList<>(matching(bool.must(), listing));
     parts.addAll(matching(bool.should(), listing));
     for (Node filter : bool.filter()) {
@@ -96,15 +96,15 @@ public final class Explainer {
     return match(score, "sum of:", parts);
   }
 
-  private List<Explanation> matching(List<Node> nodes, Probe listing) {
+  private List<Explanation> matching(List<Node> nodes, ListingFacts listing) {
     return each(nodes, listing).filter(Explanation::isMatch).toList();
   }
 
-  private Stream<Explanation> each(List<Node> nodes, Probe listing) {
+  private Stream<Explanation> each(List<Node> nodes, ListingFacts listing) {
     return nodes.stream().map(node -> explain(node, listing));
   }
 
-  private Explanation functions(Node.FunctionScore node, float score, Probe listing) {
+  private Explanation functions(Node.FunctionScore node, float score, ListingFacts listing) {
     Rescoring rescoring = node.rescoring();
     List<Explanation> parts = new ArrayList<>();
     for (Rescoring.Part part : rescoring.parts()) {
@@ -137,13 +137,13 @@ public final class Explainer {
   }
 
   private static float valueOf(
-      List<Rescoring.Part> parts, Rescoring.ScoreMode mode, Probe listing) {
+      List<Rescoring.Part> parts, Rescoring.ScoreMode mode, ListingFacts listing) {
     return listing.score(
         new Node.FunctionScore(
             Node.ALL, new Rescoring(parts, mode, Rescoring.BoostMode.REPLACE, Float.MAX_VALUE)));
   }
 
-  private Explanation whyNot(Node node, Probe listing) {
+  private Explanation whyNot(Node node, ListingFacts listing) {
     return switch (node) {
       case Node.Bool n -> whyNot(n, listing);
       case Node.DisMax n -> noMatch("No matching clause", each(n.choices(), listing).toList());
@@ -155,7 +155,7 @@ public final class Explainer {
     };
   }
 
-  private Explanation whyNot(Node.Bool bool, Probe listing) {
+  private Explanation whyNot(Node.Bool bool, ListingFacts listing) {
     List<Explanation> faults = new ArrayList<>();
     Stream.concat(bool.must().stream(), bool.filter().stream())
         .filter(clause -> Float.isNaN(listing.score(clause)))

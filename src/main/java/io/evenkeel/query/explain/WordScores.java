@@ -23,7 +23,7 @@ record WordScores(
   private static final int LONGEST_EXACT_LENGTH = 39;
 
   /** Any other leaf gets its score and its text. */
-  Explanation explain(Node leaf, float score, Probe listing) {
+  Explanation explain(Node leaf, float score, ListingFacts listing) {
     return switch (leaf) {
       case Node.Term n ->
           weighed(
@@ -98,7 +98,8 @@ record WordScores(
   }
 
   /** With a weight of 1, a leaf's score is its {@code tf}, which gives away its frequency. */
-  private static Explanation tf(Node unweighted, String field, float averageLength, Probe listing) {
+  private static Explanation tf(
+      Node unweighted, String field, float averageLength, ListingFacts listing) {
     float tf = listing.score(unweighted);
     int length = listing.length(field);
     float frequency =

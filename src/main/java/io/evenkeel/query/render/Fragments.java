@@ -1,6 +1,6 @@
 package io.evenkeel.query.render;
 
-import io.evenkeel.query.render.Marks.Mark;
+import io.evenkeel.query.render.HighlightSpans.Mark;
 import io.evenkeel.query.render.Passages.Passage;
 import io.evenkeel.schema.json.Options;
 import java.util.ArrayList;

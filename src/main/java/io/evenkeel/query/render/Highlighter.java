@@ -124,13 +124,13 @@ public final class Highlighter {
   /**
    * Values that are past the budget have none. They were stored unread, or by an earlier release.
    */
-  private static List<Marks.Mark> marks(Target target, List<String> values) {
+  private static List<HighlightSpans.Mark> marks(Target target, List<String> values) {
     try {
       return Budget.run(
           Budget.For.LISTING,
           () -> {
             try {
-              return Marks.in(
+              return HighlightSpans.in(
                   values, TextReader.of(target.analyzer()), target.gap(), target.sought());
             } catch (IOException e) {
               throw new UncheckedIOException(e);

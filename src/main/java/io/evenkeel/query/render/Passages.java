@@ -1,6 +1,6 @@
 package io.evenkeel.query.render;
 
-import io.evenkeel.query.render.Marks.Mark;
+import io.evenkeel.query.render.HighlightSpans.Mark;
 import java.text.BreakIterator;
 import java.util.ArrayList;
 import java.util.List;

@@ -104,7 +104,7 @@ public final class Mending {
 
   private static boolean shows(GroupLog log, ReadPage ask) {
     LogPoint point = ask.point();
-    return (ask.unproven() || log.flaw() != Flaw.DOUBTED)
+    return (ask.unproven() || log.flaw() != Flaw.UNTRUSTED)
         && log.applied() <= point.position()
         && point.position() <= log.last().position()
         && log.pointAt(point.position()).equals(point);
@@ -124,7 +124,7 @@ public final class Mending {
     followLog();
     if (!busy) {
       busy = true;
-      log.doubt();
+      log.distrust();
       var pass = new Pass(log);
       boolean outdated = endsBeforeUpgrade(member);
       pass.finish(() -> pass.repair.fallShortOf(committed, outdated));

@@ -247,7 +247,8 @@ public final class Recovery {
         && !unpooled.gaveUpHere(group)
         && heard.keySet().stream().noneMatch(server -> wasHolder(server, group) && vouches(server))
         && candidates(group)
-            .anyMatch(each -> each.flaw() == Flaw.DOUBTED || each.last().compareTo(own.last()) > 0);
+            .anyMatch(
+                each -> each.flaw() == Flaw.UNTRUSTED || each.last().compareTo(own.last()) > 0);
   }
 
   /** A lost server returns under its name, with a new number. */
@@ -273,10 +274,10 @@ public final class Recovery {
             .map(LogReport::applied)
             .max(Comparator.naturalOrder())
             .orElse(LogPoint.ORIGIN);
-    // A doubted copy may have writes beyond the point that it reports.
+    // An untrusted copy may have writes beyond the point that it reports.
     boolean mayBeOld =
         member.log().flaw() == Flaw.NONE
-            && others.stream().anyMatch(each -> each.flaw() == Flaw.DOUBTED);
+            && others.stream().anyMatch(each -> each.flaw() == Flaw.UNTRUSTED);
     if ((mayBeOld || member.log().last().compareTo(committed) < 0)
         && !mayGiveUp(group)
         && others.stream().noneMatch(each -> fills(ownReport(), each))) {
@@ -311,7 +312,7 @@ public final class Recovery {
   /** Whether one copy can show its listings just as another, which has holes, had them. */
   private static boolean fills(LogReport source, LogReport holed) {
     return holed.flaw() == Flaw.HOLES
-        && source.flaw() != Flaw.DOUBTED
+        && source.flaw() != Flaw.UNTRUSTED
         && source.applied().compareTo(holed.applied()) <= 0
         && holed.applied().compareTo(source.last()) <= 0;
   }

@@ -118,7 +118,7 @@ final class PendingPart {
                   part.ops()
                       .subList(
                           lastAttempt < 0 || epoch == sentEpoch ? kept : 0, part.ops().size()));
-      case IN_DOUBT -> null;
+      case SUSPENDED -> null;
       case ENDED -> othersWait() && !open.isEmpty() ? part.at(Stage.WITHDRAWN) : null;
     };
   }

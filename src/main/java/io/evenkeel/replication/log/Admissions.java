@@ -363,8 +363,8 @@ public final class Admissions {
     private final WriteAttempt attempt;
     private final Part part;
     private final StoredVersions stored;
-    private final Workload workload;
-    private final Workload.Job job;
+    private final ActiveParts workload;
+    private final ActiveParts.Job job;
     private final long squeezedInBefore = squeezedIn;
     private boolean lackedRoom;
     private long placesAhead;

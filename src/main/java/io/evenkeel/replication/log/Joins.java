@@ -65,7 +65,7 @@ final class Joins {
     return found;
   }
 
-  void tick(Collection<Link> links, List<Link> needed) {
+  void tick(Collection<FollowerLink> links, List<FollowerLink> needed) {
     Pledge pledge = member.pledge();
     if (pledge != null) {
       finish(pledge.joiner(), needed);
@@ -74,17 +74,17 @@ final class Joins {
     if (member.fence.holds()) {
       return;
     }
-    for (Link link : links) {
+    for (FollowerLink link : links) {
       if (!needed.contains(link) && caughtUp(link) && mayTry(link.replica)) {
         pledge(link.replica);
-        links.forEach(Link::probe);
+        links.forEach(FollowerLink::probe);
         return;
       }
     }
   }
 
   /** A joiner is caught up when it is no further behind than any member may be. */
-  private boolean caughtUp(Link link) {
+  private boolean caughtUp(FollowerLink link) {
     if (link.durable < 0) {
       return false;
     }
@@ -115,7 +115,7 @@ final class Joins {
     member.take(new Pledge(joiner, Math.max(mustSearch, member.releases().debt().due())));
   }
 
-  private void finish(Replica joiner, List<Link> needed) {
+  private void finish(Replica joiner, List<FollowerLink> needed) {
     Group group = member.group();
     String name = host.name(joiner.server());
     if (needed.stream().allMatch(link -> link.pledged && ready(link, joiner))
@@ -129,7 +129,7 @@ final class Joins {
     }
   }
 
-  private boolean ready(Link link, Replica joiner) {
+  private boolean ready(FollowerLink link, Replica joiner) {
     return !link.replica.equals(joiner)
         || (link.durable >= mustHold && link.searchable >= mustSearch);
   }

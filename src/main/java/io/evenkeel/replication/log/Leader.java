@@ -48,12 +48,12 @@ public final class Leader implements Leading {
 
   final Member member;
   final RetryQueue retries = new RetryQueue();
-  final Workload workload;
+  final ActiveParts workload;
   final Barriers barriers;
   private final CopyBudget copies;
   private final Host host;
   private final GroupLog log;
-  private final Map<Replica, Link> links = new LinkedHashMap<>();
+  private final Map<Replica, FollowerLink> links = new LinkedHashMap<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final Joins joins;
   private final Moves moves;
@@ -68,7 +68,7 @@ public final class Leader implements Leading {
   /** How often the followers have been asked to confirm that this is still their leader. */
   private long rollCalls;
 
-  private List<Link> needed = List.of();
+  private List<FollowerLink> needed = List.of();
   private long epochStart;
   private long epochNanos;
 
@@ -87,7 +87,7 @@ public final class Leader implements Leading {
     log = member.log();
 
     reassuredNanos = host.now();
-    workload = new Workload(host.now());
+    workload = new ActiveParts(host.now());
     clockOffset = log.lastMarks().clockNanos() - log.lastTakenNanos();
     barriers = new Barriers(clockNanos());
     joins = new Joins(member);
@@ -96,7 +96,7 @@ public final class Leader implements Leading {
   }
 
   public void beginEpoch() {
-    links.values().forEach(Link::beginEpoch);
+    links.values().forEach(FollowerLink::beginEpoch);
     relink();
     joins.beginEpoch();
     append(marks(), List.of(), null);
@@ -110,10 +110,12 @@ public final class Leader implements Leading {
     List<Replica> peers = member.peers();
     var wanted = new LinkedHashSet<>(peers);
     wanted.addAll(joins.candidates(links.keySet()));
-    links.values().stream().filter(link -> !wanted.contains(link.replica)).forEach(Link::close);
+    links.values().stream()
+        .filter(link -> !wanted.contains(link.replica))
+        .forEach(FollowerLink::close);
     links.keySet().retainAll(wanted);
     wanted.forEach(
-        replica -> links.computeIfAbsent(replica, _ -> new Link(member, replica, copies)));
+        replica -> links.computeIfAbsent(replica, _ -> new FollowerLink(member, replica, copies)));
     links.values().forEach(link -> link.call(rollCalls));
     needed = peers.stream().map(peer -> requireNonNull(links.get(peer))).toList();
   }
@@ -159,7 +161,7 @@ public final class Leader implements Leading {
    * Whether a follower has yet to release an entry or answer a roll call, or moves are under way.
    */
   public boolean busy() {
-    for (Link link : needed) {
+    for (FollowerLink link : needed) {
       if (link.released < log.last().position() || link.answeredCall < rollCalls) {
         return true;
       }
@@ -189,12 +191,12 @@ public final class Leader implements Leading {
   }
 
   public boolean waitsFor(Replica peer) {
-    Link link = links.get(peer);
+    FollowerLink link = links.get(peer);
     return link != null && link.stalled();
   }
 
   public boolean needsOldEntries() {
-    return links.values().stream().anyMatch(Link::catchingUp);
+    return links.values().stream().anyMatch(FollowerLink::catchingUp);
   }
 
   @Override
@@ -246,7 +248,7 @@ public final class Leader implements Leading {
           () -> {
             flushDue = false;
             if (!closed) {
-              links.values().forEach(Link::flush);
+              links.values().forEach(FollowerLink::flush);
               acknowledge();
             }
           });
@@ -254,7 +256,7 @@ public final class Leader implements Leading {
   }
 
   public void receive(GroupMessage message) {
-    Link link = links.get(message.from());
+    FollowerLink link = links.get(message.from());
     if (link != null) {
       link.receive(message);
       member.advanced();
@@ -264,7 +266,7 @@ public final class Leader implements Leading {
 
   public void advance() {
     long durable = member.fence.holds() || !writable() ? 0 : log.durable();
-    for (Link link : needed) {
+    for (FollowerLink link : needed) {
       durable = Math.min(durable, link.fenced ? 0 : link.durable);
     }
     if (durable >= epochStart && durable > log.committed()) {
@@ -280,7 +282,7 @@ public final class Leader implements Leading {
 
   /** A joiner is no witness, since a member that has yet to take its pledge would not ask it. */
   private void countWitnesses() {
-    for (Link link : needed) {
+    for (FollowerLink link : needed) {
       if (member.group().inSync().contains(link.replica)) {
         member.witnesses().share(link.applied);
       }
@@ -293,13 +295,13 @@ public final class Leader implements Leading {
   private void acknowledge() {
     long released = established() ? member.releases().released() : -1;
     long answered = rollCalls;
-    for (Link link : needed) {
+    for (FollowerLink link : needed) {
       released = Math.min(released, link.released);
       answered = Math.min(answered, link.answeredCall);
     }
     if (member.clearance().clear(released)) {
       // Before the router hears, so that the followers can show these edits if this server dies.
-      needed.forEach(Link::inform);
+      needed.forEach(FollowerLink::inform);
     }
     while (!waiters.isEmpty()
         && waiters.getFirst().position <= released
@@ -345,7 +347,7 @@ public final class Leader implements Leading {
       moves.tick();
       upkeep.tick();
     }
-    for (Link link : links.values()) {
+    for (FollowerLink link : links.values()) {
       link.askSearchable(
           moves.underWay() || member.group().replicaOn(link.replica.server()) == null);
       link.tick();
@@ -354,7 +356,7 @@ public final class Leader implements Leading {
 
   public void close() {
     closed = true;
-    links.values().forEach(Link::close);
+    links.values().forEach(FollowerLink::close);
     moves.close();
   }
 }

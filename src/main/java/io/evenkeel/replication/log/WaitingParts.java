@@ -11,9 +11,9 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * The parts that wait on one server for room in their leaders' {@link Workload}s. The one that came
- * first goes first, however often its router has renewed it since. If routers only tried again,
- * newcomers would take the room, and a few parts would starve in a cluster that keeps up.
+ * The parts that wait on one server for room in their leaders' {@link ActiveParts}s. The one that
+ * came first goes first, however often its router has renewed it since. If routers only tried
+ * again, newcomers would take the room, and a few parts would starve in a cluster that keeps up.
  */
 final class WaitingParts {
   /** A few seconds' work. Bulks are bounded by {@link KeptWrites} instead. */
@@ -22,7 +22,7 @@ final class WaitingParts {
   private static final Comparator<Waiter> SENIORITY =
       Comparator.comparingLong(Waiter::sinceNanos).thenComparingLong(Waiter::number);
 
-  private record Line(Workload workload, boolean bulk) {}
+  private record Line(ActiveParts workload, boolean bulk) {}
 
   private record Waiter(
       Line line,
@@ -47,7 +47,11 @@ final class WaitingParts {
 
   /** Runs one of the two tasks, once. {@code begin} must begin the part's job. */
   void add(
-      Workload workload, Part part, long sinceNanos, Runnable begin, Consumer<Obstacle> decline) {
+      ActiveParts workload,
+      Part part,
+      long sinceNanos,
+      Runnable begin,
+      Consumer<Obstacle> decline) {
     var line = new Line(workload, part.bulk());
     long until = clock.nowNanos() + Timing.LONGEST_PARKING;
     var waiter = new Waiter(line, part, sinceNanos - originNanos, added++, until, begin, decline);
@@ -59,7 +63,7 @@ final class WaitingParts {
   }
 
   /** Begins those for which the end of that part's job has made room. */
-  void ended(Workload workload, Part part) {
+  void ended(ActiveParts workload, Part part) {
     TreeSet<Waiter> line = lines.get(new Line(workload, part.bulk()));
     while (line != null
         && !line.isEmpty()

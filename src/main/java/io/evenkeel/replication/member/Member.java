@@ -271,7 +271,7 @@ public final class Member implements GroupLog.Observer {
     }
     if (unsound && !next.inSync().contains(host.self)) {
       unsound = false;
-      log.doubt();
+      log.distrust();
     }
     if (standing == null && inSync() && Math.max(searchable(), 0) < releases.released()) {
       // A refresh may have passed this member over while it was only pledged.

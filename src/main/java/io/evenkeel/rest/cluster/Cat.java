@@ -54,7 +54,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
     Coordination.Checkup checkup = coordination.checkup();
     ClusterMap map = checkup.map();
     Health health = checkup.health();
-    Copies copies = Copies.of(map);
+    CopyCounts copies = CopyCounts.of(map);
     Instant now = searcher.clock().instant();
     long servers = ServerRow.liveCount(map);
     return new Table(
@@ -76,7 +76,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
         .add(
             now.getEpochSecond(),
             TIME.format(now),
-            Identity.CLUSTER_NAME,
+            RootEndpoint.CLUSTER_NAME,
             health.status(),
             servers,
             servers,

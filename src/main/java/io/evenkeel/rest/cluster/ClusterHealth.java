@@ -80,10 +80,10 @@ public final class ClusterHealth {
     Predicate<ClusterMap> ofMap =
         nodesCondition(params.get("wait_for_nodes", ">=0"))
             .and(map -> hasIndex(map, params))
-            .and(map -> active == 0 || Copies.of(map).active() >= active)
-            .and(map -> !allActive || Copies.of(map).activePercent() == 100)
-            .and(map -> !noneRelocating || Copies.of(map).relocating() == 0)
-            .and(map -> !noneInitializing || Copies.of(map).initializing() == 0);
+            .and(map -> active == 0 || CopyCounts.of(map).active() >= active)
+            .and(map -> !allActive || CopyCounts.of(map).activePercent() == 100)
+            .and(map -> !noneRelocating || CopyCounts.of(map).relocating() == 0)
+            .and(map -> !noneInitializing || CopyCounts.of(map).initializing() == 0);
     boolean ignoreDisks = params.flag("ignore_disks", false);
     return checkup ->
         (ignoreDisks ? checkup.butForDisks() : checkup.health().status()).atLeast(status)
@@ -116,11 +116,11 @@ public final class ClusterHealth {
   }
 
   private ObjectNode describe(ClusterMap map, Health health, boolean timedOut) {
-    Copies copies = Copies.of(map);
+    CopyCounts copies = CopyCounts.of(map);
 
     ObjectNode body =
         Json.object()
-            .put("cluster_name", Identity.CLUSTER_NAME)
+            .put("cluster_name", RootEndpoint.CLUSTER_NAME)
             .put("status", health.status().toString())
             .put("timed_out", timedOut)
             .put("number_of_nodes", ServerRow.liveCount(map))

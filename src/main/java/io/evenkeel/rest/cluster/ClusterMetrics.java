@@ -100,7 +100,7 @@ public record ClusterMetrics(
   }
 
   private static void addRebuilds(PrometheusRegistry registry, ClusterMap map) {
-    Copies all = Copies.of(map);
+    CopyCounts all = CopyCounts.of(map);
     Gauge copies = gauge(registry, "copies", "Groups' members, by their state", "state");
     copies.labelValues("in_sync").set(all.active());
     copies.labelValues("catching_up").set(all.initializing());

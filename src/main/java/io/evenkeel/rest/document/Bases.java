@@ -41,7 +41,7 @@ final class Bases {
    * The listings of the first of these updates, or of all, which are held until {@link #release}.
    * Throws a 429 if the router has no room for them.
    */
-  List<ReadResult> read(OpenIndex index, List<Job> updates) {
+  List<ReadResult> read(OpenIndex index, List<PendingAction> updates) {
     if (shownBytes > MOST_SHOWN_BYTES) {
       throw ApiException.overloaded(
           "the response already shows " + shownBytes + " bytes of listings; send the rest again");
@@ -64,17 +64,17 @@ final class Bases {
   }
 
   /** Gives back what the last read took, but for the listings that the response is to show. */
-  void release(List<Job> updates) {
-    long shown = updates.stream().mapToLong(Job::forgetListing).sum();
+  void release(List<PendingAction> updates) {
+    long shown = updates.stream().mapToLong(PendingAction::forgetListing).sum();
     shownBytes += shown;
     memory.addRegardless(2 * shown - heldBytes); // Rendering copies them.
     heldBytes = 0;
   }
 
-  private List<ReadResult> readSome(OpenIndex index, List<Job> updates) {
+  private List<ReadResult> readSome(OpenIndex index, List<PendingAction> updates) {
     List<String> ids = updates.stream().limit(most).map(job -> job.action().id()).toList();
     try {
-      return documents.read(index.id(), ids, Reads.TIMEOUT).join();
+      return documents.read(index.id(), ids, ReadEndpoints.TIMEOUT).join();
     } catch (CompletionException tooLargeTogether) {
       if (ids.size() <= FEW_UPDATES) {
         throw tooLargeTogether;

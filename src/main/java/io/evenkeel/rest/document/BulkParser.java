@@ -5,10 +5,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
+import io.evenkeel.rest.BodyLines;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
-import io.evenkeel.rest.Lines;
 import io.evenkeel.runtime.ApiException;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,7 @@ final class BulkParser {
   private BulkParser() {}
 
   static List<Action> parse(RestRequest request) {
-    var lines = new Lines(request.requiredBody(), "bulk");
+    var lines = new BodyLines(request.requiredBody(), "bulk");
     var actions = new ArrayList<Action>();
     while (lines.hasNext()) {
       Bytes line = lines.next();
@@ -64,7 +64,7 @@ final class BulkParser {
     return actions;
   }
 
-  private static Action action(Bytes line, Lines lines, @Nullable String defaultIndex) {
+  private static Action action(Bytes line, BodyLines lines, @Nullable String defaultIndex) {
     int number = lines.number();
     Map.Entry<String, JsonNode> entry = onlyField(line, number);
     if (entry.getValue() instanceof ObjectNode fields) {

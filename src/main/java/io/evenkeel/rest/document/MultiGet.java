@@ -46,7 +46,7 @@ final class MultiGet {
     ObjectNode body = request.requiredJson();
     Invalid.refuseUnknownFields("[mget]", body, Set.of("docs", "ids"));
     String index = request.params().get("index");
-    SourceFilter filter = Reads.shown(request.params());
+    SourceFilter filter = ReadEndpoints.shown(request.params());
     var get = new MultiGet();
     for (Map.Entry<String, JsonNode> field : body.properties()) {
       if (!field.getValue().isArray()) {
@@ -99,8 +99,8 @@ final class MultiGet {
     wanted.add(new Wanted(index, id.asText(), position, filter));
   }
 
-  CompletableFuture<RestResponse> answer(Reads reads) {
-    var results = new HashMap<String, CompletableFuture<Reads.Read>>();
+  CompletableFuture<RestResponse> answer(ReadEndpoints reads) {
+    var results = new HashMap<String, CompletableFuture<ReadEndpoints.Read>>();
     positionsByIndex.forEach(
         (index, positions) ->
             results.put(index, reads.read(index, List.copyOf(positions.keySet()))));
@@ -113,7 +113,7 @@ final class MultiGet {
   }
 
   /** That concerns the whole request, whose client must back off or split it. */
-  private static void throwIfRefusedForMemory(CompletableFuture<Reads.Read> read) {
+  private static void throwIfRefusedForMemory(CompletableFuture<ReadEndpoints.Read> read) {
     if (read.isCompletedExceptionally()
         && Futures.cause(read.exceptionNow()) instanceof ApiException refusal
         && (refusal.status() == 413 || refusal.status() == 429)) {
@@ -121,11 +121,11 @@ final class MultiGet {
     }
   }
 
-  private void write(JsonGenerator json, Map<String, CompletableFuture<Reads.Read>> results)
+  private void write(JsonGenerator json, Map<String, CompletableFuture<ReadEndpoints.Read>> results)
       throws IOException {
     json.writeArrayFieldStart("docs");
     for (Wanted one : wanted) {
-      CompletableFuture<Reads.Read> read = Objects.requireNonNull(results.get(one.index()));
+      CompletableFuture<ReadEndpoints.Read> read = Objects.requireNonNull(results.get(one.index()));
       json.writeStartObject();
       json.writeStringField(
           "_index", read.isCompletedExceptionally() ? one.index() : read.join().index());
@@ -137,16 +137,18 @@ final class MultiGet {
   }
 
   private static void writeResult(
-      JsonGenerator json, Wanted one, CompletableFuture<Reads.Read> finished) throws IOException {
+      JsonGenerator json, Wanted one, CompletableFuture<ReadEndpoints.Read> finished)
+      throws IOException {
     Listing listing;
     try {
       ReadResult result = finished.join().results().get(one.position());
       // An id with half a surrogate pair is never stored, and travels as another.
-      listing = UTF_8.newEncoder().canEncode(one.id()) ? Reads.listing(result, one.id()) : null;
+      listing =
+          UTF_8.newEncoder().canEncode(one.id()) ? ReadEndpoints.listing(result, one.id()) : null;
     } catch (RuntimeException e) {
       Errors.writeErrorField(json, Errors.explain(e));
       return;
     }
-    Reads.writeListing(json, listing, one.filter());
+    ReadEndpoints.writeListing(json, listing, one.filter());
   }
 }

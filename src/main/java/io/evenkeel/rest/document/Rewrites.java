@@ -144,7 +144,8 @@ public record Rewrites(
       CompletableFuture<List<ReadResult>> stored =
           stalled
               ? completedFuture(Collections.nCopies(part.size(), ReadResult.UNCONFIRMED))
-              : documents.read(index.id(), part.stream().map(Listing::id).toList(), Reads.TIMEOUT);
+              : documents.read(
+                  index.id(), part.stream().map(Listing::id).toList(), ReadEndpoints.TIMEOUT);
       List<ReadResult> read = stored.exceptionally(_ -> List.of()).join();
       if (read.isEmpty() && part.size() > FIRST_READ) {
         count = FIRST_READ; // They were too large together.
@@ -179,17 +180,17 @@ public record Rewrites(
     if (!(stored instanceof ReadResult.Found)) {
       indexes.reopen(index); // If the whole index is gone, that is the error to give.
     }
-    return Reads.listing(stored, id);
+    return ReadEndpoints.listing(stored, id);
   }
 
   private Map<String, Result> apply(OpenIndex target, List<Action> actions) {
-    List<Outcome> outcomes =
+    List<ActionResult> outcomes =
         new Writer(indexes, documents, target, permit, arrival, memory).apply(actions, null);
     var results = new HashMap<String, Result>();
     for (int i = 0; i < actions.size(); i++) {
-      Outcome outcome = outcomes.get(i);
+      ActionResult outcome = outcomes.get(i);
       String id = actions.get(i).id();
-      ApiException error = outcome instanceof Outcome.Failed(ApiException why) ? why : null;
+      ApiException error = outcome instanceof ActionResult.Failed(ApiException why) ? why : null;
       results.put(id, new Result(error, outcome.status() == 201));
     }
     return results;

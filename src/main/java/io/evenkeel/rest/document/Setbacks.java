@@ -15,17 +15,17 @@ final class Setbacks {
   private final Map<String, Integer> earlier = new HashMap<>();
 
   /** Fails the open jobs that follow a setback of their id. */
-  void holdBack(List<Job> slice) {
+  void holdBack(List<PendingAction> slice) {
     holdBack(slice, new HashMap<>());
   }
 
   /** Notes the setbacks of a slice whose jobs have all ended. */
-  void remember(List<Job> slice) {
+  void remember(List<PendingAction> slice) {
     holdBack(slice, earlier);
   }
 
-  private void holdBack(List<Job> slice, Map<String, Integer> found) {
-    for (Job job : slice) {
+  private void holdBack(List<PendingAction> slice, Map<String, Integer> found) {
+    for (PendingAction job : slice) {
       String id = job.action().id();
       if (job.passingFailure() != 0) {
         found.putIfAbsent(id, job.passingFailure());

@@ -52,7 +52,7 @@ final class Writer {
   private final WriteOp.Arrival arrival;
   private final MemoryBudget.Claim memory;
   private final Bases bases;
-  private final List<Job> slice = new ArrayList<>();
+  private final List<PendingAction> slice = new ArrayList<>();
   private final Setbacks setbacks = new Setbacks();
 
   /**
@@ -86,11 +86,11 @@ final class Writer {
   }
 
   /** Returns one outcome per action, in order. */
-  List<Outcome> apply(List<Action> actions, @Nullable SourceFilter shown) {
-    var outcomes = new ArrayList<Outcome>(actions.size());
+  List<ActionResult> apply(List<Action> actions, @Nullable SourceFilter shown) {
+    var outcomes = new ArrayList<ActionResult>(actions.size());
     long sliceBytes = 0;
     for (Action action : actions) {
-      slice.add(new Job(action, shown));
+      slice.add(new PendingAction(action, shown));
       sliceBytes += weight(action);
       if (sliceBytes >= SLICE_BYTES
           || slice.size() == SLICE_ACTIONS
@@ -107,21 +107,21 @@ final class Writer {
 
   /** Whenever a pass meets a change to its index, all the open jobs are aimed and grouped anew. */
   private void applySlice() {
-    for (List<Job> open = stillOpen(slice); !open.isEmpty(); open = stillOpen(slice)) {
+    for (List<PendingAction> open = stillOpen(slice); !open.isEmpty(); open = stillOpen(slice)) {
       var _ = byIndex(open).stream().allMatch(this::applyToIndex);
     }
   }
 
   /** Writes to an index and to its aliases go together, or they would lose their order. */
-  private Collection<List<Job>> byIndex(List<Job> jobs) {
+  private Collection<List<PendingAction>> byIndex(List<PendingAction> jobs) {
     if (only != null) {
       jobs.forEach(job -> job.aimAt(only));
       return List.of(jobs);
     }
     group(jobs, job -> job.action().index()).forEach(this::findOrCreate);
     Catalog catalog = indexes.catalog();
-    var aimed = new ArrayList<Job>();
-    for (Job job : stillOpen(jobs)) {
+    var aimed = new ArrayList<PendingAction>();
+    for (PendingAction job : stillOpen(jobs)) {
       OpenIndex index = catalog.toWrite(job.action().index());
       if (index != null) {
         job.aimAt(index);
@@ -131,18 +131,21 @@ final class Writer {
     return group(aimed, job -> job.index().id());
   }
 
-  private static Collection<List<Job>> group(List<Job> jobs, Function<Job, Object> key) {
+  private static Collection<List<PendingAction>> group(
+      List<PendingAction> jobs, Function<PendingAction, Object> key) {
     return jobs.stream()
         .collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()))
         .values();
   }
 
   /** Takes jobs that all give one name. */
-  private void findOrCreate(List<Job> jobs) {
+  private void findOrCreate(List<PendingAction> jobs) {
     String name = jobs.getFirst().action().index();
     try {
       if (indexes.catalog().toWrite(name) == null) {
-        coordinate(() -> indexes.toWrite(name, jobs.stream().anyMatch(Job::createsIndex), permit));
+        coordinate(
+            () ->
+                indexes.toWrite(name, jobs.stream().anyMatch(PendingAction::createsIndex), permit));
       }
     } catch (RuntimeException e) {
       fail(jobs, e);
@@ -150,10 +153,10 @@ final class Writer {
   }
 
   /** Returns false if it has met a change to the index. */
-  private boolean applyToIndex(List<Job> jobs) {
+  private boolean applyToIndex(List<PendingAction> jobs) {
     try {
-      for (List<Job> round : rounds(jobs)) {
-        for (List<Job> open = stillOpen(round); !open.isEmpty(); open = stillOpen(open)) {
+      for (List<PendingAction> round : rounds(jobs)) {
+        for (List<PendingAction> open = stillOpen(round); !open.isEmpty(); open = stillOpen(open)) {
           OpenIndex index = stillMeant(open);
           if (index == null || !attempt(index, open)) {
             return false;
@@ -181,7 +184,7 @@ final class Writer {
     }
   }
 
-  private void fail(List<Job> jobs, RuntimeException cause) {
+  private void fail(List<PendingAction> jobs, RuntimeException cause) {
     setbacks.holdBack(slice);
     ApiException error = Errors.explain(cause);
     stillOpen(jobs).forEach(job -> job.fail(error));
@@ -192,13 +195,13 @@ final class Writer {
    * mean another. Leaders tell a stale meaning by its mapping version, so every version that a
    * write carries must come from here.
    */
-  private @Nullable OpenIndex stillMeant(List<Job> jobs) {
+  private @Nullable OpenIndex stillMeant(List<PendingAction> jobs) {
     if (only != null) {
       return indexes.reopen(only);
     }
     Catalog catalog = indexes.catalog();
     OpenIndex index = null;
-    for (Job job : jobs) {
+    for (PendingAction job : jobs) {
       index = catalog.toWrite(job.action().index());
       if (index == null || index.id() != job.index().id()) {
         return null;
@@ -211,14 +214,14 @@ final class Writer {
    * Groups the jobs that can be sent together. Plain writes to one id keep their order within a
    * batch. An update reads first and may retry, so it shares a round with no other job of its id.
    */
-  private static List<List<Job>> rounds(List<Job> jobs) {
-    if (jobs.stream().noneMatch(Job::isUpdate)) {
+  private static List<List<PendingAction>> rounds(List<PendingAction> jobs) {
+    if (jobs.stream().noneMatch(PendingAction::isUpdate)) {
       return List.of(jobs);
     }
     record Placed(int round, boolean update) {}
-    var rounds = new ArrayList<List<Job>>();
+    var rounds = new ArrayList<List<PendingAction>>();
     var lastById = new HashMap<String, Placed>();
-    for (Job job : jobs) {
+    for (PendingAction job : jobs) {
       Placed last = lastById.get(job.action().id());
       int round = last == null ? 0 : last.round() + (last.update() || job.isUpdate() ? 1 : 0);
       lastById.put(job.action().id(), new Placed(round, job.isUpdate()));
@@ -231,10 +234,10 @@ final class Writer {
   }
 
   /** Takes on the first of the jobs, or all. Returns false if it has met a change to the index. */
-  private boolean attempt(OpenIndex index, List<Job> jobs) {
+  private boolean attempt(OpenIndex index, List<PendingAction> jobs) {
     // Before an update is judged by a listing that lacks the failed write.
     setbacks.holdBack(slice);
-    List<Job> updates = stillOpen(jobs).stream().filter(Job::isUpdate).toList();
+    List<PendingAction> updates = stillOpen(jobs).stream().filter(PendingAction::isUpdate).toList();
     List<ReadResult> stored;
     try {
       stored = updates.isEmpty() ? List.of() : bases.read(index, updates);
@@ -243,14 +246,14 @@ final class Writer {
       return true;
     }
 
-    List<Job> based = updates.subList(0, stored.size());
+    List<PendingAction> based = updates.subList(0, stored.size());
     try {
       // An update may end with no write, which would have shown a change to the index.
       if (!based.isEmpty() && !confirmed && !indexes.isCurrentOnServers(index)) {
         return false;
       }
       for (int i = 0; i < based.size(); i++) {
-        Job job = based.get(i);
+        PendingAction job = based.get(i);
         ReadResult listing = stored.get(i);
         job.step(() -> job.baseOn(listing));
       }
@@ -262,32 +265,37 @@ final class Writer {
     }
   }
 
-  private boolean checkAndSend(OpenIndex index, List<Job> jobs, List<Job> updates) {
-    List<Job> first = checkSome(index, jobs);
-    List<Job> rest = jobs.subList(first.size(), jobs.size());
-    rest.forEach(Job::forgetCheck);
+  private boolean checkAndSend(
+      OpenIndex index, List<PendingAction> jobs, List<PendingAction> updates) {
+    List<PendingAction> first = checkSome(index, jobs);
+    List<PendingAction> rest = jobs.subList(first.size(), jobs.size());
+    rest.forEach(PendingAction::forgetCheck);
     // They were refused without the fields that the jobs before them bring.
-    rest.stream().filter(Job::mayBeRefusedWrongly).forEach(Job::reopen);
-    long extraBytes = first.stream().mapToLong(Job::extraBytes).sum();
+    rest.stream().filter(PendingAction::mayBeRefusedWrongly).forEach(PendingAction::reopen);
+    long extraBytes = first.stream().mapToLong(PendingAction::extraBytes).sum();
     try {
       memory.add(extraBytes);
       return sendChecked(index, jobs, first, updates);
     } finally {
       memory.add(-extraBytes);
-      first.forEach(Job::forgetCheck);
+      first.forEach(PendingAction::forgetCheck);
     }
   }
 
-  private boolean sendChecked(OpenIndex index, List<Job> jobs, List<Job> first, List<Job> updates) {
+  private boolean sendChecked(
+      OpenIndex index,
+      List<PendingAction> jobs,
+      List<PendingAction> first,
+      List<PendingAction> updates) {
     boolean grows = first.stream().anyMatch(job -> job.newFields() != null);
     boolean meant = first.stream().allMatch(this::mapNewFields);
-    Set<Job> unsure =
+    Set<PendingAction> unsure =
         updates.stream()
-            .filter(Job::restsOnUnsettledRead)
+            .filter(PendingAction::restsOnUnsettledRead)
             .collect(Collectors.toCollection(LinkedHashSet::new));
-    Map<Boolean, List<Job>> byNoop =
-        unsure.stream().collect(Collectors.partitioningBy(Job::isNoop));
-    unsure.forEach(Job::reopen);
+    Map<Boolean, List<PendingAction>> byNoop =
+        unsure.stream().collect(Collectors.partitioningBy(PendingAction::isNoop));
+    unsure.forEach(PendingAction::reopen);
     if (!confirmRefusals(index, jobs, grows)
         || !meant
         || !byNoop.entrySet().stream()
@@ -304,7 +312,7 @@ final class Writer {
    * date, since no other request has to give way to a refused one. Returns false if it has met a
    * change to the index.
    */
-  private boolean settle(OpenIndex index, List<Job> updates, boolean noops) {
+  private boolean settle(OpenIndex index, List<PendingAction> updates, boolean noops) {
     if (updates.isEmpty()) {
       return true;
     }
@@ -330,7 +338,7 @@ final class Writer {
         && !indexes.isCurrent(index);
   }
 
-  private boolean send(OpenIndex index, List<Job> jobs) {
+  private boolean send(OpenIndex index, List<PendingAction> jobs) {
     if (jobs.isEmpty()) {
       return true;
     }
@@ -351,7 +359,7 @@ final class Writer {
   }
 
   /** Returns the jobs from the start that are checked: all, unless they have very many words. */
-  private List<Job> checkSome(OpenIndex index, List<Job> jobs) {
+  private List<PendingAction> checkSome(OpenIndex index, List<PendingAction> jobs) {
     long bytes = jobs.stream().mapToLong(job -> weight(job.action())).sum();
     int threads = wordy ? 1 : (int) Math.max(1, bytes / BYTES_PER_THREAD);
     int end =
@@ -366,13 +374,13 @@ final class Writer {
   }
 
   /** Returns where it stopped early, or else the number of all the jobs. */
-  private static int check(OpenIndex index, List<Job> jobs, int from, int to) {
+  private static int check(OpenIndex index, List<PendingAction> jobs, int from, int to) {
     long extraBytes = 0;
     for (int at = from; at < to; at++) {
       if (extraBytes > EXTRA_BYTES_PER_THREAD) {
         return at;
       }
-      Job job = jobs.get(at);
+      PendingAction job = jobs.get(at);
       job.step(() -> job.check(index));
       extraBytes += job.extraBytes();
     }
@@ -388,8 +396,8 @@ final class Writer {
    * refusal gives way only to the fields that these jobs have brought, if the mapping {@code
    * grows}.
    */
-  private boolean confirmRefusals(OpenIndex index, List<Job> jobs, boolean grows) {
-    List<Job> refused = jobs.stream().filter(Job::mayBeRefusedWrongly).toList();
+  private boolean confirmRefusals(OpenIndex index, List<PendingAction> jobs, boolean grows) {
+    List<PendingAction> refused = jobs.stream().filter(PendingAction::mayBeRefusedWrongly).toList();
     if (refused.isEmpty() || (confirmed && !grows)) {
       return true;
     }
@@ -405,7 +413,7 @@ final class Writer {
     if (indexes.isCurrent(index)) {
       return true;
     }
-    refused.forEach(Job::reopen);
+    refused.forEach(PendingAction::reopen);
     return false;
   }
 
@@ -413,7 +421,7 @@ final class Writer {
    * The first listing to bring a field decides its type, so this goes in the actions' order.
    * Returns false if the job's name has come to mean another index.
    */
-  private boolean mapNewFields(Job job) {
+  private boolean mapNewFields(PendingAction job) {
     try {
       while (job.isOpen() && job.newFields() != null) {
         OpenIndex index = stillMeant(List.of(job));
@@ -432,7 +440,7 @@ final class Writer {
     return true;
   }
 
-  private static List<Job> stillOpen(List<Job> jobs) {
-    return jobs.stream().filter(Job::isOpen).toList();
+  private static List<PendingAction> stillOpen(List<PendingAction> jobs) {
+    return jobs.stream().filter(PendingAction::isOpen).toList();
   }
 }

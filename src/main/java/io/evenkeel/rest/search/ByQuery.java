@@ -29,8 +29,8 @@ import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Stamps;
-import io.evenkeel.tasks.Operation;
 import io.evenkeel.tasks.Task;
+import io.evenkeel.tasks.TaskWork;
 import io.evenkeel.tasks.Tasks;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,18 +48,18 @@ import org.jspecify.annotations.Nullable;
  * listing that matched, and a delete or update holds only for that version, so no edit made since
  * is ever undone. A delete also spares what was written since the request came.
  */
-public final class ByQuery implements Operation {
+public final class ByQuery implements TaskWork {
   /** The pauses before whatever met an overload is tried again. */
   private static final List<Duration> BACK_OFF =
       Stream.of(50, 200, 500, 1000, 2000, 5000, 5000, 5000).map(Duration::ofMillis).toList();
 
   /** Some hits, without their sources, and the search that found them. */
   private record Page(
-      Matches source, OpenIndex index, Plan plan, long total, List<Listing> listings) {}
+      MatchPages source, OpenIndex index, Plan plan, long total, List<Listing> listings) {}
 
   private final ByQueryRequest request;
   private final Indexes indexes;
-  private final List<Matches> sources;
+  private final List<MatchPages> sources;
   private final Refresher refresher;
   private final ByQueryTally tally;
   private final MemoryBudget.Claim memory;
@@ -104,7 +104,7 @@ public final class ByQuery implements Operation {
   }
 
   private ByQuery(Kind kind, RestRequest http, Searcher searcher, Refresher refresher) {
-    http.memory().add((long) Searches.PARSED_BYTES_PER_BYTE * http.body().length);
+    http.memory().add((long) SearchEndpoints.PARSED_BYTES_PER_BYTE * http.body().length);
     http.memory().add(Rewrites.HELD_BYTES);
     memory = http.memory();
     this.refresher = refresher;
@@ -120,7 +120,7 @@ public final class ByQuery implements Operation {
         selected.stream()
             .map(
                 index ->
-                    new Matches(
+                    new MatchPages(
                         searcher, index, nowMillis, request.search(), request.queryParameters()))
             .toList();
     Destination destination = request.destination();
@@ -163,12 +163,12 @@ public final class ByQuery implements Operation {
   @Override
   public String run(Task task) {
     String doing = "";
-    List<OpenIndex> read = sources.stream().map(Matches::index).toList();
+    List<OpenIndex> read = sources.stream().map(MatchPages::index).toList();
     try {
       if (!sources.isEmpty()) {
         starts = refresher.showEarlierWrites(read, arrival, permit(task));
       }
-      for (Matches matches : sources) {
+      for (MatchPages matches : sources) {
         doing = matches.index().name();
         if (mayGoOn(task)) {
           writePages(matches, task);
@@ -195,7 +195,7 @@ public final class ByQuery implements Operation {
     return client.and(task.permit());
   }
 
-  private void writePages(Matches matches, Task task) {
+  private void writePages(MatchPages matches, Task task) {
     // The writes change the weights, and with them what a min_score lets through.
     Statistics weights = matches.weights();
     Page page = search(() -> page(matches, null, weights), task);
@@ -228,7 +228,7 @@ public final class ByQuery implements Operation {
     return tally.room() > 0;
   }
 
-  private Page page(Matches matches, @Nullable JsonNode after, @Nullable Statistics weights) {
+  private Page page(MatchPages matches, @Nullable JsonNode after, @Nullable Statistics weights) {
     SearchResult result = matches.page(after, weights);
     return new Page(
         matches,
@@ -239,7 +239,7 @@ public final class ByQuery implements Operation {
   }
 
   /** The index as this router knows it now. It throws unless the query means what it did. */
-  private OpenIndex unchanged(Matches matches) {
+  private OpenIndex unchanged(MatchPages matches) {
     OpenIndex first = matches.index();
     OpenIndex index = indexes.reopen(first);
     if (index.schema().edition() != first.schema().edition()

@@ -10,7 +10,7 @@ import io.evenkeel.query.parse.QueryParser;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.document.Destination;
-import io.evenkeel.rest.document.Writes;
+import io.evenkeel.rest.document.WriteEndpoints;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
@@ -127,7 +127,7 @@ record ByQueryRequest(
       values.putIfAbsent("scroll_size", body.get("size").asText()); // It is a page's, not a limit.
     }
     var params = new Params(values);
-    Writes.checkIdleParameters(params);
+    WriteEndpoints.checkIdleParameters(params);
     params.duration("scroll", Duration.ZERO); // Nothing is held between pages.
     // Each page is written to all servers at once, however many slices are asked for.
     if (!params.get("slices", "auto").equals("auto") && params.number("slices", 1) < 1) {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.HttpSecurity;
-import io.evenkeel.http.Rehearsal;
+import io.evenkeel.http.HttpWarmUp;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.IndexInfo;
@@ -148,16 +148,17 @@ public final class DressRehearsal {
     var log = new SearchLog("", new Traffic("rehearsal"), unheard, coordination, searcher.clock());
     String secret = "/" + UUID.randomUUID() + "/";
     Route route =
-        Route.of("rehearsal", Role.READ, new Searches(searcher, log)::search)
+        Route.of("rehearsal", Role.READ, new SearchEndpoints(searcher, log)::search)
             .on("POST", secret + "{index}")
             .body(SearchParser.MAX_BODY_BYTES);
     var script =
-        new Rehearsal.Script(
+        new HttpWarmUp.Script(
             route,
             secret + URLEncoder.encode(index.name(), UTF_8),
             SEARCHES,
             number -> bodies.get(number % bodies.size()),
             () -> clients.total() - clientsBefore > FEW_SEARCHES);
-    LOG.info("Rehearsed {} searches of {}", Rehearsal.run(security, script, LONGEST), index.name());
+    LOG.info(
+        "Rehearsed {} searches of {}", HttpWarmUp.run(security, script, LONGEST), index.name());
   }
 }

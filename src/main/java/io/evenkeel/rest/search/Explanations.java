@@ -69,7 +69,7 @@ public record Explanations(Searcher searcher) {
     var _ = searcher.indexes().named(name).join(); // It refuses a name of several indexes.
     byte[] explaining =
         Surrogates.escaped(body.put("explain", true).put("size", 0).toString()).getBytes(UTF_8);
-    Answer answer =
+    SearchResponse answer =
         searcher
             .paidBy(request)
             .search(
@@ -121,7 +121,7 @@ public record Explanations(Searcher searcher) {
     boolean rewrites = params.flag("rewrite", false);
     boolean explains = params.flag("explain", false) || rewrites;
     params.flag("all_shards", false); // Each index acts as one shard.
-    request.memory().add((long) Searches.PARSED_BYTES_PER_BYTE * request.body().length);
+    request.memory().add((long) SearchEndpoints.PARSED_BYTES_PER_BYTE * request.body().length);
     List<OpenIndex> selected = searcher.indexes().selectLatest(IndexExpression.of(params));
     ObjectNode answer = Json.object();
     answer

@@ -2,7 +2,7 @@ package io.evenkeel.rest.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.evenkeel.http.Rehearsal;
+import io.evenkeel.http.HttpWarmUp;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
@@ -77,20 +77,20 @@ public final class MockSearches {
     return choices.get(number % choices.size());
   }
 
-  public Rehearsal.Script script(int count) {
+  public HttpWarmUp.Script script(int count) {
     Route route =
         Route.immediate("rehearsal", Role.READ, this::answer)
             .on("POST", "/{index}/_search")
             .body(SearchParser.MAX_BODY_BYTES);
-    return new Rehearsal.Script(route, "/mock/_search", count, MockSearches::body, () -> false);
+    return new HttpWarmUp.Script(route, "/mock/_search", count, MockSearches::body, () -> false);
   }
 
   private RestResponse answer(RestRequest request) {
     SearchRequest search =
         new SearchParser("mock", schema, new NoStatistics(), 0)
             .search(request.body(), request.params().values());
-    var answer = new Answer("mock", result(search));
-    Answer.Style style = Answer.Style.of(request.params());
+    var answer = new SearchResponse("mock", result(search));
+    SearchResponse.Style style = SearchResponse.Style.of(request.params());
     return RestResponse.object(
         200,
         answer.isQuickToWrite(),

@@ -8,10 +8,10 @@ import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.rest.BodyLines;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
-import io.evenkeel.rest.Lines;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Platform;
 import java.io.IOException;
@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 final class MultiSearch {
   /** Starts one search. */
   interface Runner {
-    CompletableFuture<Answer> run(
+    CompletableFuture<SearchResponse> run(
         SearchLog.Entry entry, Function<SearchParser, SearchRequest> parse);
   }
 
@@ -46,7 +46,10 @@ final class MultiSearch {
 
   /** A search that has started, with the hits that it asks for and what it has been charged. */
   private record Running(
-      SearchLog.Entry entry, CompletableFuture<Answer> answer, int hits, AtomicLong bytes) {}
+      SearchLog.Entry entry,
+      CompletableFuture<SearchResponse> answer,
+      int hits,
+      AtomicLong bytes) {}
 
   /** So that one {@code _msearch} does not look like an overload. */
   private static final int SEARCHES_AT_ONCE = 64;
@@ -54,14 +57,14 @@ final class MultiSearch {
   private static final int HITS_AT_ONCE = 10 * SEARCHES_AT_ONCE;
 
   private static final Set<String> HEADER_FIELDS =
-      Stream.of(Searcher.PARAMETERS, Searches.IDLE_PARAMETERS, List.of("index"))
+      Stream.of(Searcher.PARAMETERS, SearchEndpoints.IDLE_PARAMETERS, List.of("index"))
           .flatMap(List::stream)
           .collect(Collectors.toSet());
 
   private final RestRequest request;
   private final SearchLog log;
   private final Runner runner;
-  private final Answer.Style style;
+  private final SearchResponse.Style style;
   private final int atOnce;
   private final List<Item> items;
   private final ArrayDeque<Running> running = new ArrayDeque<>();
@@ -71,7 +74,7 @@ final class MultiSearch {
     this.log = log;
     this.request = request;
     this.runner = runner;
-    style = Answer.Style.of(request.params());
+    style = SearchResponse.Style.of(request.params());
     long asked = request.params().number("max_concurrent_searches", SEARCHES_AT_ONCE);
     atOnce = Math.clamp(asked, 1, SEARCHES_AT_ONCE);
     items = parse(request);
@@ -94,19 +97,19 @@ final class MultiSearch {
   }
 
   private void start(Item item) {
-    var bytes = new AtomicLong((long) Searches.PARSED_BYTES_PER_BYTE * item.body().length());
+    var bytes = new AtomicLong((long) SearchEndpoints.PARSED_BYTES_PER_BYTE * item.body().length());
     request.memory().add(bytes.get());
     byte[] body = item.body().toArray();
     var entry = log.new Entry(Platform.nanoTime(), item.params(), body);
     var size = new AtomicInteger();
-    CompletableFuture<Answer> answer =
+    CompletableFuture<SearchResponse> answer =
         runner.run(
             entry,
             parser -> {
               SearchRequest search = parser.search(body, Map.of());
               size.set(search.size());
-              bytes.addAndGet(Searches.runningBytes(search));
-              return Searches.reserved(request, search);
+              bytes.addAndGet(SearchEndpoints.runningBytes(search));
+              return SearchEndpoints.reserved(request, search);
             });
     var started = new Running(entry, answer, size.get(), bytes);
     running.add(started);
@@ -117,7 +120,7 @@ final class MultiSearch {
     Running oldest = running.removeFirst();
     runningHits -= oldest.hits();
     try {
-      Answer answer = oldest.answer().join();
+      SearchResponse answer = oldest.answer().join();
       oldest.entry().write(answer, out -> write(out, answer), json);
     } catch (CompletionException failure) {
       Errors.write(json, Errors.explain(failure));
@@ -126,7 +129,7 @@ final class MultiSearch {
     json.flush(); // This is where the response's limits are checked.
   }
 
-  private void write(JsonGenerator json, Answer answer) throws IOException {
+  private void write(JsonGenerator json, SearchResponse answer) throws IOException {
     request.memory().add(answer.sourceBytes());
     json.writeStartObject();
     answer.writeSearch(json, request.elapsedMillis(), style);
@@ -136,7 +139,7 @@ final class MultiSearch {
   }
 
   private static List<Item> parse(RestRequest request) {
-    var lines = new Lines(request.requiredBody(), "msearch");
+    var lines = new BodyLines(request.requiredBody(), "msearch");
     var items = new ArrayList<Item>();
     while (lines.hasNext()) {
       Bytes header = lines.next();

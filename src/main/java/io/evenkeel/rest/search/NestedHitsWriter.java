@@ -31,11 +31,12 @@ final class NestedHitsWriter {
   private record Found(List<Integer> offsets, NestedObject object) {}
 
   private final JsonGenerator json;
-  private final Answer answer;
-  private final Answer.Style style;
+  private final SearchResponse answer;
+  private final SearchResponse.Style style;
   private final Listing listing;
 
-  private NestedHitsWriter(JsonGenerator json, Answer answer, Answer.Style style, Listing listing) {
+  private NestedHitsWriter(
+      JsonGenerator json, SearchResponse answer, SearchResponse.Style style, Listing listing) {
     this.json = json;
     this.answer = answer;
     this.style = style;
@@ -44,7 +45,11 @@ final class NestedHitsWriter {
 
   /** Writes a field for each of the search's lists. The listing must have its whole source. */
   static void write(
-      JsonGenerator json, Answer answer, Answer.Style style, Extras extras, Listing listing)
+      JsonGenerator json,
+      SearchResponse answer,
+      SearchResponse.Style style,
+      Extras extras,
+      Listing listing)
       throws IOException {
     NestedObject values =
         extras.schema().nestedObjects(requireNonNull(listing.source()), listing.mappingVersion());
@@ -97,7 +102,7 @@ final class NestedHitsWriter {
     SearchRequest list = lists.list();
     answer.startHit(json, list, listing);
     writeIdentity(lists.levels(), found.offsets());
-    Answer.writeScore(json, "_score", list.shown().score(), hit.score());
+    SearchResponse.writeScore(json, "_score", list.shown().score(), hit.score());
     // Filters and highlighters know a field by its full path, so they get the object under that.
     String path = lists.levels().getLast();
     byte[] placed =
@@ -114,7 +119,7 @@ final class NestedHitsWriter {
     DetailsWriter.write(
         json, list.shown().details(), listing, path, placed, found.object().values());
     list.writeSort(hit, list.sortFields().size(), json);
-    Answer.writeNames(json, matching(lists.named(), found));
+    SearchResponse.writeNames(json, matching(lists.named(), found));
     if (!lists.within().isEmpty()) {
       json.writeObjectFieldStart("inner_hits");
       writeLists(lists.within(), found);

@@ -20,7 +20,7 @@ public final class Pipelines implements NamedBodies.Kind {
     NamedBodies all = of(coordination);
     if (!all.known().containsKey(name)) {
       if (!Thread.currentThread().isVirtual()) {
-        Searches.SlowToParse.raise();
+        SearchEndpoints.SlowToParse.raise();
       }
       coordination.latest().join();
     }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param edition the index's, at the first page
  * @param reading the index's {@link Pins#reading}, at the first page
  * @param mappingVersion the index's, at the first page
- * @param meaning the search's {@link Matches#meaningIn meaning} under that mapping
+ * @param meaning the search's {@link MatchPages#meaningIn meaning} under that mapping
  * @param weights the {@link Extract} that every page is weighed by, or null if no term's weight
  *     matters
  * @param body the search, with a sort that ends in the id

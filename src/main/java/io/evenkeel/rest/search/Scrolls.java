@@ -51,7 +51,7 @@ public record Scrolls(Searcher searcher) {
         Route.blocking("scroll", Role.READ, this::next)
             .on("GET POST", PATH, PATH + "/{scroll_id}")
             .params("scroll", "scroll_id")
-            .params(Answer.Style.PARAMETERS)
+            .params(SearchResponse.Style.PARAMETERS)
             .body(ScrollId.MAX_BYTES),
         Route.blocking("clear_scroll", Role.READ, Scrolls::clear)
             .on("DELETE", PATH, PATH + "/{scroll_id}")
@@ -72,9 +72,9 @@ public record Scrolls(Searcher searcher) {
     }
     List<OpenIndex> selected = searcher.indexes().selectLatest(IndexExpression.of(params));
     if (selected.isEmpty()) {
-      Answer.Style style = Answer.Style.of(params);
+      SearchResponse.Style style = SearchResponse.Style.of(params);
       return RestResponse.object(
-          200, json -> Answer.NO_INDEX.writeSearch(json, request.elapsedMillis(), style));
+          200, json -> SearchResponse.NO_INDEX.writeSearch(json, request.elapsedMillis(), style));
     }
     if (selected.size() > 1) {
       throw ApiException.badRequest(
@@ -85,8 +85,9 @@ public record Scrolls(Searcher searcher) {
     parameters.keySet().retainAll(SearchParser.PARAMETERS);
     ObjectNode body = request.json();
     var matches =
-        new Matches(searcher.paidBy(request), index, searcher.clock().millis(), body, parameters);
-    List<SortField> sort = Searches.reserved(request, check(matches)).sortFields();
+        new MatchPages(
+            searcher.paidBy(request), index, searcher.clock().millis(), body, parameters);
+    List<SortField> sort = SearchEndpoints.reserved(request, check(matches)).sortFields();
     if (sort.stream().noneMatch(field -> field.key() instanceof SortKey.Id)) {
       breakTiesById(body, parameters, sort.isEmpty());
     }
@@ -114,12 +115,12 @@ public record Scrolls(Searcher searcher) {
     return answer(request, id.next(page.merged().total(), null), page);
   }
 
-  private static byte @Nullable [] weights(Matches matches) {
+  private static byte @Nullable [] weights(MatchPages matches) {
     Statistics weights = matches.weights();
     return weights == null ? null : Extract.of(weights, matches::parse);
   }
 
-  private static SearchRequest check(Matches matches) {
+  private static SearchRequest check(MatchPages matches) {
     SearchRequest search = matches.check();
     String problem = null;
     if (search.size() == 0) {
@@ -177,9 +178,9 @@ public record Scrolls(Searcher searcher) {
       throw Invalid.request("scrollId is missing");
     }
     ScrollId id = ids().read(text);
-    request.memory().add((long) Searches.PARSED_BYTES_PER_BYTE * id.body().length());
+    request.memory().add((long) SearchEndpoints.PARSED_BYTES_PER_BYTE * id.body().length());
     var matches =
-        new Matches(
+        new MatchPages(
             searcher.paidBy(request),
             indexOf(id).withFilter(id.filter() == null ? null : parse(id.filter())),
             id.nowMillis(),
@@ -187,7 +188,7 @@ public record Scrolls(Searcher searcher) {
             id.parameters(),
             id.aliases());
     JsonNode after = id.after() == null ? null : parse(id.after()).get("sort");
-    Searches.reserved(request, matches.check());
+    SearchEndpoints.reserved(request, matches.check());
     SearchResult page = matches.page(after, id.statistics());
     // Under another edition or other synonyms, listings have other scores and sort values, so the
     // cursor would skip or repeat some.
@@ -222,10 +223,11 @@ public record Scrolls(Searcher searcher) {
   }
 
   private RestResponse answer(RestRequest request, ScrollId id, SearchResult page) {
-    Answer.Style style = Answer.Style.of(request.params());
+    SearchResponse.Style style = SearchResponse.Style.of(request.params());
     String nextId = ids().spell(page.page().isEmpty() ? id : id.next(id.total(), cursor(page)));
     var answer =
-        new Answer(id.index(), page, new Answer.Scrolled(id.total(), id.shownSorts()), List.of());
+        new SearchResponse(
+            id.index(), page, new SearchResponse.Scrolled(id.total(), id.shownSorts()), List.of());
     request.memory().add(answer.sourceBytes());
     return RestResponse.object(
         200,

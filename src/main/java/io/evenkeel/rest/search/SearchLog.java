@@ -57,7 +57,7 @@ public record SearchLog(
     }
 
     /** Writes the answer, which ends the search: highlighting is part of what it costs. */
-    void write(Answer answer, JsonBody writer, JsonGenerator json) throws IOException {
+    void write(SearchResponse answer, JsonBody writer, JsonGenerator json) throws IOException {
       try {
         writer.writeTo(json);
       } catch (RuntimeException e) {

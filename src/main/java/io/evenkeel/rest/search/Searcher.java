@@ -61,13 +61,13 @@ public record Searcher(
     return new Searcher(indexes, service, coordination, clock, request.memory());
   }
 
-  CompletableFuture<Answer> search(
+  CompletableFuture<SearchResponse> search(
       Params params, Function<SearchParser, SearchRequest> parse, Executor caller) {
     boolean partialAllowed = params.flag("allow_partial_search_results", true);
     Set<Integer> only = onlyServers(params, coordination.map());
     var expression = IndexExpression.of(params);
     long startNanos = service.nowNanos();
-    Function<List<OpenIndex>, CompletableFuture<Answer>> run =
+    Function<List<OpenIndex>, CompletableFuture<SearchResponse>> run =
         selected ->
             switch (selected.size()) {
               case 0 -> completedFuture(withoutIndex(parse));
@@ -89,7 +89,7 @@ public record Searcher(
         .run(run);
   }
 
-  private CompletableFuture<Answer> searchEach(
+  private CompletableFuture<SearchResponse> searchEach(
       List<OpenIndex> selected,
       @Nullable Set<Integer> only,
       Function<SearchParser, SearchRequest> parse,
@@ -101,7 +101,7 @@ public record Searcher(
     Function<SearchParser, SearchRequest> each = parser -> parse.apply(parser.among(schemas));
     SearchRequest request = on(selected.getFirst(), nowMillis, each).apply(new NoStatistics());
     Function<SearchParser, SearchRequest> deeper = each.andThen(SearchRequest::fromTheTop);
-    Function<Pins.@Nullable Pinned, CompletableFuture<Answer>> run =
+    Function<Pins.@Nullable Pinned, CompletableFuture<SearchResponse>> run =
         pinned ->
             Futures.all(
                     IntStream.range(0, selected.size())
@@ -147,13 +147,13 @@ public record Searcher(
     return found.isDone() ? found.thenCompose(run) : found.thenComposeAsync(run, caller);
   }
 
-  private static Answer answer(
+  private static SearchResponse answer(
       List<OpenIndex> selected, List<SearchResult> results, Union union, boolean partialAllowed) {
-    List<Answer> each =
+    List<SearchResponse> each =
         IntStream.range(0, results.size())
             .mapToObj(i -> answer(selected.get(i), results.get(i), partialAllowed))
             .toList();
-    return new Answer(
+    return new SearchResponse(
         String.join(",", OpenIndex.names(selected)),
         union.result(),
         null,
@@ -216,7 +216,7 @@ public record Searcher(
       SearchResult preliminary, Function<SearchParser, SearchRequest> parse) {
     Preliminaries.Finding finding = preliminary.finding();
     if (payer != null) {
-      payer.add((long) Searches.BYTES_PER_SKIPPED_HIT * finding.merged().hits().size());
+      payer.add((long) SearchEndpoints.BYTES_PER_SKIPPED_HIT * finding.merged().hits().size());
     }
     return parser -> parse.apply(parser.under(parser.circumstances().withEarlier(finding)));
   }
@@ -234,7 +234,7 @@ public record Searcher(
   }
 
   /** There is nothing to find, but a search that could never work is still refused. */
-  private Answer withoutIndex(Function<SearchParser, SearchRequest> parse) {
+  private SearchResponse withoutIndex(Function<SearchParser, SearchRequest> parse) {
     try {
       var _ =
           parse.apply(new SearchParser("", Indexes.NO_SCHEMA, new NoStatistics(), clock.millis()));
@@ -244,14 +244,15 @@ public record Searcher(
         throw e;
       }
     }
-    return Answer.NO_INDEX;
+    return SearchResponse.NO_INDEX;
   }
 
-  private static Answer answer(OpenIndex index, SearchResult result, boolean partialAllowed) {
+  private static SearchResponse answer(
+      OpenIndex index, SearchResult result, boolean partialAllowed) {
     if (!partialAllowed && !result.missing().isEmpty()) {
       throw incomplete(result);
     }
-    return new Answer(index.name(), result);
+    return new SearchResponse(index.name(), result);
   }
 
   private static void requireAnAnswer(List<SearchResult> results) {

@@ -28,7 +28,7 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Brings a snapshot's indexes up to a later moment, from the repository's log. */
-record Moments(SnapshotParts parts, Job job) {
+record Moments(SnapshotParts parts, RepositoryJob job) {
   /** How long after a round was due a restore still waits for it. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -84,7 +84,7 @@ record Moments(SnapshotParts parts, Job job) {
   private String awaitLog(Replay replay, Archive archive, boolean passed, Permit client) {
     Duration wait =
         parts.jobs().in(job.repository().name()).stream()
-            .filter(each -> passed && each.kind() == Job.Kind.LOG)
+            .filter(each -> passed && each.kind() == RepositoryJob.Kind.LOG)
             .findAny()
             .flatMap(each -> Shipping.intervalOf(each.repository()))
             .map(PATIENCE::plus)

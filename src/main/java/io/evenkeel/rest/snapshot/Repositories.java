@@ -102,7 +102,7 @@ final class Repositories {
           parts
               .jobs()
               .start(
-                  Job.of(Job.Kind.LOG, repository, new SnapshotId("", "")),
+                  RepositoryJob.of(RepositoryJob.Kind.LOG, repository, new SnapshotId("", "")),
                   request.permit(),
                   () -> {});
     }
@@ -132,8 +132,8 @@ final class Repositories {
         throw next.invalid("a cluster has at most " + MOST + " repositories");
       }
       if (before != null && !before.equals(next)) {
-        List<Job> jobs = parts.jobs().in(name);
-        if (jobs.stream().anyMatch(job -> job.kind() != Job.Kind.LOG)) {
+        List<RepositoryJob> jobs = parts.jobs().in(name);
+        if (jobs.stream().anyMatch(job -> job.kind() != RepositoryJob.Kind.LOG)) {
           throw before.invalid("trying to modify or unregister repository that is currently used");
         }
         jobs.forEach(job -> parts.jobs().cancel(job, permit));

@@ -88,9 +88,9 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     }
     Archive archive = parts.archive(repository);
     String name = request.params().require("snapshot");
-    Job job =
-        Job.of(
-            Job.Kind.RESTORE,
+    RepositoryJob job =
+        RepositoryJob.of(
+            RepositoryJob.Kind.RESTORE,
             repository,
             archive.ids().stream()
                 .filter(id -> id.name().equals(name))
@@ -171,7 +171,11 @@ record Restores(SnapshotParts parts, Repositories repositories) {
   }
 
   private static RestoredIndexes.Plan plan(
-      Job job, Moments.Moment moment, List<Moments.Moment> all, Manifest manifest, Params options) {
+      RepositoryJob job,
+      Moments.Moment moment,
+      List<Moments.Moment> all,
+      Manifest manifest,
+      Params options) {
     Manifest.Index index = moment.index();
     ObjectNode definition = parse(moment.definition());
     var aliases = new ArrayList<RestoredIndexes.Alias>();
@@ -248,7 +252,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
   }
 
   /** A client that is told of a failure needs no index to be left behind as a sign of it. */
-  private RestResponse await(Job job, List<RestoredIndexes.Plan> plans, Permit client) {
+  private RestResponse await(RepositoryJob job, List<RestoredIndexes.Plan> plans, Permit client) {
     parts.jobs().await(job, client);
     List<OpenIndex> unfinished = parts.restored().of(job.id());
     if (!unfinished.isEmpty()) {
@@ -275,7 +279,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     return RestResponse.ok(Json.object().set("snapshot", result));
   }
 
-  private static ApiException refusal(Job job, String why) {
+  private static ApiException refusal(RepositoryJob job, String why) {
     return new ApiException(
         500, "snapshot_restore_exception", job.label() + " cannot be restored: " + why);
   }
@@ -286,7 +290,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     ObjectNode byName = Json.object();
     List<OpenIndex> selected =
         parts.indexes().selectLatest(IndexExpression.of(request.params()).withUnrestored());
-    Collection<Job> jobs = parts.jobs().all();
+    Collection<RepositoryJob> jobs = parts.jobs().all();
     // A job is listed before its indexes exist, and until they are open.
     for (OpenIndex index : Lists.map(selected, parts.indexes()::reopen)) {
       if (!activeOnly || !index.isWhole()) {
@@ -300,8 +304,10 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     return RestResponse.ok(byName);
   }
 
-  private void describe(ObjectNode shard, RestoredIndexes.Note note, Collection<Job> jobs) {
-    Optional<Job> job = jobs.stream().filter(each -> each.id().equals(note.job())).findAny();
+  private void describe(
+      ObjectNode shard, RestoredIndexes.Note note, Collection<RepositoryJob> jobs) {
+    Optional<RepositoryJob> job =
+        jobs.stream().filter(each -> each.id().equals(note.job())).findAny();
     String failure = note.failure() == null && job.isEmpty() ? ABANDONED : note.failure();
     Turn.Progress progress = job.map(parts.jobs()::progress).orElse(Turn.Progress.UNKNOWN);
     shard.put("type", "SNAPSHOT").put("stage", failure == null ? "INDEX" : "FAILED");

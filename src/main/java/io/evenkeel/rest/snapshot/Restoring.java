@@ -52,7 +52,7 @@ final class Restoring {
   }
 
   void run() {
-    Job job = turn.job();
+    RepositoryJob job = turn.job();
     List<OpenIndex> targets = restored.of(job.id());
     turn.giveUpWhen((_, _) -> restored.of(job.id()).isEmpty());
     try {

@@ -60,8 +60,10 @@ public record SnapshotApi(List<Route> routes, Supplier<Map<String, Long>> heldUp
     Executor threads = host.threads.pool("restore", SnapshotParts.BATCHES_PER_ROUTER);
     workshop.offer(Work.Fold.class, threads, new Compactor());
     workshop.offer(
-        Work.Load.class, threads, new Loader(indexes, refresher.documents(), new LayerReader()));
-    var jobs = new Jobs(coordination, host.calls);
+        Work.Load.class,
+        threads,
+        new RestoreWriter(indexes, refresher.documents(), new LayerReader()));
+    var jobs = new RepositoryJobs(coordination, host.calls);
     var parts =
         new SnapshotParts(
             coordination,
@@ -77,11 +79,11 @@ public record SnapshotApi(List<Route> routes, Supplier<Map<String, Long>> heldUp
             host.time);
     jobs.runWith(
         Map.of(
-            Job.Kind.SNAPSHOT,
+            RepositoryJob.Kind.SNAPSHOT,
             turn -> new Taking(parts, turn).run(),
-            Job.Kind.RESTORE,
+            RepositoryJob.Kind.RESTORE,
             turn -> new Restoring(parts, turn).run(),
-            Job.Kind.LOG,
+            RepositoryJob.Kind.LOG,
             turn -> new Shipping(parts, turn).run()),
         host.loop);
     var repositories = new Repositories(parts);

@@ -109,7 +109,7 @@ record SnapshotLists(SnapshotParts parts, Repositories repositories) {
                   .put("shipped_until", Instant.ofEpochMilli(millis).toString());
             });
     parts.jobs().in(repository.name()).stream()
-        .filter(job -> job.kind() == Job.Kind.LOG)
+        .filter(job -> job.kind() == RepositoryJob.Kind.LOG)
         .map(job -> parts.jobs().progress(job).trouble())
         .filter(trouble -> !trouble.isEmpty())
         .forEach(trouble -> body.put("reason", trouble));
@@ -130,10 +130,10 @@ record SnapshotLists(SnapshotParts parts, Repositories repositories) {
     boolean lenient = params.flag("ignore_unavailable", false);
     Archive archive = parts.archive(repository);
     List<SnapshotId> all = archive.ids();
-    Map<SnapshotId, Job> running =
+    Map<SnapshotId, RepositoryJob> running =
         parts.jobs().all().stream()
-            .filter(job -> job.kind() == Job.Kind.SNAPSHOT)
-            .collect(Collectors.toMap(Job::snapshot, job -> job));
+            .filter(job -> job.kind() == RepositoryJob.Kind.SNAPSHOT)
+            .collect(Collectors.toMap(RepositoryJob::snapshot, job -> job));
     List<SnapshotId> chosen =
         names.equals(List.of("_current"))
             ? all.stream().filter(running::containsKey).toList()
@@ -149,7 +149,7 @@ record SnapshotLists(SnapshotParts parts, Repositories repositories) {
     return Lists.map(
         archive.read(chosen),
         snapshot -> {
-          Job job = running.get(snapshot.id());
+          RepositoryJob job = running.get(snapshot.id());
           return new SnapshotView(
               snapshot, job == null ? null : parts.jobs().progress(job), parts.time().millis());
         });

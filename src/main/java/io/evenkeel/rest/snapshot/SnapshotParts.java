@@ -22,7 +22,7 @@ record SnapshotParts(
     Refresher refresher,
     Storage storage,
     Workshop workshop,
-    Jobs jobs,
+    RepositoryJobs jobs,
     Supplier<List<Address>> routers,
     InstantSource time) {
   static final int BATCHES_PER_ROUTER = 8;

@@ -54,7 +54,8 @@ record Snapshots(SnapshotParts parts, Repositories repositories) {
     Repository repository = repositories.named(request.params()).writable();
     String name = request.params().require("snapshot");
     IndexNames.checkLowercase("snapshot", name);
-    Job job = Job.of(Job.Kind.SNAPSHOT, repository, SnapshotId.create(name));
+    RepositoryJob job =
+        RepositoryJob.of(RepositoryJob.Kind.SNAPSHOT, repository, SnapshotId.create(name));
     Archive archive = parts.archive(repository);
     Archive.Start start = plan(request.json(), archive);
     var taken =
@@ -135,10 +136,10 @@ record Snapshots(SnapshotParts parts, Repositories repositories) {
             name -> {
               throw missing(repository, name);
             });
-    List<Job> users =
+    List<RepositoryJob> users =
         parts.jobs().all().stream().filter(job -> doomed.contains(job.snapshot())).toList();
-    for (Job job : users) {
-      if (job.kind() == Job.Kind.RESTORE) {
+    for (RepositoryJob job : users) {
+      if (job.kind() == RepositoryJob.Kind.RESTORE) {
         throw new ApiException(
             503,
             "concurrent_snapshot_execution_exception",

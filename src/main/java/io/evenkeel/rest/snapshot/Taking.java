@@ -35,7 +35,7 @@ record Taking(SnapshotParts parts, Turn turn) {
         (trouble, waited) ->
             waited.compareTo(trouble.type().equals(Blobs.FAILURE) ? REPOSITORY_PATIENCE : PATIENCE)
                 > 0);
-    Job job = turn.job();
+    RepositoryJob job = turn.job();
     Archive archive = parts.archive(job.repository());
     if (job.saved().isEmpty()) {
       Archive.Snapshot snapshot = turn.persist(() -> archive.find(job.snapshot())).orElse(null);
@@ -83,7 +83,7 @@ record Taking(SnapshotParts parts, Turn turn) {
   }
 
   private Manifest upload(Archive.Start start, Function<Leaders.Part, List<Layer>> bases) {
-    Job job = turn.job();
+    RepositoryJob job = turn.job();
     Map<IndexId, List<Piece>> pieces =
         Leaders.cover(
             start.indexes(),

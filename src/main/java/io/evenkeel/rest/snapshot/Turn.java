@@ -24,18 +24,18 @@ final class Turn implements Permit {
     static final Progress UNKNOWN = new Progress(0, 0, "");
   }
 
-  private final Registry<Job> registry;
-  private volatile Job job;
+  private final Registry<RepositoryJob> registry;
+  private volatile RepositoryJob job;
   private volatile Progress progress = Progress.UNKNOWN;
   private volatile long heldUpSinceNanos;
   private volatile BiPredicate<ApiException, Duration> hopeless = (_, _) -> false;
 
-  Turn(Registry<Job> registry, Job job) {
+  Turn(Registry<RepositoryJob> registry, RepositoryJob job) {
     this.registry = registry;
     this.job = job;
   }
 
-  Job job() {
+  RepositoryJob job() {
     return job;
   }
 
@@ -44,14 +44,14 @@ final class Turn implements Permit {
     return listed() == null ? State.ENDED : State.HOLDS;
   }
 
-  private @Nullable Job listed() {
-    Job listed = registry.known().get(job.key());
+  private @Nullable RepositoryJob listed() {
+    RepositoryJob listed = registry.known().get(job.key());
     return listed != null && listed.turn().equals(job.turn()) ? listed : null;
   }
 
   /** Stores what a later turn would go on from. Throws if this one is over. */
   void save(Object state) {
-    Job next = job.saving(state);
+    RepositoryJob next = job.saving(state);
     replace(next);
     require();
     job = next;
@@ -62,8 +62,8 @@ final class Turn implements Permit {
     replace(null);
   }
 
-  private void replace(@Nullable Job next) {
-    for (Job listed; (listed = listed()) != null && !listed.equals(next); ) {
+  private void replace(@Nullable RepositoryJob next) {
+    for (RepositoryJob listed; (listed = listed()) != null && !listed.equals(next); ) {
       try {
         var _ = registry.set(job.key(), listed, next, Permit.ALWAYS);
       } catch (ApiException e) {

@@ -17,7 +17,7 @@ import java.util.Optional;
  * A server's part in a round of the log. It ships writes from memory, and any that are no longer
  * there from a scan of its record store.
  */
-public record Shipper(Copies copies, RecentWrites recent, InstantSource time)
+public record Shipper(LocalCopies copies, RecentWrites recent, InstantSource time)
     implements Workshop.Worker<Work.Ship> {
   /** Follows every write, since a deleted index takes no more. */
   private static final Mark END = new Mark(Long.MAX_VALUE, 0);

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * A server's part in a snapshot. It finds what has changed by comparing fingerprints, so it assumes
  * nothing about who stored the base, or what has happened to the group since.
  */
-public record Uploader(Copies copies) implements Workshop.Worker<Work.Upload> {
+public record Uploader(LocalCopies copies) implements Workshop.Worker<Work.Upload> {
   private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
 
   @Override

@@ -75,14 +75,14 @@ public final class BenchCommand implements Callable<Integer> {
     Corpus corpus = loading.corpus(report());
     // Before the load, so that the first search follows the last listing at once.
     if (!workloads.isEmpty() && running.rehearsalSeconds > 0) {
-      report().rehearsal(new Rehearsal(corpus).run(running.rehearsalSeconds));
+      report().rehearsal(new BenchWarmUp(corpus).run(running.rehearsalSeconds));
     }
     if (awaitSeconds > 0) {
       Target.awaitCluster(connection.endpoint(), Duration.ofSeconds(awaitSeconds));
     }
     CpuMeter cpu = cpuMeter();
     try (var target = new Target(connection.endpoint(), index, running.timeout)) {
-      Loader.Loaded loaded = loading.load(target, corpus, part, report());
+      CorpusLoader.Loaded loaded = loading.load(target, corpus, part, report());
       List<Result.Measurement> measured =
           workloads.isEmpty() ? List.of() : measure(target, corpus, part, cpu, workloads);
       return finish(
@@ -142,7 +142,7 @@ public final class BenchCommand implements Callable<Integer> {
     return result.succeeded() ? 0 : 1;
   }
 
-  private Report report() {
-    return new Report(spec.commandLine().getOut());
+  private StepPrinter report() {
+    return new StepPrinter(spec.commandLine().getOut());
   }
 }

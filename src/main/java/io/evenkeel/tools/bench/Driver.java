@@ -1,10 +1,10 @@
 package io.evenkeel.tools.bench;
 
 import com.carrotsearch.hppc.LongHashSet;
-import io.evenkeel.tools.bench.oracle.Answer;
-import io.evenkeel.tools.bench.oracle.Ledger;
 import io.evenkeel.tools.bench.oracle.Oracle;
+import io.evenkeel.tools.bench.oracle.TimedReply;
 import io.evenkeel.tools.bench.oracle.Verdict;
+import io.evenkeel.tools.bench.oracle.WriteTimes;
 import io.evenkeel.tools.corpus.Corpus;
 import io.evenkeel.tools.corpus.Searches;
 import java.util.List;
@@ -18,7 +18,7 @@ public final class Driver implements AutoCloseable {
   private final int sampleSize;
   private final SearchClient client;
   private final Oracle oracle;
-  private final Feed feed;
+  private final WriteFeed feed;
   private final long searchSeed;
   private final LongHashSet sentBefore = new LongHashSet();
   private long nextSearch;
@@ -30,10 +30,10 @@ public final class Driver implements AutoCloseable {
     this.part = part;
     this.cpu = cpu;
     this.sampleSize = sampleSize;
-    var ledger = new Ledger(corpus.size());
+    var ledger = new WriteTimes(corpus.size());
     client = new SearchClient(target.endpoint(), target::searchPath);
     oracle = new Oracle(corpus, ledger);
-    feed = new Feed(target, corpus, part, client, ledger);
+    feed = new WriteFeed(target, corpus, part, client, ledger);
     // A later run on the same index must not replay searches that the cluster has cached.
     searchSeed = corpus.seed() + (feed.resume() << 20);
     nextSearch = part.index();
@@ -44,14 +44,14 @@ public final class Driver implements AutoCloseable {
     client.connect((int) (searchesPerSecond / part.count() / 4));
   }
 
-  public Step run(Workload workload, Pace pace) {
+  public Step run(Workload workload, SendSchedule pace) {
     if (!workload.equals(current)) {
       current = workload;
       feed.follow(workload);
     }
     var searches = new Searches(corpus, workload.mix(), searchSeed);
     CpuMeter.Reading before = cpu.read();
-    var tally = new Tally(System.nanoTime());
+    var tally = new StepTally(System.nanoTime());
     var sender = new SearchSender(client, oracle, searches, tally);
     var schedule =
         new Schedule(workload, pace, part, feed.knowsAllWrites() ? sampleSize : 0, tally);
@@ -60,22 +60,22 @@ public final class Driver implements AutoCloseable {
     sender.drain();
     // Flat out, the searches still in flight can be much of a slow engine's round.
     double seconds =
-        pace instanceof Pace.Flat ? Waits.secondsSince(tally.startNanos()) : sendingSeconds;
+        pace instanceof SendSchedule.Flat ? Waits.secondsSince(tally.startNanos()) : sendingSeconds;
     CpuMeter.Reading used = cpu.read().since(before);
     feed.drain();
 
     long repeated = tally.fingerprints().filter(print -> !sentBefore.add(print)).count();
-    double offered = pace instanceof Pace.Open open ? open.perSecond() / part.count() : 0;
+    double offered = pace instanceof SendSchedule.Open open ? open.perSecond() / part.count() : 0;
     Step step = tally.step(offered, seconds, repeated, used);
-    if (pace instanceof Pace.Open open && (step.holds() || !open.givesUp())) {
+    if (pace instanceof SendSchedule.Open open && (step.holds() || !open.givesUp())) {
       checkExactly(tally);
       return tally.step(offered, seconds, repeated, used);
     }
     return step;
   }
 
-  private void checkExactly(Tally tally) {
-    List<Answer> sample = tally.sample();
+  private void checkExactly(StepTally tally) {
+    List<TimedReply> sample = tally.sample();
     List<Verdict> verdicts = oracle.checkExactly(sample);
     for (int i = 0; i < sample.size(); i++) {
       tally.checkedExactly(sample.get(i), verdicts.get(i));

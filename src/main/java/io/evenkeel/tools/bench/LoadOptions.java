@@ -5,7 +5,7 @@ import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Terminal;
 import io.evenkeel.tools.corpus.Corpus;
 import io.evenkeel.tools.corpus.RealTexts;
-import io.evenkeel.tools.load.ListingRows;
+import io.evenkeel.tools.load.FileListings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -61,13 +61,13 @@ final class LoadOptions {
   @Option(names = "--reload", description = "Delete the index first if it exists.")
   boolean reload;
 
-  Corpus corpus(Report report) throws IOException {
+  Corpus corpus(StepPrinter report) throws IOException {
     if (files.isEmpty()) {
       return new Corpus(seed, listings, words);
     }
     var originals = new ArrayList<RealTexts.Original>();
     for (Path file : files) {
-      List<ObjectNode> rows = ListingRows.read(file);
+      List<ObjectNode> rows = FileListings.read(file);
       TextFields fields = TextFields.of(rows);
       String chosen =
           "titles from " + fields.title() + ", descriptions from " + fields.description();
@@ -77,7 +77,7 @@ final class LoadOptions {
     return new Corpus(seed, listings, new RealTexts(originals));
   }
 
-  Loader.@Nullable Loaded load(Target target, Corpus corpus, Part part, Report report) {
+  CorpusLoader.@Nullable Loaded load(Target target, Corpus corpus, Part part, StepPrinter report) {
     if (reload && (skip || !part.whole())) {
       throw new CommandException("--reload cannot be used with --skip-load or --part.");
     }
@@ -93,7 +93,7 @@ final class LoadOptions {
     target.create(shards, replicas);
     long start = System.nanoTime();
     var tenthsShown = new AtomicLong();
-    return new Loader(target, corpus, part, connections)
+    return new CorpusLoader(target, corpus, part, connections)
         .load(
             done -> {
               long tenths = done * 10 * part.count() / listings;

@@ -12,7 +12,7 @@ record PeakFinder(double seconds, Trial trial) {
 
   /** Runs one step. */
   interface Trial {
-    Finding run(Pace.Open pace);
+    Finding run(SendSchedule.Open pace);
   }
 
   enum Finding {
@@ -27,7 +27,7 @@ record PeakFinder(double seconds, Trial trial) {
     double broke = Double.POSITIVE_INFINITY;
     double rate = guess;
     for (int steps = 0; steps < MAX_STEPS && !adjacent(held, broke); steps++) {
-      Finding finding = trial.run(new Pace.Open(rate, seconds, true));
+      Finding finding = trial.run(new SendSchedule.Open(rate, seconds, true));
       if (finding == Finding.HELD) {
         held = rate;
       } else {

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The steps that measure a workload: a warm-up, and then fixed rates or a search for the peak. */
-record Procedure(RunOptions options, Driver driver, Report report) {
+record Procedure(RunOptions options, Driver driver, StepPrinter report) {
   /** The share of the flat-out rate at which the search for the peak starts. */
   private static final double FIRST_GUESS = 0.7;
 
@@ -34,7 +34,7 @@ record Procedure(RunOptions options, Driver driver, Report report) {
               + measured.size() * (Math.round(options.seconds) + RunOptions.GAP_SECONDS);
       Waits.pause(Duration.between(Instant.now(), Instant.ofEpochSecond(at)));
       report.line("measuring from %s", Instant.now());
-      Step step = run(workload, new Pace.Open(rate, options.seconds, options.giveUp));
+      Step step = run(workload, new SendSchedule.Open(rate, options.seconds, options.giveUp));
       report.timeline(step);
       measured.add(new Measurement(workload, step, measured.isEmpty() ? warmUp : List.of()));
     }
@@ -81,10 +81,10 @@ record Procedure(RunOptions options, Driver driver, Report report) {
       if (each <= 0) {
         break;
       }
-      Pace pace =
+      SendSchedule pace =
           options.rates.isEmpty()
-              ? new Pace.Flat(each)
-              : new Pace.Open(options.rates.getFirst(), each, false);
+              ? new SendSchedule.Flat(each)
+              : new SendSchedule.Open(options.rates.getFirst(), each, false);
       rounds.add(run(workload, pace));
     }
     return rounds;
@@ -95,7 +95,7 @@ record Procedure(RunOptions options, Driver driver, Report report) {
     return rounds.size() < 6 && rounds.getLast().correctPerSecond() > 1.07 * before;
   }
 
-  private Step run(Workload workload, Pace pace) {
+  private Step run(Workload workload, SendSchedule pace) {
     Step step = driver.run(workload, pace);
     report.step(workload, step);
     return step;

@@ -1,8 +1,8 @@
 package io.evenkeel.tools.bench;
 
 import io.evenkeel.tools.bench.oracle.Verdict.Outcome;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.client.Json;
 import io.evenkeel.tools.corpus.Corpus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +26,7 @@ record Result(
     Listings corpus,
     int cores,
     List<Part> parts,
-    Loader.@Nullable Loaded load,
+    CorpusLoader.@Nullable Loaded load,
     List<Measurement> measurements) {
 
   static final int FORMAT = 2;
@@ -59,15 +59,15 @@ record Result(
   }
 
   static Result read(Path file) throws IOException {
-    var json = Json.parse(Files.readAllBytes(file));
+    var json = ClientJson.parse(Files.readAllBytes(file));
     if (json.path("format").asInt() != FORMAT) {
       throw new CommandException(file + " is not a bench result in format " + FORMAT + ".");
     }
-    return Json.MAPPER.treeToValue(json, Result.class);
+    return ClientJson.MAPPER.treeToValue(json, Result.class);
   }
 
   void write(Path file) throws IOException {
-    Files.write(file, Json.bytes(this));
+    Files.write(file, ClientJson.bytes(this));
   }
 
   Stream<Step> steps() {
@@ -101,7 +101,7 @@ record Result(
         Stream.concat(parts.stream(), other.parts.stream()).toList(),
         load == null || other.load == null
             ? null
-            : new Loader.Loaded(
+            : new CorpusLoader.Loaded(
                 load.listings() + other.load.listings(),
                 Math.max(load.seconds(), other.load.seconds())),
         IntStream.range(0, measurements.size())

@@ -13,17 +13,17 @@ final class Schedule {
   private static final double IN_FLIGHT_SECONDS = 0.05;
 
   private final Workload workload;
-  private final Pace pace;
+  private final SendSchedule pace;
   private final Part part;
   private final int sampleSize;
-  private final Tally tally;
+  private final StepTally tally;
   private final long endNanos;
   private long searchesSent;
   private long sampled;
   private long writesSent;
   private long bulks;
 
-  Schedule(Workload workload, Pace pace, Part part, int sampleSize, Tally tally) {
+  Schedule(Workload workload, SendSchedule pace, Part part, int sampleSize, StepTally tally) {
     this.workload = workload;
     this.pace = pace;
     this.part = part;
@@ -32,14 +32,15 @@ final class Schedule {
     endNanos = tally.startNanos() + (long) (pace.seconds() * Waits.SECOND_NANOS);
   }
 
-  void run(Feed feed, SearchSender sender, LongSupplier searches) {
+  void run(WriteFeed feed, SearchSender sender, LongSupplier searches) {
     switch (pace) {
-      case Pace.Open open -> runOpen(open, feed, sender, searches);
-      case Pace.Flat _ -> runFlat(feed, sender, searches);
+      case SendSchedule.Open open -> runOpen(open, feed, sender, searches);
+      case SendSchedule.Flat _ -> runFlat(feed, sender, searches);
     }
   }
 
-  private void runOpen(Pace.Open open, Feed feed, SearchSender sender, LongSupplier searches) {
+  private void runOpen(
+      SendSchedule.Open open, WriteFeed feed, SearchSender sender, LongSupplier searches) {
     double perSecond = open.perSecond() / part.count();
     // A little over 1% of all that the step would send.
     double slowAllowed = 1 + perSecond * open.seconds() / 80;
@@ -60,7 +61,7 @@ final class Schedule {
     }
   }
 
-  private void runFlat(Feed feed, SearchSender sender, LongSupplier searches) {
+  private void runFlat(WriteFeed feed, SearchSender sender, LongSupplier searches) {
     while (System.nanoTime() < endNanos) {
       sender.awaitFewerThan(flatOutInFlight());
       writeUntil(System.nanoTime(), feed);
@@ -76,7 +77,7 @@ final class Schedule {
         Math.ceilDiv(LEAST_IN_FLIGHT, part.count()), (int) (perSecond * IN_FLIGHT_SECONDS));
   }
 
-  private void writeUntil(long nanos, Feed feed) {
+  private void writeUntil(long nanos, WriteFeed feed) {
     for (long due = nextBulkNanos(); due < nanos; due = nextBulkNanos()) {
       Waits.until(due);
       double steady = workload.writesPerSecond() / part.count() * secondsAt(due);

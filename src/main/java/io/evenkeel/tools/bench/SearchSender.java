@@ -1,7 +1,7 @@
 package io.evenkeel.tools.bench;
 
-import io.evenkeel.tools.bench.oracle.Answer;
 import io.evenkeel.tools.bench.oracle.Oracle;
+import io.evenkeel.tools.bench.oracle.TimedReply;
 import io.evenkeel.tools.bench.oracle.Verdict;
 import io.evenkeel.tools.bench.oracle.Verdict.Outcome;
 import io.evenkeel.tools.client.Response;
@@ -16,12 +16,12 @@ final class SearchSender {
   private final SearchClient client;
   private final Oracle oracle;
   private final Searches searches;
-  private final Tally tally;
+  private final StepTally tally;
   private final Semaphore answered = new Semaphore(0);
   private int lastUser;
   private int inFlight;
 
-  SearchSender(SearchClient client, Oracle oracle, Searches searches, Tally tally) {
+  SearchSender(SearchClient client, Oracle oracle, Searches searches, StepTally tally) {
     this.searches = searches;
     this.client = client;
     this.oracle = oracle;
@@ -67,7 +67,7 @@ final class SearchSender {
       return new Verdict(outcome, reply.status() + " " + reply.reason());
     }
     try {
-      var answer = new Answer(search, sentNanos, now, reply.json());
+      var answer = new TimedReply(search, sentNanos, now, reply.json());
       Verdict verdict = oracle.checkQuickly(answer);
       if (inSample && verdict.correct()) {
         tally.sampled(answer);

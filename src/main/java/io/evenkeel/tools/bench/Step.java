@@ -132,7 +132,9 @@ public record Step(
         ownCpuSeconds + other.ownCpuSeconds,
         zip(timeline, other.timeline, Second::merge),
         zip(minutes, other.minutes, Latency::merge),
-        Stream.concat(problems.stream(), other.problems.stream()).limit(Tally.PROBLEMS).toList());
+        Stream.concat(problems.stream(), other.problems.stream())
+            .limit(StepTally.PROBLEMS)
+            .toList());
   }
 
   /** Joins the items at each position, and keeps those that only the longer list has. */

@@ -1,14 +1,14 @@
 package io.evenkeel.tools.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.tools.bench.oracle.Answer;
+import io.evenkeel.tools.bench.oracle.TimedReply;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Endpoint;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
+import io.evenkeel.tools.corpus.Advert;
 import io.evenkeel.tools.corpus.Corpus;
-import io.evenkeel.tools.corpus.Job;
 import io.evenkeel.tools.local.Wait;
 import java.time.Duration;
 import java.util.List;
@@ -123,7 +123,7 @@ public final class Target implements AutoCloseable {
   }
 
   long count() {
-    return Answer.total(search("{\"size\": 0, \"track_total_hits\": true}"));
+    return TimedReply.total(search("{\"size\": 0, \"track_total_hits\": true}"));
   }
 
   /** The number of the last add or edit that an earlier run left in the index. */
@@ -147,7 +147,7 @@ public final class Target implements AutoCloseable {
         {"query": {"term": {"revision": 0}}, "_source": false, "track_total_hits": true, "size": %d}"""
             .formatted(count);
     return search(only, body).at("/hits/hits").findValuesAsText("_id").stream()
-        .mapToLong(Job::number);
+        .mapToLong(Advert::number);
   }
 
   private JsonNode search(String body) {
@@ -155,9 +155,9 @@ public final class Target implements AutoCloseable {
   }
 
   private JsonNode search(String path, String body) {
-    Predicate<Response> complete = reply -> reply.ok() && Answer.isComplete(reply.json());
+    Predicate<Response> complete = reply -> reply.ok() && TimedReply.isComplete(reply.json());
     JsonNode answer = insist(Request.post(path, body), complete).orThrow().json();
-    if (!Answer.isComplete(answer)) {
+    if (!TimedReply.isComplete(answer)) {
       throw new CommandException("The cluster's answers are incomplete; check its health.");
     }
     return answer;

@@ -44,7 +44,7 @@ public final class ClusterClient implements AutoCloseable {
   /** A client that uses each of several URLs only once that has answered. */
   static ClusterClient wary(Endpoint endpoint) {
     var client = new ClusterClient(endpoint);
-    client.urls.doubtAll();
+    client.urls.suspectAll();
     return client;
   }
 

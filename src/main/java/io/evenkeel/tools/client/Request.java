@@ -61,7 +61,7 @@ public record Request(
     return switch (body) {
       case byte[] bytes -> bytes;
       case CharSequence json -> json.toString().getBytes(UTF_8);
-      default -> Json.bytes(body);
+      default -> ClientJson.bytes(body);
     };
   }
 }

@@ -17,7 +17,7 @@ public record Response(int status, byte[] body) {
 
   /** Parses the body anew on each call. */
   public JsonNode json() {
-    return Json.parse(body);
+    return ClientJson.parse(body);
   }
 
   /** Returns this reply if it is a success, and otherwise throws the cluster's reason. */

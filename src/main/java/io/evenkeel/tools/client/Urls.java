@@ -14,8 +14,8 @@ import java.util.function.Function;
 
 /**
  * Gives an endpoint's URLs their turns. A frozen router takes connections and answers nothing, so a
- * URL that is in doubt has no turn until it has answered a probe. A bad path can pass probes and no
- * pages, so one on which a request has timed out also rests while others answer. Thread-safe.
+ * URL that is suspected has no turn until it has answered a probe. A bad path can pass probes and
+ * no pages, so one on which a request has timed out also rests while others answer. Thread-safe.
  */
 final class Urls {
   private static final long PROBE_EVERY_NANOS = Duration.ofSeconds(10).toNanos();
@@ -23,11 +23,11 @@ final class Urls {
 
   private final List<String> all;
   private final Function<String, CompletableFuture<?>> probe;
-  private final Set<String> doubted = ConcurrentHashMap.newKeySet();
+  private final Set<String> suspected = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> lateAtNanos = new HashMap<>();
   private CompletableFuture<?> firstAnswer = CompletableFuture.completedFuture(null);
-  private long doubtedAtNanos = System.nanoTime();
-  private long probedAtNanos = doubtedAtNanos;
+  private long suspectedAtNanos = System.nanoTime();
+  private long probedAtNanos = suspectedAtNanos;
   private int turn;
 
   /** A {@code probe} completes if the URL answers at all, and otherwise fails within seconds. */
@@ -38,13 +38,13 @@ final class Urls {
 
   /** All of them, in the order in which the next request should try them. */
   synchronized List<String> next() {
-    if (!doubted.isEmpty() && System.nanoTime() - probedAtNanos >= PROBE_EVERY_NANOS) {
-      var _ = probeDoubted();
+    if (!suspected.isEmpty() && System.nanoTime() - probedAtNanos >= PROBE_EVERY_NANOS) {
+      var _ = probeSuspected();
     }
     lateAtNanos.values().removeIf(at -> System.nanoTime() - at >= REST_NANOS);
     var byRank = new TreeMap<Integer, List<String>>();
     for (String url : all) {
-      int rank = doubted.contains(url) ? 2 : lateAtNanos.containsKey(url) ? 1 : 0;
+      int rank = suspected.contains(url) ? 2 : lateAtNanos.containsKey(url) ? 1 : 0;
       byRank.computeIfAbsent(rank, _ -> new ArrayList<>()).add(url);
     }
     turn++;
@@ -54,12 +54,12 @@ final class Urls {
 
   /**
    * Notes a request that was sent then, and timed out. What has silenced one router may have
-   * silenced others, so all are doubted, unless they have been since.
+   * silenced others, so all are suspected, unless they have been since.
    */
   synchronized void timedOut(String url, long sentAtNanos) {
     lateAtNanos.put(url, System.nanoTime());
-    if (sentAtNanos - doubtedAtNanos >= 0) {
-      doubtAll();
+    if (sentAtNanos - suspectedAtNanos >= 0) {
+      suspectAll();
     }
   }
 
@@ -67,25 +67,25 @@ final class Urls {
     lateAtNanos.clear();
   }
 
-  synchronized void doubtAll() {
+  synchronized void suspectAll() {
     if (all.size() > 1) {
-      doubtedAtNanos = System.nanoTime();
-      doubted.addAll(all);
-      firstAnswer = probeDoubted();
+      suspectedAtNanos = System.nanoTime();
+      suspected.addAll(all);
+      firstAnswer = probeSuspected();
     }
   }
 
-  /** Completes once one that is not resting has answered since all were doubted, or none will. */
+  /** Completes once one that is not resting has answered since all were suspected, or none will. */
   synchronized CompletableFuture<?> firstAnswer() {
     return firstAnswer;
   }
 
-  private CompletableFuture<?> probeDoubted() {
+  private CompletableFuture<?> probeSuspected() {
     probedAtNanos = System.nanoTime();
     var first = new CompletableFuture<Void>();
     var probes = new ArrayList<CompletableFuture<?>>();
-    for (String url : List.copyOf(doubted)) {
-      CompletableFuture<Void> answered = probe.apply(url).thenRun(() -> doubted.remove(url));
+    for (String url : List.copyOf(suspected)) {
+      CompletableFuture<Void> answered = probe.apply(url).thenRun(() -> suspected.remove(url));
       probes.add(lateAtNanos.containsKey(url) ? answered : answered.thenAccept(first::complete));
     }
     var _ =

@@ -40,7 +40,7 @@ public record Corpus(long seed, long size, Author author) {
 
   /** The value of {@code mappings} for an index of these listings. */
   public static String mapping() {
-    return Resources.text("mapping.json");
+    return BundledLists.text("mapping.json");
   }
 
   /** The number of a listing whose text is nearly that of all others in its burst. */
@@ -57,12 +57,12 @@ public record Corpus(long seed, long size, Author author) {
   }
 
   /** A listing as first posted. */
-  public Job job(long number) {
+  public Advert job(long number) {
     return job(number, 0);
   }
 
   /** A listing as write number {@code revision} leaves it: retouched, and at times re-posted. */
-  public Job job(long number, long revision) {
+  public Advert job(long number, long revision) {
     var own = new Dice(seed, Purpose.LISTING, number);
     var edit = new Dice(seed + revision, Purpose.EDIT, number);
     long original = isNearCopy(number) ? number / COPIES_PER_BURST % size : number;
@@ -72,7 +72,7 @@ public record Corpus(long seed, long size, Author author) {
     Dice text = draft.rest;
     int city = Place.draw(own);
     boolean reposted = revision > 0 && edit.percent(25);
-    return new Job(
+    return new Advert(
         spelling(),
         number,
         revision,

@@ -28,7 +28,7 @@ final class JobSeeker {
 
   private final Corpus corpus;
   private final Dice dice;
-  private final Job wanted;
+  private final Advert wanted;
 
   JobSeeker(Corpus corpus, Dice dice) {
     this.corpus = corpus;
@@ -112,7 +112,7 @@ final class JobSeeker {
       filters.add(new Filter.Hidden(ids()));
     }
     if (hasWords && dice.percent(3)) {
-      Job unwanted = corpus.job(dice.belowLong(corpus.size()));
+      Advert unwanted = corpus.job(dice.belowLong(corpus.size()));
       filters.add(new Filter.TitleLacks(dice.oneOf(unwanted.title())));
     }
     return List.copyOf(filters);

@@ -28,7 +28,7 @@ public enum Keyword {
     return names;
   }
 
-  public int of(Job job) {
+  public int of(Advert job) {
     return switch (this) {
       case EMPLOYER -> job.employer();
       case CATEGORY -> job.category();

@@ -15,7 +15,7 @@ record Place(String name, double latitude, double longitude) {
   }
 
   private static List<Place> makeAll() {
-    List<Place> cities = Resources.text("cities.txt").lines().map(Place::parse).toList();
+    List<Place> cities = BundledLists.text("cities.txt").lines().map(Place::parse).toList();
     var places = new ArrayList<>(cities);
     var dice = new Dice(0, Dice.Purpose.TOWNS, 0);
     while (places.size() < COUNT) {

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /** Writes titles and descriptions. */
 final class Prose {
   private static final List<int[]> PHRASES =
-      Resources.text("phrases.txt").lines().map(Vocabulary::ranks).toList();
+      BundledLists.text("phrases.txt").lines().map(Vocabulary::ranks).toList();
   private static final Zipf PHRASE_SHARES = new Zipf(PHRASES.size(), 0.8);
   private static final int[] GRADES =
       Vocabulary.ranks(

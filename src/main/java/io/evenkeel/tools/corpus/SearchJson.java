@@ -112,7 +112,7 @@ final class SearchJson {
   }
 
   private static String ids(List<Long> numbers) {
-    return "{'ids':{'values':" + list(numbers.stream().map(number -> Job.id(number))) + "}}";
+    return "{'ids':{'values':" + list(numbers.stream().map(number -> Advert.id(number))) + "}}";
   }
 
   private static String list(Stream<String> values) {

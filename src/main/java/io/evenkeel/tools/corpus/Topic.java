@@ -10,7 +10,7 @@ final class Topic {
   private static final int WORDS = 400;
   private static final List<String> LEVELS = List.of(" I", " II", " III");
   private static final List<String[]> TRADES =
-      Resources.text("trades.txt").lines().map(line -> line.split(": ", -1)).toList();
+      BundledLists.text("trades.txt").lines().map(line -> line.split(": ", -1)).toList();
   private static final Zipf CATEGORY_SHARES = new Zipf(TRADES.size(), 0.6);
   private static final Zipf OCCUPATION_SHARES = new Zipf(PER_CATEGORY, 0.9);
   private static final Zipf WORD_SHARES = new Zipf(WORDS, 0.7);

@@ -63,14 +63,14 @@ public final class Vocabulary {
 
   private static String[] rankWords() {
     var words = new String[SIZE];
-    Set<String> taken = new LinkedHashSet<>(split(Resources.text("common-words.txt")));
-    taken.addAll(split(Resources.text("phrases.txt")));
+    Set<String> taken = new LinkedHashSet<>(split(BundledLists.text("common-words.txt")));
+    taken.addAll(split(BundledLists.text("phrases.txt")));
     int rank = 0;
     for (String word : taken) {
       words[rank++] = word;
     }
     rank = FIRST_TRADE_RANK;
-    for (String word : split(Resources.text("trades.txt"))) {
+    for (String word : split(BundledLists.text("trades.txt"))) {
       if (taken.add(word)) {
         words[rank] = word;
         rank += TRADE_RANK_STEP;

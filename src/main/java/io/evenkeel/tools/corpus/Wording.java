@@ -14,7 +14,7 @@ record Wording(List<Text> must, List<Text> should) {
   /** Short phrases are the usual ones. */
   private static final int[] PHRASE_LENGTHS = {2, 2, 2, 2, 3, 3, 3, 4, 5, 6};
 
-  static Wording draw(Job wanted, Dice dice) {
+  static Wording draw(Advert wanted, Dice dice) {
     int roll = dice.below(100);
     if (roll < 12) {
       return NONE;
@@ -41,13 +41,13 @@ record Wording(List<Text> must, List<Text> should) {
   }
 
   /** Words picked by position, so most are common. */
-  static int[] fromDescription(Job wanted, int count, Dice dice) {
+  static int[] fromDescription(Advert wanted, int count, Dice dice) {
     int[] words = new int[count];
     Arrays.setAll(words, _ -> dice.oneOf(wanted.description()));
     return distinct(words);
   }
 
-  private static Text plain(Job wanted, Dice dice) {
+  private static Text plain(Advert wanted, Dice dice) {
     int roll = dice.below(100);
     int[] words;
     if (roll < 40) {
@@ -64,19 +64,19 @@ record Wording(List<Text> must, List<Text> should) {
     return new Text(words, dice.percent(20) ? Match.ANY : Match.ALL, Fields.BOTH);
   }
 
-  private static Text phrase(Job wanted, Dice dice) {
+  private static Text phrase(Advert wanted, Dice dice) {
     boolean inTitle = dice.percent(15) && wanted.title().length > 1;
     int[] source = inTitle ? wanted.title() : wanted.description();
     Fields fields = inTitle || dice.percent(30) ? Fields.BOTH : Fields.DESCRIPTION;
     return new Text(run(source, dice.oneOf(PHRASE_LENGTHS), dice), Match.PHRASE, fields);
   }
 
-  private static int[] fromTitle(Job wanted, Dice dice) {
+  private static int[] fromTitle(Advert wanted, Dice dice) {
     return distinct(run(wanted.title(), 1 + dice.below(3), dice));
   }
 
   /** The rarest of three words of the description. */
-  private static int rareWord(Job wanted, Dice dice) {
+  private static int rareWord(Advert wanted, Dice dice) {
     return IntStream.of(fromDescription(wanted, 3, dice)).max().orElseThrow();
   }
 

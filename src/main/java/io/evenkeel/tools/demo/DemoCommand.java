@@ -4,9 +4,9 @@ import io.evenkeel.config.ClusterConfig.Placement;
 import io.evenkeel.tools.bench.Target;
 import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.corpus.Corpus;
-import io.evenkeel.tools.local.Layout;
 import io.evenkeel.tools.local.Lifetime;
 import io.evenkeel.tools.local.LocalCluster;
+import io.evenkeel.tools.local.NodeLayout;
 import io.evenkeel.tools.local.PortBlock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -63,7 +63,7 @@ public final class DemoCommand implements Callable<Integer> {
     try (var ports = PortBlock.claim()) {
       Path dir = Files.createTempDirectory("evenkeel-demo-");
       dir.toFile().deleteOnExit(); // In case the port is refused.
-      var layout = new Layout(servers, 1, Objects.requireNonNullElse(port, ports.port()));
+      var layout = new NodeLayout(servers, 1, Objects.requireNonNullElse(port, ports.port()));
       var cluster = LocalCluster.create(dir, layout, Placement.TWO_CHOICE, false, Lifetime.BRIEF);
       // A hook, so that Ctrl-C leaves nothing behind either.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(cluster, dir)));

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.schema.PlacementWords;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.tools.corpus.Advert;
 import io.evenkeel.tools.corpus.Corpus;
-import io.evenkeel.tools.corpus.Job;
 import io.evenkeel.wire.Hashes;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
@@ -23,7 +23,7 @@ final class HashBaseline {
     Schema schema = Schema.parse(Schema.define(creation));
     Map<Long, int[]> byHash = new HashMap<>();
     for (long number = 0; number < corpus.size(); number++) {
-      Job job = corpus.job(number);
+      Advert job = corpus.job(number);
       int server = (int) Math.unsignedMultiplyHigh(Hashes.of(job.id()), servers);
       PlacementWords words =
           schema.analyse(job.json(), Integer.MAX_VALUE).words(schema.wordSpace());

@@ -3,11 +3,11 @@ package io.evenkeel.tools.demo;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.tools.bench.CorpusLoader;
 import io.evenkeel.tools.bench.CpuMeter;
 import io.evenkeel.tools.bench.Driver;
-import io.evenkeel.tools.bench.Loader;
-import io.evenkeel.tools.bench.Pace;
 import io.evenkeel.tools.bench.Part;
+import io.evenkeel.tools.bench.SendSchedule;
 import io.evenkeel.tools.bench.Step;
 import io.evenkeel.tools.bench.Target;
 import io.evenkeel.tools.bench.Workload;
@@ -44,7 +44,8 @@ record Tour(Target target, Corpus corpus, int servers, Page page) {
   private void load() {
     page.heading("Loading made-up job listings");
     target.create(servers, 2);
-    Loader.Loaded loaded = new Loader(target, corpus, Part.WHOLE, LOAD_CONNECTIONS).load(_ -> {});
+    CorpusLoader.Loaded loaded =
+        new CorpusLoader(target, corpus, Part.WHOLE, LOAD_CONNECTIONS).load(_ -> {});
     page.say(
         "%,d listings of about %d words in %.0f s, each on disk before it was acknowledged.",
         loaded.listings(), corpus.author().words(), loaded.seconds());
@@ -76,8 +77,8 @@ record Tour(Target target, Corpus corpus, int servers, Page page) {
       page.say(
           "Warming up, then %d searches and %d writes a second for %d s.",
           SEARCHES_PER_SECOND, WRITES_PER_SECOND, seconds);
-      Step warmUp = driver.run(workload, new Pace.Flat(seconds));
-      Step step = driver.run(workload, new Pace.Open(SEARCHES_PER_SECOND, seconds, false));
+      Step warmUp = driver.run(workload, new SendSchedule.Flat(seconds));
+      Step step = driver.run(workload, new SendSchedule.Open(SEARCHES_PER_SECOND, seconds, false));
       describe(step);
       return warmUp.count(Outcome.WRONG) == 0 && step.count(Outcome.CORRECT) == step.searches();
     }

@@ -6,8 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
-import io.evenkeel.tools.load.Item.Guard;
-import io.evenkeel.tools.load.Tally.Fate;
+import io.evenkeel.tools.load.BulkItem.Guard;
+import io.evenkeel.tools.load.RowTally.Fate;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /** Sends one batch until each of its items is stored or refused for good. */
-record BulkSender(Target target, Purpose purpose, Tally tally) {
+record BulkSender(TargetIndex target, Purpose purpose, RowTally tally) {
   enum Purpose {
     /** Any file but an export. */
     FEED,
@@ -27,7 +27,7 @@ record BulkSender(Target target, Purpose purpose, Tally tally) {
     RESTORE
   }
 
-  void send(List<Item> batch) {
+  void send(List<BulkItem> batch) {
     var usual = new Delivery(false);
     usual.send(batch);
     new Delivery(true).send(usual.misfits);
@@ -36,16 +36,16 @@ record BulkSender(Target target, Purpose purpose, Tally tally) {
   /** Items on their way through one endpoint. */
   private final class Delivery {
     private final boolean lenient;
-    private final Set<Item> inDoubt = new HashSet<>();
-    private final List<Item> misfits = new ArrayList<>();
+    private final Set<BulkItem> inDoubt = new HashSet<>();
+    private final List<BulkItem> misfits = new ArrayList<>();
 
     Delivery(boolean lenient) {
       this.lenient = lenient;
     }
 
-    void send(List<Item> batch) {
+    void send(List<BulkItem> batch) {
       var retry = new Retry();
-      List<Item> left = batch;
+      List<BulkItem> left = batch;
       while (!left.isEmpty()) {
         Response response = retry.send(target.client(), request(left));
         if (retry.isInDoubt()) {
@@ -68,13 +68,13 @@ record BulkSender(Target target, Purpose purpose, Tally tally) {
     }
 
     /** Returns the items to send again. */
-    private List<Item> settle(List<Item> items, JsonNode results, Retry retry) {
-      var again = new ArrayList<Item>();
-      var conflicts = new ArrayList<Item>();
+    private List<BulkItem> settle(List<BulkItem> items, JsonNode results, Retry retry) {
+      var again = new ArrayList<BulkItem>();
+      var conflicts = new ArrayList<BulkItem>();
       var idsAgain = new HashSet<String>();
       String trouble = "";
       for (int i = 0; i < items.size(); i++) {
-        Item item = items.get(i);
+        BulkItem item = items.get(i);
         JsonNode result = results.get(i).elements().next();
         int status = result.path("status").asInt();
         // Later rows with the same id go again too, so that the file's last one still wins.
@@ -101,7 +101,7 @@ record BulkSender(Target target, Purpose purpose, Tally tally) {
       return again;
     }
 
-    private void settleListing(Item item, int status, JsonNode result) {
+    private void settleListing(BulkItem item, int status, JsonNode result) {
       if (status == 200 || status == 201) {
         tally.add(
             status == 201 ? Fate.CREATED : inDoubt.contains(item) ? Fate.RESENT : Fate.REPLACED);
@@ -116,7 +116,7 @@ record BulkSender(Target target, Purpose purpose, Tally tally) {
     }
 
     /** After a 409 the index has something that outranks the delete, so nothing is lost. */
-    private void settleDelete(Item item, int status, JsonNode result) {
+    private void settleDelete(BulkItem item, int status, JsonNode result) {
       if (!result.has("error")) {
         tally.add(status == 200 ? Fate.DELETE_APPLIED : Fate.DELETE_RECORDED);
       } else if (status != 409) {
@@ -125,10 +125,10 @@ record BulkSender(Target target, Purpose purpose, Tally tally) {
     }
 
     /** A 409 does not say what was in the way, so this looks. */
-    private void explain(List<Item> conflicts) {
+    private void explain(List<BulkItem> conflicts) {
       Map<String, Optional<JsonNode>> stored =
-          target.listings(conflicts.stream().map(Item::id).toList());
-      for (Item item : conflicts) {
+          target.listings(conflicts.stream().map(BulkItem::id).toList());
+      for (BulkItem item : conflicts) {
         JsonNode found = requireNonNull(stored.get(item.id())).orElse(null);
         if (item.guard() == Guard.ABSENT) {
           if (JsonRows.parse(requireNonNull(item.source())).equals(found)) {
@@ -148,7 +148,7 @@ record BulkSender(Target target, Purpose purpose, Tally tally) {
     }
 
     /** Halves a batch that was refused whole, so that one row does not take the others with it. */
-    private void findTheCulprits(List<Item> items, Response refusal) {
+    private void findTheCulprits(List<BulkItem> items, Response refusal) {
       if (items.size() == 1) {
         tally.refuse(items.getFirst().line(), refusal.reason());
       } else {
@@ -157,7 +157,7 @@ record BulkSender(Target target, Purpose purpose, Tally tally) {
       }
     }
 
-    private Request request(List<Item> items) {
+    private Request request(List<BulkItem> items) {
       var body = new ByteArrayOutputStream(items.stream().mapToInt(i -> i.bytes() + 64).sum());
       items.forEach(item -> item.writeTo(body));
       return Request.ndjson(target.path() + (lenient ? "/_restore" : "/_bulk"), body.toByteArray());

@@ -1,8 +1,8 @@
 package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.client.Json;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -33,11 +33,11 @@ final class CsvRows {
   private record Line(long number, List<String> cells) {}
 
   private final Shape shape;
-  private final Consumer<Row> sink;
+  private final Consumer<FileRow> sink;
   private final List<Line> sample = new ArrayList<>();
   private List<String> names;
 
-  CsvRows(Shape shape, Consumer<Row> sink) {
+  CsvRows(Shape shape, Consumer<FileRow> sink) {
     this.shape = shape;
     this.sink = sink;
     names = Headings.fieldNames(shape.columns(), shape.mapped());
@@ -53,7 +53,7 @@ final class CsvRows {
                 Boolean.FALSE.equals(shape.quotes()) ? null : CSVFormat.RFC4180.getQuoteCharacter())
             .get();
     var quoting = new Quoting(separator, names.size());
-    sink.accept(new Row.Columns(shape.columns(), names));
+    sink.accept(new FileRow.Columns(shape.columns(), names));
     long line = skipped + 1;
     try (CSVParser parser = format.parse(text)) {
       for (CSVRecord record : parser) {
@@ -96,7 +96,7 @@ final class CsvRows {
       Headings.require(first.number(), first.cells(), sample.stream().map(Line::cells).toList());
     }
     names = Headings.fieldNames(first.cells(), shape.mapped());
-    sink.accept(new Row.Columns(first.cells(), names));
+    sink.accept(new FileRow.Columns(first.cells(), names));
     sample.forEach(this::take);
     sample.clear();
   }
@@ -110,25 +110,25 @@ final class CsvRows {
         .orElseThrow();
   }
 
-  private static Row row(long line, List<String> names, List<String> cells) {
+  private static FileRow row(long line, List<String> names, List<String> cells) {
     if (cells.size() < names.size()
         || !cells.stream().skip(names.size()).allMatch(String::isEmpty)) {
-      return new Row.Unreadable(
+      return new FileRow.Unreadable(
           line, "%d cells under %d headings".formatted(cells.size(), names.size()));
     }
     if (isTotals(cells)) {
-      return new Row.Unreadable(line, "it looks like a row of totals; remove it from the file");
+      return new FileRow.Unreadable(line, "it looks like a row of totals; remove it from the file");
     }
     if (repeatsHeadings(names, cells)) {
-      return new Row.Unreadable(line, "it repeats the headings; remove it from the file");
+      return new FileRow.Unreadable(line, "it repeats the headings; remove it from the file");
     }
-    ObjectNode fields = Json.object();
+    ObjectNode fields = ClientJson.object();
     for (int column = 0; column < names.size(); column++) {
       if (!cells.get(column).isEmpty()) {
         put(fields, names.get(column), cells.get(column), names);
       }
     }
-    return new Row.Listing(line, fields, null);
+    return new FileRow.Listing(line, fields, null);
   }
 
   /** Columns such as site.city and site.zip fill one object, unless site is a column too. */

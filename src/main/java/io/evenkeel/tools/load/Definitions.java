@@ -2,8 +2,8 @@ package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.client.Json;
 import io.evenkeel.tools.client.Response;
 import io.evenkeel.tools.client.Terminal;
 import java.util.HashMap;
@@ -27,7 +27,7 @@ final class Definitions {
     }
     JsonNode found = all.elements().next();
     String uuid = found.at("/settings/index/uuid").asText();
-    ObjectNode definition = Json.object().set("mappings", found.required("mappings"));
+    ObjectNode definition = ClientJson.object().set("mappings", found.required("mappings"));
     if (found.path("settings").path("index") instanceof ObjectNode settings) {
       settings.remove(List.of("uuid", "creation_date", "provided_name", "version"));
       definition.putObject("settings").set("index", settings);
@@ -82,7 +82,7 @@ final class Definitions {
 
   /** A mapping without the fields inside it. */
   private static JsonNode own(JsonNode mapping) {
-    ObjectNode own = Json.object();
+    ObjectNode own = ClientJson.object();
     mapping.forEachEntry(own::set);
     own.remove("properties");
     mapping.optional("dynamic").ifPresent(dynamic -> own.put("dynamic", dynamic.asText()));

@@ -13,18 +13,19 @@ import java.util.Set;
 /**
  * Tells whether a JSON file's objects are listings, or wrap them as an API's reply does: {@code
  * {"total": 3, "jobs": [...]}}. The first object with a list, an id or a title decides, but until
- * one has a title, a later one can put that in doubt: the first may be an error or an empty page.
+ * one has a title, a later one can put that in question: the first may be an error or an empty
+ * page.
  */
 final class Envelope {
   /** The value of {@code --rows} for objects that are the listings themselves. */
   static final String NONE = ".";
 
   private static final Set<String> LIST_NAMES =
-      Words.setOf(
+      NameWords.setOf(
           "jobs listings postings vacancies positions offers results items data hits records rows"
               + " docs documents entries features value content");
   private static final Set<String> PAGING_WORDS =
-      Words.setOf(
+      NameWords.setOf(
           "total count page pages paging pagination next prev previous offset limit cursor more"
               + " meta metadata links status success ok errors took timed shards scroll schema"
               + " version type crs context");
@@ -66,7 +67,7 @@ final class Envelope {
   }
 
   static boolean isNamedLikeList(String path) {
-    return LIST_NAMES.contains(Words.last(path));
+    return LIST_NAMES.contains(NameWords.last(path));
   }
 
   /**
@@ -146,7 +147,7 @@ final class Envelope {
       List<String> others =
           names.stream().filter(name -> !name.equals(best.path().get(0))).toList();
       boolean paged =
-          others.stream().allMatch(name -> Words.of(name).anyMatch(PAGING_WORDS::contains));
+          others.stream().allMatch(name -> NameWords.of(name).anyMatch(PAGING_WORDS::contains));
       if (paged && best.namedLikeList()) {
         if (best.inner().isEmpty()) {
           return path;
@@ -172,8 +173,8 @@ final class Envelope {
   }
 
   /**
-   * One sign raises the doubt, unless the object is one of several that look like listings. A page
-   * can have an id too, so only a title outweighs being mostly lists.
+   * One sign raises the question, unless the object is one of several that look like listings. A
+   * page can have an id too, so only a title outweighs being mostly lists.
    */
   private boolean mayWrap(boolean alone) {
     boolean likeAListing = isMostlyLists() ? titled : identified;
@@ -219,7 +220,7 @@ final class Envelope {
         }
         JsonToken value = parser.nextToken();
         if (path.isEmpty() && value.isScalarValue()) {
-          titled |= Words.last(inner.getLast()).endsWith("title");
+          titled |= NameWords.last(inner.getLast()).endsWith("title");
           identified |= titled || Ids.isUsualName(inner.getLast());
         }
         members++;

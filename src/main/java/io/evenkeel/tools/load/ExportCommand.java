@@ -6,10 +6,10 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.DurableFiles;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClientOptions;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.client.Json;
 import io.evenkeel.tools.client.Request;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -115,7 +115,8 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private static ExportFormat.Index describe(ClusterClient client, Definitions.Found found) {
-    JsonNode sharers = Aliases.sharers(client, found.name(), found.definition().path("aliases"));
+    JsonNode sharers =
+        ExportedAliases.sharers(client, found.name(), found.definition().path("aliases"));
     return new ExportFormat.Index(found.name(), found.definition(), sharers);
   }
 
@@ -148,7 +149,7 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private static void writeLine(OutputStream out, JsonNode json) throws IOException {
-    out.write(Json.bytes(json));
+    out.write(ClientJson.bytes(json));
     out.write('\n');
   }
 

@@ -2,8 +2,8 @@ package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.client.Json;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -51,12 +51,12 @@ final class ExportFormat {
   private ExportFormat() {}
 
   static ObjectNode start(Index index) {
-    return index.addTo(Json.object().put(START, VERSION));
+    return index.addTo(ClientJson.object().put(START, VERSION));
   }
 
   /** Takes the index too if it has changed, since the later listings may need its definition. */
   static ObjectNode end(long listings, long deleted, @Nullable Index changed) {
-    ObjectNode end = Json.object().put(END, listings).put("deleted", deleted);
+    ObjectNode end = ClientJson.object().put(END, listings).put("deleted", deleted);
     return changed == null ? end : changed.addTo(end);
   }
 
@@ -70,24 +70,24 @@ final class ExportFormat {
    *
    * @param text the object as the file spells it
    */
-  static @Nullable Row read(long line, ObjectNode json, Supplier<String> text) {
-    Row.Version version = version(json);
+  static @Nullable FileRow read(long line, ObjectNode json, Supplier<String> text) {
+    FileRow.Version version = version(json);
     if (json.has("_id") && json.get("_source") instanceof ObjectNode source) {
       for (Map.Entry<String, JsonNode> field : json.properties()) {
         if (!field.getKey().startsWith("_") && !OF_HIT.contains(field.getKey())) {
-          return new Row.Unreadable(
+          return new FileRow.Unreadable(
               line, "it has " + Quote.of(field.getKey()) + " beside a _source, which no hit has");
         }
       }
       return version == null && isExternal(json)
-          ? new Row.Unreadable(line, "its external _version is not a whole number")
-          : new Row.Listing(
+          ? new FileRow.Unreadable(line, "its external _version is not a whole number")
+          : new FileRow.Listing(
               line, source, json.get("_id"), version, Verbatim.member(text.get(), "_source"));
     }
     if (version != null
         && json.path(DELETED).booleanValue()
         && json.propertyStream().allMatch(field -> OF_DELETED.contains(field.getKey()))) {
-      return new Row.Deleted(line, json.path("_id").asText(), version);
+      return new FileRow.Deleted(line, json.path("_id").asText(), version);
     }
     if (json.has(START)) {
       int format = json.get(START).asInt();
@@ -95,20 +95,20 @@ final class ExportFormat {
         throw new CommandException(
             "This export is not in format 1 or " + VERSION + ", the ones that this release reads.");
       }
-      return new Row.ExportStart(line, Index.read(json));
+      return new FileRow.ExportStart(line, Index.read(json));
     }
     return json.has(END)
-        ? new Row.ExportEnd(
+        ? new FileRow.ExportEnd(
             line,
             json.get(END).asLong() + json.path("deleted").asLong(),
             json.has("definition") ? Index.read(json) : null)
         : null;
   }
 
-  private static Row.@Nullable Version version(JsonNode json) {
+  private static FileRow.@Nullable Version version(JsonNode json) {
     JsonNode number = json.path("_version");
     return number.isIntegralNumber() && number.canConvertToLong()
-        ? new Row.Version(number.longValue(), isExternal(json))
+        ? new FileRow.Version(number.longValue(), isExternal(json))
         : null;
   }
 

@@ -32,7 +32,7 @@ final class FieldPlan {
   private static final Pattern METADATA =
       Pattern.compile("_(id|index|source|routing|version|seq_no|field_names|ignored|ek.*)(\\..*)?");
 
-  private final Survey survey;
+  private final FileSurvey survey;
   private final Map<String, FieldSurvey> surveyed;
   private final Choices choices;
   private final Map<String, String> types = new LinkedHashMap<>();
@@ -41,7 +41,7 @@ final class FieldPlan {
   private final List<String> unmapped = new ArrayList<>();
 
   /** Takes the mappings that the index has, or is going to be created with. */
-  FieldPlan(Survey survey, JsonNode mappings, Choices choices) {
+  FieldPlan(FileSurvey survey, JsonNode mappings, Choices choices) {
     this.survey = survey;
     this.surveyed = survey.fields();
     this.choices = choices;

@@ -98,7 +98,7 @@ final class FieldSurvey {
   FieldSurvey(String path) {
     namedLikeCode = CODE_NAME.matcher(path).matches();
     namedLikeMoney =
-        !namedLikeCode && Words.of(path).anyMatch(word -> MONEY_NAME.matcher(word).lookingAt());
+        !namedLikeCode && NameWords.of(path).anyMatch(word -> MONEY_NAME.matcher(word).lookingAt());
     namedLikeDate = !namedLikeCode && !namedLikeMoney && NumericDate.isNamedLikeOne(path);
   }
 
@@ -109,7 +109,7 @@ final class FieldSurvey {
   }
 
   /** Takes a scalar or a point. */
-  void add(Row.Listing row, JsonNode value) {
+  void add(FileRow.Listing row, JsonNode value) {
     boolean respelled = row.stored() == null;
     String text = value.isObject() ? "{...}" : value.asText().strip();
     var example = new Example(row.line(), text);

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 /** A table's first row: whether it is the headings, and the field names that they give. */
 final class Headings {
   private static final Set<String> USUAL_WORDS =
-      Words.setOf(
+      NameWords.setOf(
           "id ref reference no job jobs title name description summary text company employer firm"
               + " agency location city state country address salary pay type category date posted"
               + " url link titel beschreibung firma ort titre poste entreprise ville lieu título"
@@ -116,7 +116,7 @@ final class Headings {
     boolean unlikeItsColumn =
         (!values.isEmpty() && values.stream().allMatch(Headings::isTyped))
             || (isIdentifier(cell) && values.stream().noneMatch(Headings::isIdentifier));
-    boolean usual = Words.of(cell).allMatch(USUAL_WORDS::contains);
+    boolean usual = NameWords.of(cell).allMatch(USUAL_WORDS::contains);
     return unlikeItsColumn || usual ? 1 : 0;
   }
 

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.FieldNames;
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.wire.Hashes;
 import java.math.BigDecimal;
 import java.util.Collection;
@@ -47,7 +47,7 @@ final class Ids {
 
   private final @Nullable String field;
   private final boolean named;
-  private final Slots ofContent = new Slots();
+  private final TakenIds ofContent = new TakenIds();
 
   private Ids(@Nullable String field, boolean named) {
     this.field = field;
@@ -81,7 +81,7 @@ final class Ids {
   }
 
   private static boolean isSpellingOf(String usual, String field) {
-    return Words.of(field).collect(Collectors.joining()).equals(usual) && !field.contains(".");
+    return NameWords.of(field).collect(Collectors.joining()).equals(usual) && !field.contains(".");
   }
 
   @Nullable String guessedField() {
@@ -94,7 +94,7 @@ final class Ids {
   }
 
   /** What the row itself says, if anything. Call it before the row's values are respelled. */
-  @Nullable JsonNode stated(Row.Listing row) {
+  @Nullable JsonNode stated(FileRow.Listing row) {
     if (field == null || (!named && row.id() != null)) {
       return row.id();
     }
@@ -102,7 +102,7 @@ final class Ids {
   }
 
   /** Returns null if the row should have an id, and has none. Call it in the file's order. */
-  @Nullable Id assign(Row.Listing row, @Nullable JsonNode stated, byte[] source) {
+  @Nullable Id assign(FileRow.Listing row, @Nullable JsonNode stated, byte[] source) {
     String id = stated != null && isId(stated) ? byValue(stated).asText() : null;
     if (named ? field == null : row.id() != null) {
       return id == null ? null : new Id(id, false);
@@ -114,7 +114,7 @@ final class Ids {
     if (named) {
       return null;
     }
-    byte[] content = row.stored() == null ? Json.bytes(byValue(row.fields())) : source;
+    byte[] content = row.stored() == null ? ClientJson.bytes(byValue(row.fields())) : source;
     return new Id(
         ofContent.takeFirst(Long.toHexString(Hashes.of(content, 0, content.length))), false);
   }

@@ -11,8 +11,8 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.SpelledDecimals;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.client.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
@@ -29,7 +29,7 @@ import java.util.function.Supplier;
 final class JsonRows {
   /** Keeps every digit of a decimal, and refuses a repeated key rather than drop one value. */
   static final ObjectReader EXACT =
-      Json.MAPPER
+      ClientJson.MAPPER
           .reader()
           .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
@@ -47,9 +47,9 @@ final class JsonRows {
   private final Set<String> unseen = new LinkedHashSet<>();
 
   private final long skipped;
-  private final Consumer<Row> sink;
+  private final Consumer<FileRow> sink;
 
-  private JsonRows(Reader source, long skipped, Consumer<Row> sink) throws IOException {
+  private JsonRows(Reader source, long skipped, Consumer<FileRow> sink) throws IOException {
     text = new Verbatim(source);
     parser = new SpelledDecimals(EXACT.createParser(text));
     this.skipped = skipped;
@@ -73,7 +73,8 @@ final class JsonRows {
   }
 
   /** One object a line. A broken line spoils only itself. */
-  static void readLines(BufferedReader text, long skipped, Consumer<Row> sink) throws IOException {
+  static void readLines(BufferedReader text, long skipped, Consumer<FileRow> sink)
+      throws IOException {
     long line = skipped;
     for (String json = text.readLine(); json != null; json = text.readLine()) {
       line++;
@@ -89,8 +90,8 @@ final class JsonRows {
    * @param rows the fields of each object that hold its listings, or {@link Envelope#NONE}
    * @return the lists that were passed over
    */
-  static OtherLists readDocument(Reader text, List<String> rows, long skipped, Consumer<Row> sink)
-      throws IOException {
+  static OtherLists readDocument(
+      Reader text, List<String> rows, long skipped, Consumer<FileRow> sink) throws IOException {
     var reader = new JsonRows(text, skipped, sink);
     rows.stream()
         .filter(path -> rows.size() > 1 && !path.contains("*"))
@@ -166,14 +167,14 @@ final class JsonRows {
         unseen.remove(prefix + key);
         readValues(prefix + key + ".", rest);
       } else if (admitsGaps(name.getFirst())) {
-        sink.accept(new Row.Unreadable(line, "this reply is partial, so it may lack listings"));
+        sink.accept(new FileRow.Unreadable(line, "this reply is partial, so it may lack listings"));
       } else {
         others.skip(parser, prefix + key);
       }
     }
     if (!found) {
       sink.accept(
-          new Row.Unreadable(
+          new FileRow.Unreadable(
               line,
               "it has no "
                   + Quote.all(paths.stream().map(path -> String.join(".", path)).toList())));
@@ -194,19 +195,19 @@ final class JsonRows {
     };
   }
 
-  private static Row parseLine(long line, String json) throws IOException {
+  private static FileRow parseLine(long line, String json) throws IOException {
     try (JsonParser spelled = new SpelledDecimals(ONE_VALUE.createParser(json))) {
       return row(line, ONE_VALUE.readTree(spelled), () -> json);
     } catch (JacksonException e) {
-      return new Row.Unreadable(line, "not JSON: " + cause(e));
+      return new FileRow.Unreadable(line, "not JSON: " + cause(e));
     } catch (NumberFormatException e) {
-      return new Row.Unreadable(line, "a number is out of range");
+      return new FileRow.Unreadable(line, "a number is out of range");
     }
   }
 
-  private static Row row(long line, JsonNode json, Supplier<String> text) {
+  private static FileRow row(long line, JsonNode json, Supplier<String> text) {
     if (!(json instanceof ObjectNode fields)) {
-      return new Row.Unreadable(line, "not a JSON object");
+      return new FileRow.Unreadable(line, "not a JSON object");
     }
     JsonNode action = fields.size() == 1 ? fields.elements().next() : fields.missingNode();
     if ((fields.has("index") || fields.has("create") || fields.has("delete"))
@@ -216,8 +217,8 @@ final class JsonRows {
           "Line " + line + " is a _bulk action; send this file to /INDEX/_bulk instead.");
     }
     Dialects.makePlain(fields, !ExportFormat.isLiteral(fields));
-    Row exported = ExportFormat.read(line, fields, text);
-    return exported != null ? exported : new Row.Listing(line, fields, fields.remove("_id"));
+    FileRow exported = ExportFormat.read(line, fields, text);
+    return exported != null ? exported : new FileRow.Listing(line, fields, fields.remove("_id"));
   }
 
   /** Jackson's message, without the advice for programmers that follows it. */

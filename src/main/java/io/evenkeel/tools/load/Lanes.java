@@ -12,14 +12,14 @@ final class Lanes {
   private static final int BATCH_ITEMS = 1000;
   private static final int BATCH_BYTES = 2 << 20;
 
-  private final List<Handoff<Item>> lanes;
+  private final List<Handoff<BulkItem>> lanes;
 
-  Lanes(Consumer<List<Item>> work, int count) {
+  Lanes(Consumer<List<BulkItem>> work, int count) {
     lanes = Stream.generate(() -> new Handoff<>(BATCH_BYTES, work)).limit(count).toList();
   }
 
   /** Blocks while the item's lane is full. */
-  void add(Item item) {
+  void add(BulkItem item) {
     lanes
         .get(Math.floorMod(item.id().hashCode(), lanes.size()))
         .add(item, Math.max(item.bytes(), BATCH_BYTES / BATCH_ITEMS));

@@ -32,7 +32,7 @@ final class Likeness {
     for (String name : names) {
       String before = text(old.path(name));
       String after = text(listing.path(name));
-      if (Words.last(name).equals("title") && areUnrelated(before, after)) {
+      if (NameWords.last(name).equals("title") && areUnrelated(before, after)) {
         return 0;
       }
       boolean telling =
@@ -55,8 +55,8 @@ final class Likeness {
   }
 
   private static boolean areUnrelated(String before, String after) {
-    List<String> words = Words.of(before).toList();
-    List<String> others = Words.of(after).toList();
+    List<String> words = NameWords.of(before).toList();
+    List<String> others = NameWords.of(after).toList();
     return !words.isEmpty() && !others.isEmpty() && Collections.disjoint(Set.copyOf(words), others);
   }
 
@@ -70,7 +70,7 @@ final class Likeness {
 
   /** Unrelated texts share many words, but few pairs of neighbouring ones. */
   private static Set<String> pairs(String text) {
-    List<String> words = Words.of(text).toList();
+    List<String> words = NameWords.of(text).toList();
     var pairs = new HashSet<String>(words.size() == 1 ? words : List.of());
     for (int i = 1; i < words.size(); i++) {
       pairs.add(words.get(i - 1) + " " + words.get(i));

@@ -36,15 +36,15 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   /** As {@link #read}, but the sink runs on another thread, while the next rows are parsed. */
-  void readAhead(String task, Consumer<Row> sink) throws IOException {
-    var handoff = new Handoff<Row>(ROWS_AHEAD, rows -> rows.forEach(sink));
+  void readAhead(String task, Consumer<FileRow> sink) throws IOException {
+    var handoff = new Handoff<FileRow>(ROWS_AHEAD, rows -> rows.forEach(sink));
     read(task, row -> handoff.add(row, 1));
     handoff.flush();
     handoff.await();
   }
 
   /** Hands over every row in order, under a progress bar that names the task. */
-  void read(String task, Consumer<Row> sink) throws IOException {
+  void read(String task, Consumer<FileRow> sink) throws IOException {
     if (Files.exists(path) && !Files.isRegularFile(path)) {
       throw new CommandException(path + " is not a plain file; it must be read twice.");
     }
@@ -61,7 +61,7 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
     }
   }
 
-  private void read(BufferedReader text, Consumer<Row> sink) throws IOException {
+  private void read(BufferedReader text, Consumer<FileRow> sink) throws IOException {
     text.mark(1);
     if (text.read() != BYTE_ORDER_MARK) {
       text.reset();
@@ -81,7 +81,7 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
     List<String> rows =
         detected ? List.of(Envelope.find(start, start.length() < PEEK_CHARS)) : shape.rows();
     if (!rows.contains(Envelope.NONE)) {
-      sink.accept(new Row.Note("The listings are the objects in " + Quote.all(rows) + "."));
+      sink.accept(new FileRow.Note("The listings are the objects in " + Quote.all(rows) + "."));
       OtherLists others = JsonRows.readDocument(text, rows, skipped, sink);
       if (detected) {
         others.requireNoListings(rows.getFirst()).ifPresent(sink);
@@ -93,7 +93,7 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
     }
   }
 
-  private void readTable(BufferedReader text, String first, long skipped, Consumer<Row> sink)
+  private void readTable(BufferedReader text, String first, long skipped, Consumer<FileRow> sink)
       throws IOException {
     boolean declared = first.matches("sep=."); // How a file tells Excel its separator.
     if (declared) {

@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClientOptions;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.client.Json;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
 import java.io.IOException;
@@ -139,7 +139,7 @@ public final class LoadCommand implements Callable<Integer> {
     if (rows.size() > 1 && rows.contains(Envelope.NONE)) {
       throw new CommandException("--rows . cannot be given with another --rows.");
     }
-    var tally = new Tally(System.err);
+    var tally = new RowTally(System.err);
     if (dryRun) {
       preview(tally);
     } else {
@@ -162,23 +162,23 @@ public final class LoadCommand implements Callable<Integer> {
         new Shape(format, separator, skipLines, columns, headings, quotes, rows, mapped));
   }
 
-  private void preview(Tally tally) throws IOException {
+  private void preview(RowTally tally) throws IOException {
     ListingFile file = file(givenDefinition());
-    Survey survey = survey(file);
+    FileSurvey survey = survey(file);
     FieldPlan plan = plan(survey, definition(survey).path("mappings"));
     Converter converter = plan.converter();
     show(survey, plan);
     pass("Checking", file, survey, loader(survey, converter, _ -> {}, tally));
   }
 
-  private void load(ClusterClient client, Tally tally) throws IOException {
+  private void load(ClusterClient client, RowTally tally) throws IOException {
     long startNanos = System.nanoTime();
-    var target = new Target(client, index);
+    var target = new TargetIndex(client, index);
     Response existing = client.send(Request.get(target.path()));
     Definitions.Found there = existing.status() == 404 ? null : Definitions.of(existing);
     JsonNode found = there == null ? null : there.definition();
     ListingFile file = file(found == null ? givenDefinition() : found);
-    Survey survey = survey(file);
+    FileSurvey survey = survey(file);
     ObjectNode wanted = definition(survey);
     if (found != null) {
       requireSame(survey, wanted, found);
@@ -190,7 +190,7 @@ public final class LoadCommand implements Callable<Integer> {
     String guessed = guessedField(survey);
     if (found != null && guessed != null) {
       var reads = new Lanes(namesakes.new Matching(target, guessed)::match, 1);
-      var unheard = new Tally(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
+      var unheard = new RowTally(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
       pass("Matching", file, survey, loader(survey, converter, reads::add, unheard));
       reads.finish();
     }
@@ -198,7 +198,7 @@ public final class LoadCommand implements Callable<Integer> {
     if (found == null) {
       JsonRows.EXACT
           .withValueToUpdate(wanted)
-          .readValue(Json.object().<JsonNode>set("mappings", additions));
+          .readValue(ClientJson.object().<JsonNode>set("mappings", additions));
       boolean restored = definitionFile == null && survey.exported() != null;
       client
           .send(Request.put(target.path() + (restored ? "?restored=true" : ""), wanted))
@@ -209,7 +209,7 @@ public final class LoadCommand implements Callable<Integer> {
     var lanes = new Lanes(new BulkSender(target, purpose(survey), tally)::send, parallel);
     ExportFormat.Index exported = survey.exported();
     if (exported == null) {
-      Consumer<Item> send = item -> lanes.add(namesakes.place(item));
+      Consumer<BulkItem> send = item -> lanes.add(namesakes.place(item));
       pass("Loading ", file, survey, loader(survey, converter, send, tally));
     } else {
       try (var mixer = new Mixer(path, survey.rows())) {
@@ -234,23 +234,23 @@ public final class LoadCommand implements Callable<Integer> {
 
   private static void restoreAliases(
       ClusterClient client, String index, ExportFormat.Index exported) {
-    List<String> doubtful = Aliases.restore(client, index, exported);
-    if (!doubtful.isEmpty()) {
+    List<String> withheld = ExportedAliases.restore(client, index, exported);
+    if (!withheld.isEmpty()) {
       throw new CommandException(
           "The listings are loaded, but the alias %s stands for other indexes than at the export, which may lack them; mend it with POST /_aliases."
-              .formatted(doubtful.stream().map(Quote::of).collect(Collectors.joining(" and "))));
+              .formatted(withheld.stream().map(Quote::of).collect(Collectors.joining(" and "))));
     }
   }
 
-  private static Survey survey(ListingFile file) throws IOException {
-    var survey = new Survey();
+  private static FileSurvey survey(ListingFile file) throws IOException {
+    var survey = new FileSurvey();
     file.readAhead("Reading ", survey);
     survey.requireLoadable();
     survey.notes().forEach(System.out::println);
     return survey;
   }
 
-  private static void pass(String task, ListingFile file, Survey survey, Loader loader)
+  private static void pass(String task, ListingFile file, FileSurvey survey, Loader loader)
       throws IOException {
     file.readAhead(task, loader);
     if (loader.rows() != survey.rows()) {
@@ -259,7 +259,7 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   /** A load into another mapping would succeed, and searches would then miss listings. */
-  private void requireSame(Survey survey, JsonNode wanted, JsonNode found) {
+  private void requireSame(FileSurvey survey, JsonNode wanted, JsonNode found) {
     if (keepDefinition || (definitionFile == null && survey.exported() == null)) {
       return;
     }
@@ -271,7 +271,7 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private BulkSender.Purpose purpose(Survey survey) {
+  private BulkSender.Purpose purpose(FileSurvey survey) {
     if (survey.exported() == null) {
       return BulkSender.Purpose.FEED;
     }
@@ -280,13 +280,14 @@ public final class LoadCommand implements Callable<Integer> {
         : BulkSender.Purpose.RESTORE;
   }
 
-  private Loader loader(Survey survey, Converter converter, Consumer<Item> sink, Tally tally) {
+  private Loader loader(
+      FileSurvey survey, Converter converter, Consumer<BulkItem> sink, RowTally tally) {
     Loader.Versions ofHits = externalVersions ? Loader.Versions.EXTERNAL : Loader.Versions.MARKED;
     Loader.Versions versions = survey.exported() == null ? ofHits : Loader.Versions.EXPORTED;
     return new Loader(converter, ids(survey), versions, sink, tally);
   }
 
-  private Ids ids(Survey survey) {
+  private Ids ids(FileSurvey survey) {
     if (idField == null) {
       return Ids.guessed(contentIds ? List.of() : survey.fields().keySet());
     }
@@ -295,12 +296,12 @@ public final class LoadCommand implements Callable<Integer> {
         : Ids.from(survey.requireField("--id-field", idField));
   }
 
-  private @Nullable String guessedField(Survey survey) {
+  private @Nullable String guessedField(FileSurvey survey) {
     String field = ids(survey).guessedField();
     return survey.lacksIds() ? field : null;
   }
 
-  private void show(Survey survey, FieldPlan plan) {
+  private void show(FileSurvey survey, FieldPlan plan) {
     String field = guessedField(survey);
     if (field != null) {
       System.out.printf(
@@ -309,12 +310,12 @@ public final class LoadCommand implements Callable<Integer> {
     plan.show(System.out);
   }
 
-  private FieldPlan plan(Survey survey, JsonNode mappings) {
+  private FieldPlan plan(FileSurvey survey, JsonNode mappings) {
     return new FieldPlan(survey, mappings, new FieldPlan.Choices(types, dateOrder, decimalMark));
   }
 
   /** A copy of the one that was given, or else of the export's without its aliases. */
-  private ObjectNode definition(Survey survey) throws IOException {
+  private ObjectNode definition(FileSurvey survey) throws IOException {
     ExportFormat.Index exported = definitionFile == null ? survey.exported() : null;
     return exported != null && exported.definition() instanceof ObjectNode definition
         ? definition.deepCopy().without("aliases")
@@ -323,7 +324,7 @@ public final class LoadCommand implements Callable<Integer> {
 
   private ObjectNode givenDefinition() throws IOException {
     if (definitionFile == null) {
-      return Json.object();
+      return ClientJson.object();
     }
     try {
       return JsonRows.object(Files.readAllBytes(definitionFile));

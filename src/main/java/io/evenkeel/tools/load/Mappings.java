@@ -2,7 +2,7 @@ package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -22,7 +22,7 @@ public final class Mappings {
   }
 
   static ObjectNode of(Map<String, String> types) {
-    ObjectNode mappings = Json.object();
+    ObjectNode mappings = ClientJson.object();
     mappings.putObject("properties");
     types.forEach(
         (path, type) -> {

@@ -31,14 +31,14 @@ final class Mixer implements Closeable {
   /** It bounds the memory. In a larger file, neighbouring writes stay together in short runs. */
   private static final int MOST_RUNS = 2_000_000;
 
-  record Run(List<Item> items) {}
+  record Run(List<BulkItem> items) {}
 
   private static final Codec<Run> RUN = Codec.of(Run.class);
 
   private final Path folder;
   private final FileChannel scratch;
   private final long runItems;
-  private final List<Item> run = new ArrayList<>();
+  private final List<BulkItem> run = new ArrayList<>();
 
   /** Where each run starts, and where the last one ends. */
   private final LongArrayList bounds = LongArrayList.from(0);
@@ -55,7 +55,7 @@ final class Mixer implements Closeable {
     runItems = 1 + rows / MOST_RUNS;
   }
 
-  void add(Item item) {
+  void add(BulkItem item) {
     run.add(item);
     if (run.size() == runItems) {
       endRun();
@@ -63,7 +63,7 @@ final class Mixer implements Closeable {
   }
 
   /** Hands on every write that was added. */
-  void drainTo(Consumer<Item> sink) throws IOException {
+  void drainTo(Consumer<BulkItem> sink) throws IOException {
     endRun();
     List<Integer> order =
         IntStream.range(0, bounds.size() - 1)

@@ -8,7 +8,7 @@ import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.load.Item.Guard;
+import io.evenkeel.tools.load.BulkItem.Guard;
 import io.evenkeel.wire.Hashes;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +27,7 @@ final class Namesakes {
   /** How many of the listings that share an id a row is compared with. */
   private static final int CANDIDATES = 16;
 
-  private final Slots slots = new Slots();
+  private final TakenIds slots = new TakenIds();
 
   /** The hashes of the ids whose listings a row was matched with. */
   private final LongHashSet matched = new LongHashSet();
@@ -38,7 +38,7 @@ final class Namesakes {
   private long placed;
 
   /** Settles a guessed id. Call it in the file's order. */
-  Item place(Item item) {
+  BulkItem place(BulkItem item) {
     if (item.guard() != Guard.ABSENT) {
       return item;
     }
@@ -47,37 +47,37 @@ final class Namesakes {
     return item.as(id, matched.contains(Hashes.of(id)) ? Guard.NONE : Guard.ABSENT);
   }
 
-  private static JsonNode listingOf(Item item) {
+  private static JsonNode listingOf(BulkItem item) {
     return JsonRows.parse(requireNonNull(item.source()));
   }
 
   /** One pass over the file's writes, in order. */
   final class Matching {
-    private final Target target;
+    private final TargetIndex target;
     private final String idField;
-    private final Slots taken = new Slots();
+    private final TakenIds taken = new TakenIds();
     private final Map<String, Optional<JsonNode>> stored = new HashMap<>();
     private Set<Map.Entry<String, JsonNode>> usual = Set.of();
     private long seen;
 
-    Matching(Target target, String idField) {
+    Matching(TargetIndex target, String idField) {
       this.target = target;
       this.idField = idField;
     }
 
     /** Throws if a row's id belongs to another listing. */
-    void match(List<Item> batch) {
-      List<Item> guessed = batch.stream().filter(item -> item.guard() == Guard.ABSENT).toList();
+    void match(List<BulkItem> batch) {
+      List<BulkItem> guessed = batch.stream().filter(item -> item.guard() == Guard.ABSENT).toList();
       stored.clear();
       fetch(
-          guessed.stream().collect(groupingBy(Item::id, summingInt(_ -> 1))).entrySet().stream()
+          guessed.stream().collect(groupingBy(BulkItem::id, summingInt(_ -> 1))).entrySet().stream()
               .flatMap(rows -> taken.free(rows.getKey(), rows.getValue() + 1).stream())
               .toList());
       usual = Likeness.usualIn(guessed.stream().map(Namesakes::listingOf).toList());
       guessed.forEach(this::match);
     }
 
-    private void match(Item item) {
+    private void match(BulkItem item) {
       List<String> free = taken.free(item.id(), CANDIDATES);
       String first = free.getFirst();
       String id = mostAlike(item, free).orElse(null);
@@ -96,7 +96,7 @@ final class Namesakes {
       seen++;
     }
 
-    private Optional<String> mostAlike(Item item, List<String> free) {
+    private Optional<String> mostAlike(BulkItem item, List<String> free) {
       JsonNode listing = listingOf(item);
       String best = null;
       double most = Math.nextDown(Likeness.ALIKE);

@@ -23,11 +23,11 @@ enum NumericDate {
   private static final LocalDateTime DAY_ZERO = LocalDateTime.of(1899, 12, 30, 0, 0);
   private static final int SECONDS_A_DAY = 86_400;
   private static final Set<String> DATE_WORDS =
-      Words.setOf(
+      NameWords.setOf(
           "date datum fecha time timestamp datetime at on until posted published created updated"
               + " modified expires expiry expiration deadline closes closing");
 
-  private static final Set<String> DATE = Words.setOf("date datum fecha timestamp datetime");
+  private static final Set<String> DATE = NameWords.setOf("date datum fecha timestamp datetime");
 
   private final double least;
   private final double most;
@@ -39,7 +39,7 @@ enum NumericDate {
 
   /** Most of the words name a date only at the end: compare posted_on with on_call_hours. */
   static boolean isNamedLikeOne(String path) {
-    return DATE_WORDS.contains(Words.last(path)) || Words.of(path).anyMatch(DATE::contains);
+    return DATE_WORDS.contains(NameWords.last(path)) || NameWords.of(path).anyMatch(DATE::contains);
   }
 
   static @Nullable NumericDate of(BigDecimal number) {

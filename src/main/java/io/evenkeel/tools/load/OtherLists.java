@@ -60,7 +60,7 @@ final class OtherLists {
    * Throws if a list shares a key with the listings or is named as theirs are, or if a single
    * object has most of their keys. Names the other lists.
    */
-  Optional<Row.Note> requireNoListings(String loaded) {
+  Optional<FileRow.Note> requireNoListings(String loaded) {
     var alike = new LinkedHashSet<String>();
     lists.forEach(
         (path, keys) -> {
@@ -82,7 +82,7 @@ final class OtherLists {
     return lists.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            new Row.Note(
+            new FileRow.Note(
                 "The objects in %s are left out (change it with --rows)."
                     .formatted(Quote.all(lists.keySet()))));
   }

@@ -10,7 +10,7 @@ import java.util.List;
 final class Quoting {
   private final char separator;
   private int width;
-  private long doubtfulLine;
+  private long ambiguousLine;
 
   /** Whether some row has the right number of cells only if it is read with quoting. */
   private boolean proven;
@@ -35,7 +35,7 @@ final class Quoting {
             .toList();
     long rows = widths.stream().filter(count -> count == width || count == cells.size()).count();
     if (rows > 1 && 2 * rows >= widths.size()) {
-      doubtfulLine = doubtfulLine == 0 ? line : doubtfulLine;
+      ambiguousLine = ambiguousLine == 0 ? line : ambiguousLine;
     } else {
       // A tab may as well come from a swallowed row that lacks its last cells.
       proven = cells.size() == width && separator != '\t';
@@ -44,10 +44,10 @@ final class Quoting {
 
   /** Call it after the last row. */
   void requireOneReading() {
-    if (doubtfulLine > 0 && !proven) {
+    if (ambiguousLine > 0 && !proven) {
       throw new CommandException(
           "A quote on line %d would make one cell of lines that look like rows; pass --no-quotes if quotes are plain text, or --quotes if they enclose cells."
-              .formatted(doubtfulLine));
+              .formatted(ambiguousLine));
     }
   }
 

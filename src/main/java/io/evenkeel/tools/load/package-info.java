@@ -8,7 +8,7 @@
  * exists, a pass between the two <em>matches</em> each row with the listing that it may replace.
  *
  * <p>One thread parses while another works on the rows, which a {@code Handoff} passes between
- * them. Only {@code Tally} is used by several at once.
+ * them. Only {@code RowTally} is used by several at once.
  */
 @NullMarked
 package io.evenkeel.tools.load;

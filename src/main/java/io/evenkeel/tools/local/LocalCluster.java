@@ -51,7 +51,7 @@ public final class LocalCluster implements AutoCloseable {
    * @param secure whether to use mutual TLS, HTTPS and credentials, as between machines
    */
   public static LocalCluster create(
-      Path dir, Layout layout, Placement placement, boolean secure, Lifetime lifetime) {
+      Path dir, NodeLayout layout, Placement placement, boolean secure, Lifetime lifetime) {
     return create(dir, layout, placement, secure, lifetime, HOST);
   }
 
@@ -61,7 +61,7 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster create(
       Path dir,
-      Layout layout,
+      NodeLayout layout,
       Placement placement,
       boolean secure,
       Lifetime lifetime,
@@ -142,8 +142,8 @@ public final class LocalCluster implements AutoCloseable {
    * nodes that were never started can be taken away.
    */
   public void grow(int servers, int routers) {
-    Layout now = layout();
-    var next = new Layout(servers, routers, now.port());
+    NodeLayout now = layout();
+    var next = new NodeLayout(servers, routers, now.port());
     if (servers < Math.min(now.servers(), settings.cluster().initialServers())
         || routers < 1
         || hasStarted("server-", servers, now.servers())
@@ -209,8 +209,8 @@ public final class LocalCluster implements AutoCloseable {
     return launches().stream().map(NodeLaunch::folder).toList();
   }
 
-  public Layout layout() {
-    return SettingsFile.read(layoutFile(dir), Layout.class);
+  public NodeLayout layout() {
+    return SettingsFile.read(layoutFile(dir), NodeLayout.class);
   }
 
   public SettingsFolder settings() {
@@ -219,7 +219,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** All the routers, with the admin's credentials if the cluster is secure. */
   public Endpoint endpoint() {
-    Layout layout = layout();
+    NodeLayout layout = layout();
     String scheme = settings.isSecure() ? "https://" : "http://";
     List<URI> urls =
         IntStream.range(0, layout.routers())
@@ -238,7 +238,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private List<NodeLaunch> launches() {
-    Layout layout = layout();
+    NodeLayout layout = layout();
     String host = settings.cluster().coordinators().getFirst().host();
     var launches = new ArrayList<NodeLaunch>();
     for (int i = 0; i < COORDINATORS; i++) {

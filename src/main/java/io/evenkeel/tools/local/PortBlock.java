@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 public final class PortBlock implements AutoCloseable {
   public static final int MAX_SERVERS = 39;
 
-  private static final int SIZE = new Layout(0, 0, 1).serverPort(MAX_SERVERS);
+  private static final int SIZE = new NodeLayout(0, 0, 1).serverPort(MAX_SERVERS);
   private static final int FIRST = 61_000;
 
   private final int port;
@@ -42,7 +42,7 @@ public final class PortBlock implements AutoCloseable {
     throw new CommandException("There is no block of free ports above " + FIRST + ".");
   }
 
-  /** The first port, to give to a {@link Layout}. */
+  /** The first port, to give to a {@link NodeLayout}. */
   public int port() {
     return port;
   }

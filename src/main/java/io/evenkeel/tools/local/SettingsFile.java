@@ -5,8 +5,8 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.DurableFiles;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.client.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,8 +19,8 @@ final class SettingsFile {
   private SettingsFile() {}
 
   static void write(Path file, Record settings) {
-    ObjectNode json = Json.object().put("format", FORMAT);
-    json.setAll(Json.MAPPER.<ObjectNode>valueToTree(settings));
+    ObjectNode json = ClientJson.object().put("format", FORMAT);
+    json.setAll(ClientJson.MAPPER.<ObjectNode>valueToTree(settings));
     try {
       DurableFiles.replace(file, json.toPrettyString() + "\n");
     } catch (IOException e) {
@@ -30,13 +30,13 @@ final class SettingsFile {
 
   static <T extends Record> T read(Path file, Class<T> type) {
     try {
-      JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(file));
+      JsonNode json = ClientJson.MAPPER.readTree(Files.readAllBytes(file));
       if (!(json instanceof ObjectNode fields) || json.path("format").asInt() != FORMAT) {
         throw new CommandException(
             file + " is not in format " + FORMAT + ", the only one that this release reads.");
       }
       fields.remove("format");
-      return Json.MAPPER
+      return ClientJson.MAPPER
           .readerFor(type)
           .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .readValue(fields);

@@ -20,14 +20,14 @@ final class Chart {
   private final double top;
   private final int seconds;
 
-  private Chart(List<Outcome> outcomes) {
-    double peak = outcomes.stream().mapToDouble(Outcome::peak).max().orElse(0);
-    top = Math.ceil(Math.max(peak, Outcome.PROMISE) * 10 + 0.3) / 10;
+  private Chart(List<RunResult> outcomes) {
+    double peak = outcomes.stream().mapToDouble(RunResult::peak).max().orElse(0);
+    top = Math.ceil(Math.max(peak, RunResult.PROMISE) * 10 + 0.3) / 10;
     seconds = outcomes.stream().mapToInt(outcome -> outcome.ratios().size()).max().orElse(1);
   }
 
   /** Takes titles that need no escaping. */
-  static String draw(String title, String subtitle, List<Outcome> outcomes) {
+  static String draw(String title, String subtitle, List<RunResult> outcomes) {
     var chart = new Chart(outcomes);
     chart.add(
         "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 %d %d' width='%1$d'"
@@ -56,13 +56,13 @@ final class Chart {
       add("<text x='%.1f' y='%d' text-anchor='middle'>%,d</text>", x(second), BOTTOM + 16, second);
     }
     add("<text x='%d' y='%d' text-anchor='middle'>seconds</text>", (LEFT + RIGHT) / 2, HEIGHT - 8);
-    double promise = y(Outcome.PROMISE);
+    double promise = y(RunResult.PROMISE);
     add("<path d='M%d %.1fH%d' stroke='#333' stroke-dasharray='5 4'/>", LEFT, promise, RIGHT);
     add("<text x='%d' y='%.1f' text-anchor='end'>promise, 1.3x</text>", RIGHT, promise - 4);
   }
 
   /** A long run is thinned to the peak of each stretch, so that no spike is hidden. */
-  private void line(Outcome outcome, int position) {
+  private void line(RunResult outcome, int position) {
     String colour = COLOURS.get(position % COLOURS.size());
     List<Double> ratios = outcome.ratios();
     int stretch = Math.ceilDiv(seconds, MAX_POINTS);

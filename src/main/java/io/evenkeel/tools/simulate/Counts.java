@@ -1,6 +1,6 @@
 package io.evenkeel.tools.simulate;
 
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -57,9 +57,9 @@ final class Counts {
   }
 
   /** Picks words out of a tally by rank. One too rare to be counted has a count of 0. */
-  static Tally select(Tally byRank, long[] words) {
+  static WordTally select(WordTally byRank, long[] words) {
     int size = words.length;
-    var picked = new Tally(byRank.servers(), new long[size], new int[size], new int[size]);
+    var picked = new WordTally(byRank.servers(), new long[size], new int[size], new int[size]);
     for (int i = 0; i < size; i++) {
       int rank = Texts.rankOf(words[i]);
       if (rank < Texts.COUNTED) {
@@ -71,7 +71,7 @@ final class Counts {
   }
 
   /** All the counted words over these servers, by rank. */
-  Tally tally(int[] servers) {
+  WordTally tally(int[] servers) {
     long[] sums = new long[Texts.COUNTED];
     int[] max = new int[Texts.COUNTED];
     IntStream.range(0, Texts.COUNTED / BLOCK)
@@ -86,6 +86,6 @@ final class Counts {
                 }
               }
             });
-    return new Tally(servers.length, sums, max, new int[Texts.COUNTED]);
+    return new WordTally(servers.length, sums, max, new int[Texts.COUNTED]);
   }
 }

@@ -33,8 +33,8 @@ final class GroupRun implements Planner.Stock<GroupRun.Entry> {
   private record Effect(int server, int[] ranks, int amount, long generation) {}
 
   final int id;
-  final Shelf shelf;
-  final Deque<Write> waiting = new ArrayDeque<>();
+  final ModelListings shelf;
+  final Deque<QueuedWrite> waiting = new ArrayDeque<>();
   long wroteAtNanos;
   long moved;
   long movedAgain;
@@ -154,7 +154,7 @@ final class GroupRun implements Planner.Stock<GroupRun.Entry> {
     if (isMoving() && nanos >= publishAtNanos) {
       landWrites();
       for (var move : leavingFrom) {
-        if (shelf.owner(move.key) != Shelf.DELETED) {
+        if (shelf.owner(move.key) != ModelListings.DELETED) {
           int[] ranks = world.ranksOf(shelf, move.key);
           world.counts().add(move.value, ranks, -1);
           world.counts().add(shelf.owner(move.key), ranks, 1);
@@ -181,7 +181,7 @@ final class GroupRun implements Planner.Stock<GroupRun.Entry> {
       int at = cursor++ % shelf.size();
       cursor %= shelf.size();
       int owner = shelf.owner(at);
-      if (owner != Shelf.DELETED && wantedFrom.test(owner) && isSettled(at)) {
+      if (owner != ModelListings.DELETED && wantedFrom.test(owner) && isSettled(at)) {
         looks++;
         analysed++;
         if (!visitor.test(new Entry(at, owner, Texts.hashesOf(world.ranksOf(shelf, at))))) {

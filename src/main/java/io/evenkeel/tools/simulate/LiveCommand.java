@@ -52,7 +52,7 @@ final class LiveCommand implements Callable<Integer> {
     var log = new PrintWriter(System.err, true, System.err.charset());
     var source = new LiveListings(new Texts(1), listings);
     boolean anyWrong = false;
-    out.println(Outcome.TABLE_HEAD);
+    out.println(RunResult.TABLE_HEAD);
     try (ClusterClient client = options.connect()) {
       var cluster = new LiveCluster(client);
       for (LiveScenario scenario : scenarios) {
@@ -66,10 +66,10 @@ final class LiveCommand implements Callable<Integer> {
     return anyWrong ? 1 : 0;
   }
 
-  private Outcome play(LiveScenario scenario, LiveRun run) {
+  private RunResult play(LiveScenario scenario, LiveRun run) {
     JsonNode status = run.cluster.status();
     List<String> up = LiveCluster.servers(status, "up");
-    int perSecond = writes > 0 ? writes : Traffic.WRITES_PER_SERVER * up.size();
+    int perSecond = writes > 0 ? writes : TickWrites.WRITES_PER_SERVER * up.size();
     if (scenario != LiveScenario.LOAD && scenario != LiveScenario.HOT_WORD) {
       run.every(Duration.ofSeconds(1).dividedBy(searches), run.searches::sendNext);
     }

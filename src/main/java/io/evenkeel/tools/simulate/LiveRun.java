@@ -67,7 +67,7 @@ final class LiveRun implements AutoCloseable {
   /** Whether the last look counted every server, and found the promise kept. */
   boolean isLevel() {
     return balance.path("missing").isEmpty()
-        && balance.at("/worst/ratio").asDouble() <= Outcome.PROMISE;
+        && balance.at("/worst/ratio").asDouble() <= RunResult.PROMISE;
   }
 
   void every(Duration period, Runnable task) {
@@ -129,7 +129,7 @@ final class LiveRun implements AutoCloseable {
   private void look() {
     try {
       balance = cluster.balance();
-      if (balance.at("/worst/ratio").asDouble() > Outcome.PROMISE
+      if (balance.at("/worst/ratio").asDouble() > RunResult.PROMISE
           && balance.path("filling").isEmpty()) {
         log.println("Above 1.3x: " + balance.path("worst"));
       }
@@ -139,7 +139,7 @@ final class LiveRun implements AutoCloseable {
   }
 
   /** Stops the traffic, audits the counts, and sums the run up. */
-  Outcome finish(String method, String note) {
+  RunResult finish(String method, String note) {
     close();
     double perSecond = writes.done() / seconds();
     writes.awaitReplies();
@@ -149,7 +149,7 @@ final class LiveRun implements AutoCloseable {
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining("; "));
     long moved = balance.path("moved").asLong() - movedBefore;
-    return new Outcome(method, ratios, filling, balance.path("tracked").asInt(), moved, all);
+    return new RunResult(method, ratios, filling, balance.path("tracked").asInt(), moved, all);
   }
 
   @Override

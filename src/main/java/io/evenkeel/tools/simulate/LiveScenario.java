@@ -189,7 +189,7 @@ enum LiveScenario {
   /** The searches from before the change are summed up apart, as the usual to compare with. */
   private static String settle(LiveRun run, Setting setting, int toDrain) {
     run.keepWriting(setting.writesPerSecond(), run.writes::mixed);
-    run.keepWritingSingly(Traffic.WRITES_PER_SERVER);
+    run.keepWritingSingly(TickWrites.WRITES_PER_SERVER);
     run.watchFor(WARM_SECONDS);
     run.searches.startAgain();
     run.watchFor(STEADY_SECONDS);

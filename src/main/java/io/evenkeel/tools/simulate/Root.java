@@ -2,7 +2,7 @@ package io.evenkeel.tools.simulate;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.MapHistory;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.placement.bank.BankMessage;
@@ -40,7 +40,7 @@ final class Root {
   private final Map<Integer, Office> offices = new HashMap<>();
 
   Root(RandomGenerator random) {
-    ClusterMap map = Layout.example(1, 1, 1, 0);
+    ClusterMap map = FirstAssignment.example(1, 1, 1, 0);
     node = new LoneNode(map.server(0).address(), random, -HEAD_START.toNanos());
     var maps = new FixedMap(node, map);
     var calls = new Calls(node, node);
@@ -78,7 +78,7 @@ final class Root {
   }
 
   @SuppressWarnings("UnusedVariable") // No link fails here.
-  private void send(int server, BankMessage message, boolean doubtful) {
+  private void send(int server, BankMessage message, boolean suspected) {
     Consumer<BankMessage> receiver =
         message.level() == 0 ? tellers.get(server)::receive : officeOf(server)::receive;
     node.schedule(HOP, () -> receiver.accept(message));

@@ -38,7 +38,7 @@ enum Scenario {
   /** The size of the loaded cluster. */
   record Size(int servers, int listingsPerServer) {
     int writes() {
-      return servers * Traffic.WRITES_PER_SERVER;
+      return servers * TickWrites.WRITES_PER_SERVER;
     }
 
     int listings(double share) {
@@ -47,7 +47,7 @@ enum Scenario {
 
     /** The ticks that it takes to write this share of the listings. */
     int ticksFor(double share) {
-      return (int) Math.ceil(share * listingsPerServer / Traffic.WRITES_PER_SERVER);
+      return (int) Math.ceil(share * listingsPerServer / TickWrites.WRITES_PER_SERVER);
     }
   }
 
@@ -75,51 +75,51 @@ enum Scenario {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  Outcome play(Simulation run, Size size, long seed) {
+  RunResult play(Simulation run, Size size, long seed) {
     int writes = size.writes();
-    run.run(this == FIRST_LOAD ? 0 : CALM_TICKS, Traffic.mixed(writes));
+    run.run(this == FIRST_LOAD ? 0 : CALM_TICKS, TickWrites.mixed(writes));
     String note =
         switch (this) {
-          case STEADY -> hold(run, 2 * AFTERMATH_TICKS, Traffic.mixed(writes));
-          case HERDING -> bursts(run, Traffic.of(writes, 0, 0));
-          case RISING -> rise(run, size, Traffic.of(writes, 0, 0));
-          case RISING_BY_EDITS -> rise(run, size, Traffic.of(0, writes, 0));
-          case EXPIRY -> hold(run, size.ticksFor(0.6), Traffic.of(0, 0, writes));
+          case STEADY -> hold(run, 2 * AFTERMATH_TICKS, TickWrites.mixed(writes));
+          case HERDING -> bursts(run, TickWrites.of(writes, 0, 0));
+          case RISING -> rise(run, size, TickWrites.of(writes, 0, 0));
+          case RISING_BY_EDITS -> rise(run, size, TickWrites.of(0, writes, 0));
+          case EXPIRY -> hold(run, size.ticksFor(0.6), TickWrites.of(0, 0, writes));
           case HOLLOWING ->
-              hold(run, size.ticksFor(0.08), Traffic.of(0, 0, writes).on(id -> id % 10 == 0));
+              hold(run, size.ticksFor(0.08), TickWrites.of(0, 0, writes).on(id -> id % 10 == 0));
           case ZONE_LOSS -> lose(run, size, 3, seed);
           case RANDOM_LOSS -> lose(run, size, 1, seed);
           case GROW_AND_DRAIN -> growAndDrain(run, size);
-          case FIRST_LOAD -> "took " + bulk(run, Traffic.of(size.listings(1), 0, 0));
+          case FIRST_LOAD -> "took " + bulk(run, TickWrites.of(size.listings(1), 0, 0));
           case EMPLOYER -> employer(run, size.listings(1 / 12.0));
-          case PURGE -> "took " + bulk(run, Traffic.of(0, 0, size.listings(0.3)));
+          case PURGE -> "took " + bulk(run, TickWrites.of(0, 0, size.listings(0.3)));
           case LOPSIDED_PURGE -> {
             int deletes = Math.ceilDiv(size.servers(), 10) * size.listingsPerServer() / 10 * 6;
-            yield "took " + bulk(run, Traffic.of(0, 0, deletes).on(id -> id % 10 == 0));
+            yield "took " + bulk(run, TickWrites.of(0, 0, deletes).on(id -> id % 10 == 0));
           }
         };
     return run.finish(note);
   }
 
-  private static String hold(Simulation run, int ticks, Traffic traffic) {
+  private static String hold(Simulation run, int ticks, TickWrites traffic) {
     run.run(ticks, traffic);
     return "";
   }
 
-  private static String bulk(Simulation run, Traffic traffic) {
+  private static String bulk(Simulation run, TickWrites traffic) {
     return String.format(Locale.ROOT, "%.1f s", run.runBulk(traffic, BULK_PATIENCE_TICKS));
   }
 
   /** It sends twice as many deletes, so that every group loses all its copies. */
   private static String employer(Simulation run, int copies) {
-    String added = bulk(run, Traffic.of(copies, 0, 0).with(Texts.FIRST_TEMPLATE, 1));
-    run.run(2 * CALM_TICKS, Traffic.of(0, 0, 0));
-    String deleted = bulk(run, Traffic.of(0, 0, 2 * copies).with(Texts.FIRST_TEMPLATE, 1));
+    String added = bulk(run, TickWrites.of(copies, 0, 0).with(Texts.FIRST_TEMPLATE, 1));
+    run.run(2 * CALM_TICKS, TickWrites.of(0, 0, 0));
+    String deleted = bulk(run, TickWrites.of(0, 0, 2 * copies).with(Texts.FIRST_TEMPLATE, 1));
     return "added in " + added + ", deleted in " + deleted;
   }
 
   /** In a burst, every new listing in the cluster is a near-copy of one text. */
-  private static String bursts(Simulation run, Traffic adds) {
+  private static String bursts(Simulation run, TickWrites adds) {
     for (int burst = 0; burst < BURSTS; burst++) {
       run.run(BURST_TICKS, adds.with(Texts.FIRST_TEMPLATE + burst, 1));
       run.run(4 * BURST_TICKS, adds);
@@ -127,7 +127,7 @@ enum Scenario {
     return "";
   }
 
-  private static String rise(Simulation run, Size size, Traffic traffic) {
+  private static String rise(Simulation run, Size size, TickWrites traffic) {
     int start = run.now();
     run.run(size.ticksFor(RISEN_SHARE / RISING_SHARE), traffic.with(Texts.RISING, RISING_SHARE));
     return run.risingSteeredAt() < 0
@@ -156,7 +156,7 @@ enum Scenario {
   /** Writes until the groups are whole and a while longer, and returns when they were whole. */
   private static int settle(Simulation run, Size size) {
     int start = run.now();
-    Traffic traffic = Traffic.mixed(size.writes());
+    TickWrites traffic = TickWrites.mixed(size.writes());
     while (!run.membership.isSettled() && run.now() - start < LONGEST_CHANGE_TICKS) {
       run.run(1, traffic);
     }

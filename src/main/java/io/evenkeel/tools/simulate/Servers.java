@@ -30,7 +30,7 @@ final class Servers {
   final Set<Long> stuck = new TreeSet<>();
 
   private final Counts counts;
-  private final Membership membership;
+  private final ModelMembership membership;
   private final boolean fixedList;
   private final Root root;
   private final List<Server> all = new ArrayList<>();
@@ -51,7 +51,7 @@ final class Servers {
   }
 
   /** With a {@code fixedList}, they name no new word once the scenario has begun. */
-  Servers(Counts counts, Membership membership, boolean fixedList, RandomGenerator random) {
+  Servers(Counts counts, ModelMembership membership, boolean fixedList, RandomGenerator random) {
     this.counts = counts;
     this.membership = membership;
     this.fixedList = fixedList;

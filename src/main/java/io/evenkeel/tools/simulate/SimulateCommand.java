@@ -63,9 +63,9 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     var out = new PrintWriter(System.out, true, System.out.charset());
     String size = String.format(Locale.ROOT, "%,d servers of %,d listings", servers, listings);
-    out.printf("%s, seed %d%n%n%s%n", size, seed, Outcome.TABLE_HEAD);
+    out.printf("%s, seed %d%n%n%s%n", size, seed, RunResult.TABLE_HEAD);
     for (Scenario scenario : scenarios.isEmpty() ? List.of(Scenario.values()) : scenarios) {
-      var outcomes = new ArrayList<Outcome>();
+      var outcomes = new ArrayList<RunResult>();
       for (Method method : methods.isEmpty() ? scenario.methods() : methods) {
         outcomes.add(play(scenario, method));
         out.println(outcomes.getLast().tableRow(scenario.toString()));
@@ -80,7 +80,7 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   /** The cluster is loaded by hashing or by two choices, with no moves, once for all scenarios. */
-  private Outcome play(Scenario scenario, Method method) {
+  private RunResult play(Scenario scenario, Method method) {
     World start =
         scenario == Scenario.FIRST_LOAD
             ? World.empty(servers, seed)

@@ -6,7 +6,7 @@ import io.evenkeel.map.Publications;
 import io.evenkeel.placement.bank.Ledger;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.rule.Watch;
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,14 +52,14 @@ final class Simulation {
   /** What a server can write in a second, whatever the method. */
   private static final int FASTEST_WRITES = 4_000;
 
-  final Membership membership;
+  final ModelMembership membership;
 
   private final World world;
   private final Method method;
   private final SplittableRandom random;
   private final Servers servers;
   private final List<GroupRun> groups;
-  private final List<Leader> leaders = new ArrayList<>();
+  private final List<ModelLeader> leaders = new ArrayList<>();
 
   /** By server, or empty under a method that makes no claims. */
   private final List<Ledger> ledgers;
@@ -68,12 +68,12 @@ final class Simulation {
   private final Set<Integer> fillingTicks = new HashSet<>();
   private final long roundNanos;
   private List<List<Integer>> leadersOf = List.of();
-  private Tally truth;
+  private WordTally truth;
 
   private int tick;
   private int rounds;
 
-  private Turns turns = new Turns(List.of());
+  private SeededOrder turns = new SeededOrder(List.of());
   private long busyUntilNanos;
   private int tracked;
   private int risingSteeredAt = -1;
@@ -82,7 +82,7 @@ final class Simulation {
     this.world = world;
     this.method = method;
     random = new SplittableRandom(world.seed());
-    membership = new Membership(world.map(), world.shelves(), random.split());
+    membership = new ModelMembership(world.map(), world.shelves(), random.split());
     servers =
         new Servers(
             world.counts(),
@@ -107,44 +107,44 @@ final class Simulation {
 
   /** Bulk-loads plain listings. Views then lag by far more than a second of usual writes. */
   void load(long listings) {
-    long usual = (long) Traffic.WRITES_PER_SERVER * membership.servers();
+    long usual = (long) TickWrites.WRITES_PER_SERVER * membership.servers();
     for (long loaded = 0; loaded < listings; ) {
       long step = Math.min(loaded / LOAD_ONE_IN, FASTEST_LOAD * usual);
       int batch = (int) Math.min(listings - loaded, Math.max(usual, step));
-      run(Traffic.of(batch, 0, 0), /* sketches= */ false);
+      run(TickWrites.of(batch, 0, 0), /* sketches= */ false);
       loaded += batch;
     }
   }
 
-  void run(int ticks, Traffic traffic) {
+  void run(int ticks, TickWrites traffic) {
     for (int i = 0; i < ticks; i++) {
       run(traffic, /* sketches= */ method != Method.HASHING);
     }
   }
 
   /** Sends all these writes at once, and returns the seconds until the last was taken. */
-  double runBulk(Traffic traffic, int patienceTicks) {
+  double runBulk(TickWrites traffic, int patienceTicks) {
     int start = tick;
     run(1, traffic);
     while (anyWaiting() && tick - start < patienceTicks) {
-      run(1, Traffic.of(0, 0, 0));
+      run(1, TickWrites.of(0, 0, 0));
     }
     return busyUntilNanos / 1e9 - start;
   }
 
-  private void run(Traffic traffic, boolean sketches) {
+  private void run(TickWrites traffic, boolean sketches) {
     membership.step(tick, group -> groups.get(group).isMoving());
     world.counts().growTo(membership.servers());
     servers.update();
     while (leaders.size() < membership.servers()) {
-      leaders.add(new Leader(leaders.size(), world, ledgers, method, random.split()));
+      leaders.add(new ModelLeader(leaders.size(), world, ledgers, method, random.split()));
     }
     truth = world.counts().tally(membership.up());
     membership.endFillings(
         world.counts()::listingsOn, truth.mean(Texts.EVERY), ratios.getLast(), tick * TICK_NANOS);
     ratios.add(0.0);
     assignDuties();
-    turns = new Turns(leaders);
+    turns = new SeededOrder(leaders);
     enqueue(traffic);
     long now = tick * TICK_NANOS;
     long end = ++tick * TICK_NANOS;
@@ -175,12 +175,12 @@ final class Simulation {
   }
 
   private boolean anyWaiting() {
-    return leaders.stream().anyMatch(Leader::hasWritesWaiting);
+    return leaders.stream().anyMatch(ModelLeader::hasWritesWaiting);
   }
 
   /** Keeps the tick's worst ratio. */
   private void observe() {
-    Tally all = Counts.select(truth, ALL_WORDS);
+    WordTally all = Counts.select(truth, ALL_WORDS);
     int[] positions = all.tracked(ALL_WORDS, Set.of());
     tracked = positions.length;
     int last = ratios.size() - 1;
@@ -195,24 +195,24 @@ final class Simulation {
     var watchers = Stream.generate(HashSet<Integer>::new).limit(leaders.size()).toList();
     var nearLoss = new HashSet<Integer>();
     for (GroupRun group : groups) {
-      Roster roster = membership.rosters.get(group.id);
+      ModelGroup roster = membership.rosters.get(group.id);
       if (!membership.hasAllCopies(roster)) {
         roster.servers().forEach(nearLoss::add);
       }
       if (!roster.candidates.isEmpty()) {
         int leader = roster.candidates.getFirst();
-        leaders.get(leader).duties.add(new Leader.Duty(group, roster));
+        leaders.get(leader).duties.add(new ModelLeader.Duty(group, roster));
         roster.servers().forEach(server -> watchers.get(server).add(leader));
       }
     }
     leadersOf = watchers.stream().map(each -> each.stream().sorted().toList()).toList();
     List<Integer> up = Arrays.stream(membership.up()).boxed().toList();
     boolean filling = membership.anyFilling();
-    for (Leader leader : leaders) {
-      List<Roster> led = leader.duties.stream().map(Leader.Duty::roster).toList();
+    for (ModelLeader leader : leaders) {
+      List<ModelGroup> led = leader.duties.stream().map(ModelLeader.Duty::roster).toList();
       List<Integer> partners =
           led.stream()
-              .flatMap(Roster::servers)
+              .flatMap(ModelGroup::servers)
               .filter(membership::isUp)
               .distinct()
               .sorted()
@@ -223,14 +223,15 @@ final class Simulation {
     }
   }
 
-  private void enqueue(Traffic traffic) {
-    enqueue(Write.Verb.ADD, traffic, traffic.adds(), _ -> true);
-    enqueue(Write.Verb.EDIT, traffic, traffic.edits(), traffic.on());
-    enqueue(Write.Verb.DELETE, traffic, traffic.deletes(), traffic.on());
+  private void enqueue(TickWrites traffic) {
+    enqueue(QueuedWrite.Verb.ADD, traffic, traffic.adds(), _ -> true);
+    enqueue(QueuedWrite.Verb.EDIT, traffic, traffic.edits(), traffic.on());
+    enqueue(QueuedWrite.Verb.DELETE, traffic, traffic.deletes(), traffic.on());
   }
 
   /** Deals writes out to groups at random, by how many of their members are affected. */
-  private void enqueue(Write.Verb verb, Traffic traffic, int writes, IntPredicate affected) {
+  private void enqueue(
+      QueuedWrite.Verb verb, TickWrites traffic, int writes, IntPredicate affected) {
     int[] seats =
         IntStream.range(0, writes == 0 ? 0 : groups.size())
             .filter(group -> !membership.rosters.get(group).candidates.isEmpty())
@@ -241,12 +242,12 @@ final class Simulation {
                         .mapToInt(_ -> group))
             .toArray();
     for (int i = 0; i < writes; i++) {
-      var write = new Write(verb, traffic, random.nextDouble() < traffic.share());
+      var write = new QueuedWrite(verb, traffic, random.nextDouble() < traffic.share());
       groups.get(seats[random.nextInt(seats.length)]).waiting.add(write);
     }
   }
 
-  private Leader.Briefing brief(long nowNanos, boolean pressed, boolean sketches) {
+  private ModelLeader.Briefing brief(long nowNanos, boolean pressed, boolean sketches) {
     Report[] reports = {};
     if (method != Method.HASHING) {
       long searchedNanos = nowNanos - Publications.namedWithin(membership.servers()).toNanos();
@@ -261,7 +262,7 @@ final class Simulation {
       }
     }
     long perGroup = FASTEST_WRITES * roundNanos / TICK_NANOS * leaders.size() / groups.size();
-    return new Leader.Briefing(
+    return new ModelLeader.Briefing(
         nowNanos,
         roundNanos + Publications.gap(membership.servers()).toNanos(),
         servers.means(),
@@ -271,13 +272,13 @@ final class Simulation {
         sketches);
   }
 
-  private void work(Leader.Briefing briefing) {
+  private void work(ModelLeader.Briefing briefing) {
     // In a large cluster, a waiting write hurries only the reports of its leader's neighbours.
     var hurried = new BitSet();
     leaders.stream()
-        .filter(Leader::hasWritesWaiting)
+        .filter(ModelLeader::hasWritesWaiting)
         .forEach(leader -> hurried.or(leader.servers()));
-    List<Leader> active =
+    List<ModelLeader> active =
         leaders.stream().filter(leader -> !briefing.pressed() || hurried.get(leader.id)).toList();
     if (method != Method.HASHING) {
       active.parallelStream().forEach(leader -> leader.listen(briefing));
@@ -290,11 +291,11 @@ final class Simulation {
         leaders.stream()
             .gather(Gatherers.windowFixed(Math.ceilDiv(leaders.size(), SUBTREES)))
             .toList();
-    subtrees.parallelStream().map(Leader::takeNews).forEachOrdered(servers::note);
+    subtrees.parallelStream().map(ModelLeader::takeNews).forEachOrdered(servers::note);
   }
 
   /** Sums the run up. */
-  Outcome finish(String note) {
+  RunResult finish(String note) {
     long moved = overGroups(group -> group.moved);
     String effort =
         String.format(
@@ -315,7 +316,7 @@ final class Simulation {
         Stream.of(note, moved == 0 ? "" : effort, waited == 0 ? "" : waits)
             .filter(part -> !part.isEmpty())
             .collect(joining("; "));
-    return new Outcome(
+    return new RunResult(
         method.label, List.copyOf(ratios), Set.copyOf(fillingTicks), tracked, moved, notes);
   }
 

@@ -33,7 +33,7 @@ final class CheckCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     List<String> lines = faultLog == null ? List.of() : Files.readAllLines(faultLog);
     List<Fault> faults = lines.stream().map(CheckCommand::fault).toList();
-    return Verdict.print(
+    return HistoryReport.print(
         histories, faults, new PrintWriter(System.out, true, Charset.defaultCharset()));
   }
 

@@ -4,16 +4,16 @@ import io.evenkeel.config.ClusterConfig.Placement;
 import io.evenkeel.tools.client.ClientOptions;
 import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Endpoint;
-import io.evenkeel.tools.local.Layout;
 import io.evenkeel.tools.local.Lifetime;
 import io.evenkeel.tools.local.LocalCluster;
+import io.evenkeel.tools.local.NodeLayout;
 import io.evenkeel.tools.local.PortBlock;
 import io.evenkeel.tools.local.Wait;
+import io.evenkeel.tools.verify.clients.ClientThreads;
 import io.evenkeel.tools.verify.clients.Listings;
 import io.evenkeel.tools.verify.clients.Observer;
 import io.evenkeel.tools.verify.clients.Routers;
 import io.evenkeel.tools.verify.clients.Session;
-import io.evenkeel.tools.verify.clients.Workload;
 import io.evenkeel.tools.verify.faults.FaultKind;
 import io.evenkeel.tools.verify.faults.Saboteur;
 import io.evenkeel.tools.verify.faults.Stage;
@@ -54,7 +54,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   /** What goes on while the clients work. */
   private interface Meanwhile {
-    void run(Session session, Workload workload, List<FaultKind> kinds, int seconds)
+    void run(Session session, ClientThreads workload, List<FaultKind> kinds, int seconds)
         throws IOException;
   }
 
@@ -135,10 +135,10 @@ public final class VerifyCommand implements Callable<Integer> {
           remote.endpoint(),
           history,
           (_, _, _, time) -> Wait.sleep(Duration.ofSeconds(time == 0 ? 60 : time)));
-      return Verdict.print(List.of(history), List.of(), out());
+      return HistoryReport.print(List.of(history), List.of(), out());
     }
     recordLocally(folder, history);
-    int exit = Verdict.print(List.of(history), List.of(), out());
+    int exit = HistoryReport.print(List.of(history), List.of(), out());
     if (exit == 0) {
       IOUtils.rm(folder.resolve("nodes"));
     }
@@ -147,7 +147,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private void recordLocally(Path folder, Path history) throws IOException {
     try (PortBlock ports = PortBlock.claim()) {
-      var layout = new Layout(servers, ROUTERS, ports.port());
+      var layout = new NodeLayout(servers, ROUTERS, ports.port());
       boolean proxied = faults.stream().anyMatch(FaultKind::cutsLinks);
       String host = proxied ? Switchboard.HOST : "127.0.0.1";
       var cluster =
@@ -173,7 +173,7 @@ public final class VerifyCommand implements Callable<Integer> {
     try (var recorder = new Recorder(history, run);
         var routers = new Routers(endpoint, recorder)) {
       var session = new Session(routers, recorder, new Listings(index, run, listings / 2));
-      try (Workload workload = Workload.start(session, clients, seed)) {
+      try (ClientThreads workload = ClientThreads.start(session, clients, seed)) {
         out().println("The listings are loaded, and the clients are running.");
         meanwhile.run(session, workload, faults, seconds);
       }
@@ -186,7 +186,7 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   private void recreate(Session session, Meanwhile meanwhile) throws IOException {
-    try (Workload workload = Workload.recreating(session, seed)) {
+    try (ClientThreads workload = ClientThreads.recreating(session, seed)) {
       out().println("The index is now deleted and created again and again.");
       var kinds = faults.stream().filter(kind -> !kind.writes()).toList();
       meanwhile.run(session, workload, kinds, recreateSeconds);

@@ -27,7 +27,7 @@ class GrowingDictionaryTest {
       byte[] bytes = text.substring(0, random.nextInt(length + 1, 19)).getBytes(ISO_8859_1);
       dictionary.reserve(1);
       int cell = dictionary.cellOf(new BytesRef(bytes, 1, length), 7);
-      int number = Memory.i32(region.start() + dictionary.placeIn(cell) + Entry.NUMBER);
+      int number = Memory.i32(region.start() + dictionary.placeIn(cell) + KeyEntry.NUMBER);
 
       expected.putIfAbsent(text.substring(1, 1 + length), expected.size());
       assertThat(number).isEqualTo(expected.get(text.substring(1, 1 + length)));

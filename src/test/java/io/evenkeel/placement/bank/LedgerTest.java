@@ -174,7 +174,7 @@ class LedgerTest {
   void afterWritesThatClaimedNothingTheBankIsSoundOnlyOnceTheOldCapsAreGone() {
     Servers servers = withCounts(100, 100, 100);
     IntStream.range(0, 150).forEach(write -> servers.count(write % 3, LOSS));
-    servers.bank.doubt();
+    servers.bank.recheck();
 
     assertThat(servers.world.runUntil(servers.bank::isSound, Duration.ofSeconds(1))).isTrue();
     assertThat(50 + servers.claimAll(0, GAIN)).isLessThanOrEqualTo(Caps.at(50));

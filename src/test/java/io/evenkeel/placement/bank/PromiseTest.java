@@ -3,7 +3,7 @@ package io.evenkeel.placement.bank;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.placement.steering.Caps;
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,7 +65,7 @@ class PromiseTest {
           case 5, 6 -> count(random.nextInt(SERVERS));
           default -> advanceBank();
         }
-        check(otherWords > 0 ? Tally.TRACKED_WORDS - otherWords : WORDS);
+        check(otherWords > 0 ? WordTally.TRACKED_WORDS - otherWords : WORDS);
       }
     }
     assertThat(worst).as("the claims reached the limit").isGreaterThan(1.24);
@@ -170,7 +170,10 @@ class PromiseTest {
   }
 
   private void check(int[][] seen, int tracked) {
-    Tally tally = Arrays.stream(seen).map(own -> Tally.of(0, own)).reduce(Tally.NONE, Tally::merge);
+    WordTally tally =
+        Arrays.stream(seen)
+            .map(own -> WordTally.of(0, own))
+            .reduce(WordTally.NONE, WordTally::merge);
     long[] sums = Arrays.stream(tally.sums()).skip(1).sorted().toArray();
     for (int word = 1; word <= WORDS; word++) {
       if (tally.mean(word) >= 32 && tally.sums()[word] >= sums[WORDS - tracked]) {

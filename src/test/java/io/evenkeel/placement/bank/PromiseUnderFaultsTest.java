@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.placement.steering.Means;
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ class PromiseUnderFaultsTest {
   })
   void thePromiseHolds(long seed, int size, int start, int otherWords, int steps) {
     random = new SplittableRandom(seed);
-    tracked = otherWords > 0 ? Tally.TRACKED_WORDS - otherWords : WORDS;
+    tracked = otherWords > 0 ? WordTally.TRACKED_WORDS - otherWords : WORDS;
     int[][] counts = new int[size][1 + WORDS + otherWords];
     for (int[] own : counts) {
       Arrays.fill(own, 1_000_000);

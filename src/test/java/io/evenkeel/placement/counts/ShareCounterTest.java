@@ -11,9 +11,9 @@ import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Replica;
 import io.evenkeel.placement.report.Answers;
@@ -72,10 +72,11 @@ class ShareCounterTest {
 
   private final SimWorld world = new SimWorld(1);
   private final SimNode loop = world.boot(new Address("counter", 1));
-  private final LocalCoordinator maps = new LocalCoordinator(Layout.example(4, GROUPS, 3, 1), loop);
+  private final LocalCoordinator maps =
+      new LocalCoordinator(FirstAssignment.example(4, GROUPS, 3, 1), loop);
   private final int self = maps.current().group(0).members().getLast();
   private final TwoGroups store = new TwoGroups();
-  @AutoClose private final Scratch scratch = new Scratch(Path.of("target"));
+  @AutoClose private final OffHeap scratch = new OffHeap(Path.of("target"));
   private final ShareCounter counter =
       new ShareCounter(
           self,

@@ -28,7 +28,7 @@ class WordCountsTest {
   @ParameterizedTest(name = "with {0} bytes of memory")
   @ValueSource(longs = {0, 20_000, 1 << 20})
   void countsEqualPlainSumsWhateverTheOrderOfAddingRemovingAndClearing(long memoryBytes) {
-    try (var scratch = new Scratch(folder, memoryBytes)) {
+    try (var scratch = new OffHeap(folder, memoryBytes)) {
       compareWithPlainSums(new WordCounts(scratch));
     }
   }
@@ -41,14 +41,14 @@ class WordCountsTest {
 
   @Test
   void wordsAreCountedOnADiskThatTakesNoFile() {
-    try (var scratch = new Scratch(folder.resolve("absent"), 0)) {
+    try (var scratch = new OffHeap(folder.resolve("absent"), 0)) {
       countMany(new WordCounts(scratch), 10_000);
     }
   }
 
   @Test
   void anIndexWithVeryManyCommonWordsNamesItsCommonestAndLeavesRoomForOthers() {
-    try (var scratch = new Scratch(folder)) {
+    try (var scratch = new OffHeap(folder)) {
       var counts = new WordCounts(scratch);
       for (int word = 1; word <= 2 * News.MOST_COMMON; word++) {
         counts.add(0, counts.numberOf(WordKeys.of(0, (long) word << 8)), word == 77 ? 200 : 100);
@@ -65,7 +65,7 @@ class WordCountsTest {
     private ManyWords() {}
 
     public static void main(String[] args) {
-      countMany(new WordCounts(new Scratch(Path.of(args[0]), 1 << 20)), 2_000_000);
+      countMany(new WordCounts(new OffHeap(Path.of(args[0]), 1 << 20)), 2_000_000);
     }
   }
 

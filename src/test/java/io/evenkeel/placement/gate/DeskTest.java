@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.bank.Servers;
-import io.evenkeel.placement.gate.Protocol.Ask;
-import io.evenkeel.placement.gate.Protocol.Cancel;
-import io.evenkeel.placement.gate.Protocol.Item;
-import io.evenkeel.placement.gate.Protocol.Room;
-import io.evenkeel.placement.gate.Protocol.Subject;
+import io.evenkeel.placement.gate.GateProtocol.Ask;
+import io.evenkeel.placement.gate.GateProtocol.Cancel;
+import io.evenkeel.placement.gate.GateProtocol.Item;
+import io.evenkeel.placement.gate.GateProtocol.Room;
+import io.evenkeel.placement.gate.GateProtocol.Subject;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
@@ -107,8 +107,8 @@ class DeskTest {
     var listing = new Listing(1, 1, "a", new byte[0], 1, false, 4, 1, 0, Owner.of(0));
     var change = new Change(listing, new Listing(1, 1, "a", null, 2, false, 5, 1, 0, Owner.of(0)));
     var subject = new Subject(1, 1, 4, false);
-    var edit = new Item(1, subject, Claim.losing(new long[] {2}), Protocol.Purpose.OTHER);
-    var delete = new Item(2, subject, Claim.losing(new long[] {2, 3}), Protocol.Purpose.DELETE);
+    var edit = new Item(1, subject, Claim.losing(new long[] {2}), GateProtocol.Purpose.OTHER);
+    var delete = new Item(2, subject, Claim.losing(new long[] {2, 3}), GateProtocol.Purpose.DELETE);
 
     var _ =
         calls.call(node.self(), new Ask(node.self(), List.of(edit, delete)), Duration.ofSeconds(1));
@@ -122,13 +122,14 @@ class DeskTest {
   @Test
   void theLastRoomIsKeptFromAListingThatHasOtherMembersToTry() {
     granted(9);
-    var choice = new Item(1, new Subject(1, 1, -1, false), GAIN, Protocol.Purpose.CHOICE);
+    var choice = new Item(1, new Subject(1, 1, -1, false), GAIN, GateProtocol.Purpose.CHOICE);
 
     var answer =
         calls.call(node.self(), new Ask(node.self(), List.of(choice)), Duration.ofSeconds(1));
     world.runFor(Duration.ofSeconds(1));
 
-    assertThat(answer.join().obstacles()).containsExactly(new Protocol.Obstacle(1, List.of(), 1));
+    assertThat(answer.join().obstacles())
+        .containsExactly(new GateProtocol.Obstacle(1, List.of(), 1));
     assertThat(granted(2, 3)).containsExactly(2L);
   }
 
@@ -136,7 +137,8 @@ class DeskTest {
   private List<Long> granted(long... tickets) {
     List<Item> items =
         Arrays.stream(tickets)
-            .mapToObj(n -> new Item(n, new Subject(1, n, -1, false), GAIN, Protocol.Purpose.OTHER))
+            .mapToObj(
+                n -> new Item(n, new Subject(1, n, -1, false), GAIN, GateProtocol.Purpose.OTHER))
             .toList();
     var answer = calls.call(node.self(), new Ask(node.self(), items), Duration.ofSeconds(1));
     world.runFor(Duration.ofSeconds(1));

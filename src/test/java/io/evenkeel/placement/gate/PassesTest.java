@@ -3,7 +3,7 @@ package io.evenkeel.placement.gate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.bank.Claim;
@@ -57,7 +57,7 @@ class PassesTest {
     Cluster(long seed) {
       servers = new Servers(seed, new int[] {0, 200}, new int[] {0, 200}, new int[] {0, 200});
       world = servers.world;
-      maps = new LocalCoordinator(Layout.example(3, LEADERS, 3, 1), servers.node(0));
+      maps = new LocalCoordinator(FirstAssignment.example(3, LEADERS, 3, 1), servers.node(0));
       for (int id = 0; id < truth.length; id++) {
         openDesk(id);
       }

@@ -5,16 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.placement.Admitters;
 import io.evenkeel.placement.FakeWaiter;
 import io.evenkeel.placement.bank.Ledger;
-import io.evenkeel.placement.gate.Protocol.Answer;
-import io.evenkeel.placement.gate.Protocol.Ask;
-import io.evenkeel.placement.gate.Protocol.Item;
-import io.evenkeel.placement.gate.Protocol.Subject;
+import io.evenkeel.placement.gate.GateProtocol.Answer;
+import io.evenkeel.placement.gate.GateProtocol.Ask;
+import io.evenkeel.placement.gate.GateProtocol.Item;
+import io.evenkeel.placement.gate.GateProtocol.Subject;
 import io.evenkeel.placement.gate.Shortages;
 import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.moves.KnownListings.Known;
@@ -52,7 +52,8 @@ class MoveDriverTest {
 
   private final SimWorld world = new SimWorld(1);
   private final SimNode loop = world.boot(new Address("planner", 1));
-  private final LocalCoordinator maps = new LocalCoordinator(Layout.example(3, 1, 3, 1), loop);
+  private final LocalCoordinator maps =
+      new LocalCoordinator(FirstAssignment.example(3, 1, 3, 1), loop);
   private final Queue<Runnable> analyses = new ArrayDeque<>();
   private final List<Item> asks = new ArrayList<>();
   private final CompletableFuture<Answer> answer = new CompletableFuture<>();
@@ -322,7 +323,7 @@ class MoveDriverTest {
 
   private LedGroup group(long knownBytes) {
     return new LedGroup(
-        0, tools, knownBytes, new Reading(loop, new Turns(analyses::add), () -> {}));
+        0, tools, knownBytes, new Reading(loop, new IndexQueues(analyses::add), () -> {}));
   }
 
   private void dropServerZero() {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
-import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,7 +15,7 @@ class WatchTest {
 
   @Test
   void inASmallClusterNoLeaderWaitsWhileAServerThatIsUpIsOutOfAGroup() {
-    var maps = new LocalCoordinator(Layout.example(SERVERS.size(), 24, 3, 1), () -> 0);
+    var maps = new LocalCoordinator(FirstAssignment.example(SERVERS.size(), 24, 3, 1), () -> 0);
     assertThat(SERVERS).allMatch(server -> isHealthy(maps.current(), server));
 
     Group group = maps.current().group(0);

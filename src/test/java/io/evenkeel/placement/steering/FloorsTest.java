@@ -22,7 +22,7 @@ class FloorsTest {
     // The large index's words have 1,001 to 7,000 listings, and the small one's 40 each.
     int[] counts =
         IntStream.range(0, words.length).map(slot -> slot <= 6_000 ? 1_000 + slot : 40).toArray();
-    Tally tally = Tally.of(0, counts);
+    WordTally tally = WordTally.of(0, counts);
 
     Floors floors = Floors.of(new SteeredWords(words), tally.means());
 

@@ -81,8 +81,8 @@ class WordListTest {
     return means.words().slotOf(word) >= 0;
   }
 
-  private Tally tally(long[] words) {
-    return Tally.of(0, Arrays.stream(words).mapToInt(w -> counts.getOrDefault(w, 0)).toArray());
+  private WordTally tally(long[] words) {
+    return WordTally.of(0, Arrays.stream(words).mapToInt(w -> counts.getOrDefault(w, 0)).toArray());
   }
 
   private void review(int sightings, int writes) {

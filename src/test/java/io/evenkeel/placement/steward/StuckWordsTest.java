@@ -2,7 +2,7 @@ package io.evenkeel.placement.steward;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.map.Layout;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.placement.report.Questions.Count;
 import io.evenkeel.placement.report.Questions.CountGroups;
@@ -10,7 +10,7 @@ import io.evenkeel.placement.report.Questions.Counted;
 import io.evenkeel.placement.report.Questions.CountsBy;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.tree.Tree;
@@ -31,11 +31,11 @@ class StuckWordsTest {
 
   private final SimWorld world = new SimWorld(1);
   private final List<SimNode> nodes =
-      Layout.example(5, 5, 3, 1).servers().stream()
+      FirstAssignment.example(5, 5, 3, 1).servers().stream()
           .map(each -> world.boot(each.address()))
           .toList();
   private final LocalCoordinator maps =
-      new LocalCoordinator(Layout.example(5, 5, 3, 1), nodes.getFirst());
+      new LocalCoordinator(FirstAssignment.example(5, 5, 3, 1), nodes.getFirst());
   private final Tree tree = IntStream.range(0, 5).mapToObj(this::counting).toList().getFirst();
   private final StuckWords stuck = new StuckWords(tree, nodes.getFirst(), TIMEOUT, () -> true);
   private final Drains drains = new Drains(tree, nodes.getFirst(), TIMEOUT, stuck);
@@ -83,7 +83,7 @@ class StuckWordsTest {
         node,
         count ->
             CompletableFuture.completedFuture(
-                counted(count.without().contains(id) ? Tally.NONE : tallyOf(id))),
+                counted(count.without().contains(id) ? WordTally.NONE : tallyOf(id))),
         (one, other) -> counted(one.tally().merge(other.tally())));
     own.register(
         CountGroups.class,
@@ -93,16 +93,17 @@ class StuckWordsTest {
     return own;
   }
 
-  private static Counted counted(Tally tally) {
+  private static Counted counted(WordTally tally) {
     return new Counted(tally, 0, 0, List.of(), List.of(), List.of());
   }
 
-  private Tally tallyOf(int id) {
-    return Tally.of(id, new int[] {1_000, counts[id]});
+  private WordTally tallyOf(int id) {
+    return WordTally.of(id, new int[] {1_000, counts[id]});
   }
 
   private StuckWords.State state() {
-    Tally all = IntStream.range(0, 5).mapToObj(this::tallyOf).reduce(Tally.NONE, Tally::merge);
+    WordTally all =
+        IntStream.range(0, 5).mapToObj(this::tallyOf).reduce(WordTally.NONE, WordTally::merge);
     return new StuckWords.State(all, Means.of(LIST, all.means(), Set.of()), true, maps.current());
   }
 }

@@ -90,7 +90,7 @@ class BulkCostsTest {
                         Bytes.of(body.apply(i).getBytes(UTF_8)),
                         0))
             .toList();
-    return cluster.apply(actions).stream().map(Outcome::status).toList();
+    return cluster.apply(actions).stream().map(ActionResult::status).toList();
   }
 
   private WriteResult write(WriteOp op) {

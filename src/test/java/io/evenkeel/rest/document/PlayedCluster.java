@@ -7,8 +7,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.MapHistory;
 import io.evenkeel.replication.ClientMessage.Obstacle;
@@ -50,7 +50,7 @@ final class PlayedCluster {
       new Stamps(1, 30 * Timing.SECOND, 20 * Timing.SECOND, 0, 0, 8 * Timing.SECOND);
 
   private final LocalCoordinator coordinator =
-      new LocalCoordinator(Layout.example(3, 1, 3, 1), () -> 0);
+      new LocalCoordinator(FirstAssignment.example(3, 1, 3, 1), () -> 0);
   private final MemoryBudget memory = new MemoryBudget(64 << 20);
   private final RouterMaps maps = new RouterMaps();
   private final Function<WriteOp, WriteResult> writes;
@@ -155,7 +155,7 @@ final class PlayedCluster {
     return touched;
   }
 
-  List<Outcome> apply(List<Action> actions) {
+  List<ActionResult> apply(List<Action> actions) {
     return new Writer(
             indexes(),
             documents(),

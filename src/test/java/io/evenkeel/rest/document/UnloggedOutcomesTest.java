@@ -169,11 +169,11 @@ class UnloggedOutcomesTest {
         });
   }
 
-  private Outcome reopen() {
+  private ActionResult reopen() {
     return update("{\"open\": true}", Condition.NONE);
   }
 
-  private Outcome update(String fields, Condition condition) {
+  private ActionResult update(String fields, Condition condition) {
     Bytes body = Bytes.of(("{\"doc\": " + fields + "}").getBytes(UTF_8));
     return cluster
         .apply(List.of(new Action(Action.Type.UPDATE, "jobs", "a", condition, body, 0)))

@@ -100,13 +100,13 @@ class WriterTest {
     }
     actions.add(action(Action.Type.INDEX, "B", "{\"zip\": [10001, \"SW1\"]}"));
 
-    assertThat(servers.apply(actions)).extracting(Outcome::status).containsOnly(200);
+    assertThat(servers.apply(actions)).extracting(ActionResult::status).containsOnly(200);
   }
 
   private List<Integer> apply(List<Action> actions) {
     var servers = new PlayedCluster(this::write, _ -> stored);
     servers.createIndex("jobs", "{}");
-    return servers.apply(actions).stream().map(Outcome::status).toList();
+    return servers.apply(actions).stream().map(ActionResult::status).toList();
   }
 
   private WriteResult write(WriteOp op) {

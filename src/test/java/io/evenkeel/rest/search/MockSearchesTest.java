@@ -2,7 +2,7 @@ package io.evenkeel.rest.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.http.Rehearsal;
+import io.evenkeel.http.HttpWarmUp;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -12,13 +12,13 @@ class MockSearchesTest {
 
   @Test
   void everyCombinationIsAnswered() throws IOException {
-    assertThat(Rehearsal.run(null, searches.script(140), Duration.ofMinutes(1))).isEqualTo(140);
+    assertThat(HttpWarmUp.run(null, searches.script(140), Duration.ofMinutes(1))).isEqualTo(140);
   }
 
   @Test
   void aRehearsalEndsWhenItsTimeIsUp() throws IOException {
-    Rehearsal.Script endless = searches.script(Integer.MAX_VALUE);
+    HttpWarmUp.Script endless = searches.script(Integer.MAX_VALUE);
 
-    assertThat(Rehearsal.run(null, endless, Duration.ofMillis(200))).isLessThan(endless.count());
+    assertThat(HttpWarmUp.run(null, endless, Duration.ofMillis(200))).isLessThan(endless.count());
   }
 }

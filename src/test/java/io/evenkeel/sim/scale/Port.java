@@ -1,6 +1,6 @@
 package io.evenkeel.sim.scale;
 
-import io.evenkeel.net.Lane;
+import io.evenkeel.net.PeerLane;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.MessageTypes;
@@ -62,7 +62,7 @@ final class Port extends Receivers {
   private final Scheduler scheduler;
   private final List<Pool> threads = new ArrayList<>();
   private final Pool liveness;
-  private final Map<Lane, List<Sized>> unsent = new HashMap<>();
+  private final Map<PeerLane, List<Sized>> unsent = new HashMap<>();
 
   Port(Switch network, Address address, Node node, int threadCount) {
     this.network = network;
@@ -88,12 +88,12 @@ final class Port extends Receivers {
     } else {
       Sized sized = network.encode(message);
       count(sized);
-      var lane = new Lane(to, Lane.Kind.of(message));
+      var lane = new PeerLane(to, PeerLane.Kind.of(message));
       scheduler.afterTask(() -> queue(lane, sized));
     }
   }
 
-  private void queue(Lane lane, Sized message) {
+  private void queue(PeerLane lane, Sized message) {
     List<Sized> packet = unsent.computeIfAbsent(lane, _ -> new ArrayList<>(2));
     packet.add(message);
     if (packet.size() == 1) {
@@ -103,7 +103,7 @@ final class Port extends Receivers {
   }
 
   private Pool threadOf(Address peer, Sized sized) {
-    return Lane.Kind.of(sized.message) == Lane.Kind.LIVENESS
+    return PeerLane.Kind.of(sized.message) == PeerLane.Kind.LIVENESS
         ? liveness
         : threads.get(Math.floorMod(peer.hashCode(), threads.size()));
   }

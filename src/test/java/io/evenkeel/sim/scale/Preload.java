@@ -10,7 +10,7 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Marks;
 import io.evenkeel.store.Owner;
-import io.evenkeel.tools.corpus.Job;
+import io.evenkeel.tools.corpus.Advert;
 import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -65,7 +65,7 @@ public final class Preload {
   }
 
   private static long hashOf(int number) {
-    return Hashes.of(Job.id(number));
+    return Hashes.of(Advert.id(number));
   }
 
   /** Those of the first group that had this one's hashes. */
@@ -134,7 +134,7 @@ public final class Preload {
       int number = numbers[row];
       byte[] source = text(row).source();
       return new Listing(
-          index.id(), hash(row), Job.id(number), source, 1, true, number, 1, 1, owner(row));
+          index.id(), hash(row), Advert.id(number), source, 1, true, number, 1, 1, owner(row));
     }
 
     public GroupState state() {

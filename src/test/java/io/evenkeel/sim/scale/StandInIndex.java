@@ -5,7 +5,7 @@ import io.evenkeel.index.HeldListings;
 import io.evenkeel.index.Rests;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.placement.counts.GroupTally;
-import io.evenkeel.placement.counts.Scratch;
+import io.evenkeel.placement.counts.OffHeap;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.placement.counts.StandInTally;
 import io.evenkeel.placement.counts.WordCounts;
@@ -197,7 +197,7 @@ final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.
   }
 
   @Override
-  public GroupTally tally(WordCounts counts, Scratch scratch) {
+  public GroupTally tally(WordCounts counts, OffHeap scratch) {
     return new StandInTally(counts, disk, preload.texts);
   }
 }

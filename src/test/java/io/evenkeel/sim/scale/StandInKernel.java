@@ -8,7 +8,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.result.AnswerWriter;
-import io.evenkeel.tools.corpus.Job;
+import io.evenkeel.tools.corpus.Advert;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -47,7 +47,7 @@ record StandInKernel(
         for (SortKey key : plan.sort()) {
           answer.sortNumber((long) (1e9 * (key.descending() ? -rank : rank)));
         }
-        byte[] id = Job.id(number).getBytes(UTF_8);
+        byte[] id = Advert.id(number).getBytes(UTF_8);
         answer.hit(
             (float) (1 / rank), (long) (1e9 * rank), share.owner(), number, 1, id, 0, id.length);
         answer.total(1_000L * shares.size());

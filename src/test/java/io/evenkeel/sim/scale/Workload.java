@@ -12,8 +12,8 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.sim.scale.ScaleCluster.Router;
+import io.evenkeel.tools.corpus.Advert;
 import io.evenkeel.tools.corpus.Corpus;
-import io.evenkeel.tools.corpus.Job;
 import io.evenkeel.tools.corpus.Searches;
 import io.evenkeel.tools.corpus.Write;
 import io.evenkeel.tools.corpus.Writes;
@@ -183,7 +183,7 @@ final class Workload {
   }
 
   private WriteOp opOf(Write write) {
-    String id = Job.id(write.number());
+    String id = Advert.id(write.number());
     var version = new Condition.External(write.revision() + 1, false);
     if (write.kind() == Write.Kind.DELETE) {
       return WriteOp.delete(index.id(), index.mappingVersion(), id, version);

@@ -72,7 +72,7 @@ final class OneGroup implements AutoCloseable {
   private final ThreadLoop loop = new ThreadLoop("replication");
   private final InstantSource time = () -> Instant.ofEpochMilli(millis);
   private final Random random;
-  private final Copies copies;
+  private final LocalCopies copies;
 
   OneGroup(long seed) {
     random = new Random(seed);
@@ -90,8 +90,8 @@ final class OneGroup implements AutoCloseable {
     state.apply(List.of(new Command.SetEntry("job/LOG/r/", null, "{}")));
     recent = new RecentWrites(SELF, state::map, time, _ -> memoryBytes);
     copies =
-        new Copies(
-            new Copies.Source(this::page, (_, _) -> new Mark(epoch, nextSeqNo)),
+        new LocalCopies(
+            new LocalCopies.Source(this::page, (_, _) -> new Mark(epoch, nextSeqNo)),
             loop,
             state::map,
             new Headroom(),

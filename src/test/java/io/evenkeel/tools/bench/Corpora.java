@@ -19,6 +19,6 @@ public final class Corpora {
     options.words = Corpus.USUAL_WORDS;
     options.listings = listings;
     options.files = files;
-    return options.corpus(new Report(new PrintWriter(System.out, true, UTF_8)));
+    return options.corpus(new StepPrinter(new PrintWriter(System.out, true, UTF_8)));
   }
 }

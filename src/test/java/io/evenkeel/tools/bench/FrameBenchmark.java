@@ -1,9 +1,9 @@
 package io.evenkeel.tools.bench;
 
-import io.evenkeel.tools.bench.oracle.Answer;
-import io.evenkeel.tools.bench.oracle.Ledger;
 import io.evenkeel.tools.bench.oracle.Oracle;
+import io.evenkeel.tools.bench.oracle.TimedReply;
 import io.evenkeel.tools.bench.oracle.Verdict;
+import io.evenkeel.tools.bench.oracle.WriteTimes;
 import io.evenkeel.tools.corpus.Corpus;
 import io.evenkeel.tools.corpus.Search;
 import io.evenkeel.tools.corpus.Searches;
@@ -70,8 +70,8 @@ public final class FrameBenchmark implements Callable<Integer> {
   @Option(names = "--seed")
   long seed = 1;
 
-  private final Report report =
-      new Report(new PrintWriter(System.out, true, StandardCharsets.UTF_8));
+  private final StepPrinter report =
+      new StepPrinter(new PrintWriter(System.out, true, StandardCharsets.UTF_8));
   private final ExecutorService workers =
       Executors.newFixedThreadPool(3, Thread.ofPlatform().daemon().factory());
   private final Semaphore room = new Semaphore(MOST_IN_FLIGHT);
@@ -88,10 +88,10 @@ public final class FrameBenchmark implements Callable<Integer> {
   public Integer call() throws IOException {
     LocalCluster cluster = LocalCluster.open(dir, Lifetime.DETACHED);
     var corpus = new Corpus(1, listings);
-    var ledger = new Ledger(listings);
+    var ledger = new WriteTimes(listings);
     var target = new Target(cluster.endpoint(), "bench");
     var probes = new SearchClient(target.endpoint(), target::searchPath);
-    var feed = new Feed(target, corpus, Part.WHOLE, probes, ledger);
+    var feed = new WriteFeed(target, corpus, Part.WHOLE, probes, ledger);
     var cpu = new CpuMeter(Map.of(server, cluster.node(server).process().orElseThrow().pid()));
     oracle = new Oracle(corpus, ledger);
     searches = new Searches(corpus, Searches.Mix.UNREPEATED, seed + (feed.resume() << 20));
@@ -106,9 +106,9 @@ public final class FrameBenchmark implements Callable<Integer> {
     return bad == 0 ? 0 : 1;
   }
 
-  private Step step(int rate, int checked, Feed feed, int servers, CpuMeter cpu) {
+  private Step step(int rate, int checked, WriteFeed feed, int servers, CpuMeter cpu) {
     CpuMeter.Reading before = cpu.read();
-    var tally = new Tally(System.nanoTime());
+    var tally = new StepTally(System.nanoTime());
     long sent = 0;
     long bulks = 0;
     long sampled = 0;
@@ -131,7 +131,7 @@ public final class FrameBenchmark implements Callable<Integer> {
     double took = Waits.secondsSince(tally.startNanos());
     CpuMeter.Reading used = cpu.read().since(before);
     feed.drain();
-    List<Answer> answers = tally.sample();
+    List<TimedReply> answers = tally.sample();
     List<Verdict> verdicts = oracle.checkExactly(answers);
     for (int i = 0; i < answers.size(); i++) {
       tally.checkedExactly(answers.get(i), verdicts.get(i));
@@ -139,7 +139,7 @@ public final class FrameBenchmark implements Callable<Integer> {
     return tally.step(rate, took, 0, used);
   }
 
-  private void ask(long number, long dueNanos, boolean inSample, Tally tally) {
+  private void ask(long number, long dueNanos, boolean inSample, StepTally tally) {
     Search search = searches.search(number);
     long sentNanos = System.nanoTime();
     int reads = (int) ((number + 1) * PAGE / among - number * PAGE / among);
@@ -153,7 +153,7 @@ public final class FrameBenchmark implements Callable<Integer> {
               } else if (found.shown().isEmpty() && !inSample) {
                 return Verdict.CORRECT;
               }
-              var answer = new Answer(search, sentNanos, System.nanoTime(), found.json());
+              var answer = new TimedReply(search, sentNanos, System.nanoTime(), found.json());
               Verdict verdict = oracle.checkQuickly(answer);
               if (inSample && verdict.correct() && !found.raced()) {
                 tally.sampled(answer);

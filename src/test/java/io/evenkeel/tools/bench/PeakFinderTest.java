@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PeakFinderTest {
-  private final List<Pace.Open> tried = new ArrayList<>();
+  private final List<SendSchedule.Open> tried = new ArrayList<>();
   private final List<Double> held = new ArrayList<>();
 
   @ParameterizedTest
@@ -25,7 +25,7 @@ class PeakFinderTest {
   @Test
   void everyStepMustHoldForTheWholeTime() {
     search(1_500, 1_000);
-    assertThat(tried).extracting(Pace.Open::seconds).containsOnly(30.0);
+    assertThat(tried).extracting(SendSchedule.Open::seconds).containsOnly(30.0);
   }
 
   @Test

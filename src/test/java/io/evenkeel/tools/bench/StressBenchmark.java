@@ -2,9 +2,9 @@ package io.evenkeel.tools.bench;
 
 import static java.util.stream.Collectors.joining;
 
-import io.evenkeel.tools.bench.oracle.Ledger;
 import io.evenkeel.tools.bench.oracle.Oracle;
 import io.evenkeel.tools.bench.oracle.Verdict.Outcome;
+import io.evenkeel.tools.bench.oracle.WriteTimes;
 import io.evenkeel.tools.client.ClientOptions;
 import io.evenkeel.tools.corpus.Corpus;
 import io.evenkeel.tools.corpus.Searches;
@@ -46,7 +46,7 @@ public final class StressBenchmark {
   private Workload workload;
   private SearchClient client;
   private Oracle oracle;
-  private Feed feed;
+  private WriteFeed feed;
   private Searches searches;
   private long nextSearch;
   private volatile String parameters = "";
@@ -68,9 +68,9 @@ public final class StressBenchmark {
             .mapToObj(i -> "*%c*%c*".formatted('a' + i % 26, 'a' + i / 26))
             .map("{\"query\":{\"wildcard\":{\"description\":\"%s\"}}}"::formatted)
             .toList();
-    step(new Pace.Open(rate, warmUp, false));
+    step(new SendSchedule.Open(rate, warmUp, false));
     for (int round = 0; round < 2; round++) {
-      print("alone", step(new Pace.Open(rate, seconds, false)));
+      print("alone", step(new SendSchedule.Open(rate, seconds, false)));
       beside("pages of 5,000", pages, 4, rate);
       beside("wildcards", wildcards, 300, rate);
     }
@@ -79,7 +79,7 @@ public final class StressBenchmark {
   private void beside(String name, List<String> bodies, int clients, int rate) {
     try (SearchClient own = newClient()) {
       var crowd = new Crowd(own, bodies, clients);
-      print("beside " + name, step(new Pace.Open(rate, seconds, false)));
+      print("beside " + name, step(new SendSchedule.Open(rate, seconds, false)));
       System.out.println("  " + crowd.stop());
     }
   }
@@ -87,16 +87,16 @@ public final class StressBenchmark {
   @Command(description = "Twice and five times the peak rate, each followed by half of it.")
   void overload() {
     connect();
-    double flatOut = step(new Pace.Flat(warmUp)).correctPerSecond();
+    double flatOut = step(new SendSchedule.Flat(warmUp)).correctPerSecond();
     // A little past what a few clients reach, since more in flight make larger frames.
-    Step full = step(new Pace.Open(1.3 * flatOut, seconds, false));
+    Step full = step(new SendSchedule.Open(1.3 * flatOut, seconds, false));
     print("peak", full);
     double peak = Math.max(flatOut, full.correctPerSecond());
     for (String timeout : List.of("", "&timeout=50ms")) {
       parameters = timeout;
       for (int times : List.of(2, 5)) {
-        print(times + "x" + timeout, step(new Pace.Open(times * peak, seconds, false)));
-        Step after = step(new Pace.Open(peak / 2, RECOVERY_SECONDS, false));
+        print(times + "x" + timeout, step(new SendSchedule.Open(times * peak, seconds, false)));
+        Step after = step(new SendSchedule.Open(peak / 2, RECOVERY_SECONDS, false));
         System.out.println(
             after.timeline().stream()
                 .map(each -> "%.0f/%d".formatted(each.p99Millis(), each.shed() + each.bad()))
@@ -127,10 +127,10 @@ public final class StressBenchmark {
     workload = Workload.named("unrepeated", listings);
     client = newClient();
     var target = new Target(connection.endpoint(), index);
-    var ledger = new Ledger(listings);
+    var ledger = new WriteTimes(listings);
     oracle = new Oracle(corpus, ledger);
     feed =
-        new Feed(
+        new WriteFeed(
             target,
             corpus,
             Part.WHOLE,
@@ -140,8 +140,8 @@ public final class StressBenchmark {
   }
 
   /** The next step begins as soon as this one's searches are answered. */
-  private Step step(Pace pace) {
-    var tally = new Tally(System.nanoTime());
+  private Step step(SendSchedule pace) {
+    var tally = new StepTally(System.nanoTime());
     var sender = new SearchSender(client, oracle, searches, tally);
     new Schedule(workload, pace, Part.WHOLE, 0, tally).run(feed, sender, () -> nextSearch++);
     sender.drain();

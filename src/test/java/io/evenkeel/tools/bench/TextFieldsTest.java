@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.client.Json;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,7 +20,7 @@ class TextFieldsTest {
 
   @Test
   void aFileWithoutTextIsRefused() {
-    assertThatThrownBy(() -> TextFields.of(List.of(Json.object().put("salary", 1))))
+    assertThatThrownBy(() -> TextFields.of(List.of(ClientJson.object().put("salary", 1))))
         .isInstanceOf(CommandException.class);
   }
 
@@ -28,7 +28,7 @@ class TextFieldsTest {
     return IntStream.range(0, 20)
         .mapToObj(
             row ->
-                Json.object()
+                ClientJson.object()
                     .put("id", "id-" + row)
                     .put(roleField, "Cook grade " + row % 3)
                     .put("street", "Street " + row % 10)

@@ -29,7 +29,7 @@ class CorpusTest {
   @Test
   void theJsonHoldsExactlyTheListingsWords() throws IOException {
     for (int number = 0; number < 200; number++) {
-      Job job = corpus.job(number);
+      Advert job = corpus.job(number);
       var json = new ObjectMapper().readTree(job.json());
       assertThat(Vocabulary.ranks(json.get("title").asText())).isEqualTo(job.title());
       assertThat(Vocabulary.ranks(json.get("description").asText())).isEqualTo(job.description());
@@ -39,7 +39,7 @@ class CorpusTest {
 
   @Test
   void wordsAreSpreadLikeThoseOfRealListings() {
-    List<Job> jobs = LongStream.range(0, corpus.size()).mapToObj(corpus::job).toList();
+    List<Advert> jobs = LongStream.range(0, corpus.size()).mapToObj(corpus::job).toList();
     int[] listingsWith = new int[Vocabulary.SIZE];
     jobs.forEach(job -> IntStream.of(job.description()).distinct().forEach(w -> listingsWith[w]++));
     Arrays.sort(listingsWith);

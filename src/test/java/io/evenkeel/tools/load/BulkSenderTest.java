@@ -8,10 +8,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.testing.StubServer;
 import io.evenkeel.testing.StubServer.Reply;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Endpoint;
-import io.evenkeel.tools.client.Json;
 import io.evenkeel.tools.client.Request;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -32,7 +32,7 @@ class BulkSenderTest {
   private final Map<String, String> stored = new ConcurrentHashMap<>();
   private final Set<String> seen = new HashSet<>();
   private final ByteArrayOutputStream errors = new ByteArrayOutputStream();
-  private final Tally tally = new Tally(new PrintStream(errors, true, UTF_8));
+  private final RowTally tally = new RowTally(new PrintStream(errors, true, UTF_8));
   private int requests;
 
   @Test
@@ -122,11 +122,11 @@ class BulkSenderTest {
   }
 
   private BulkSender sender(ClusterClient client) {
-    return new BulkSender(new Target(client, "jobs"), BulkSender.Purpose.FEED, tally);
+    return new BulkSender(new TargetIndex(client, "jobs"), BulkSender.Purpose.FEED, tally);
   }
 
-  private static Item item(int line, String id, String source) {
-    return new Item(line, id, Item.Guard.NONE, 0, source.getBytes(UTF_8));
+  private static BulkItem item(int line, String id, String source) {
+    return new BulkItem(line, id, BulkItem.Guard.NONE, 0, source.getBytes(UTF_8));
   }
 
   /** Refuses a busy row once, and loses every fourth reply after storing its rows. */
@@ -134,11 +134,11 @@ class BulkSenderTest {
     if (body.contains("poison")) {
       return Reply.json(413, "{\"error\":{\"reason\":\"too large\"}}");
     }
-    ObjectNode reply = Json.object();
+    ObjectNode reply = ClientJson.object();
     ArrayNode items = reply.putArray("items");
     List<String> lines = body.lines().toList();
     for (int i = 0; i < lines.size(); i += 2) {
-      String id = Json.parse(lines.get(i).getBytes(UTF_8)).at("/index/_id").asText();
+      String id = ClientJson.parse(lines.get(i).getBytes(UTF_8)).at("/index/_id").asText();
       String source = lines.get(i + 1);
       ObjectNode result = items.addObject().putObject("index");
       if (source.equals("bad")) {

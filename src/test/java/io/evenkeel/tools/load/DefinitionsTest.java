@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +39,7 @@ class DefinitionsTest {
         ExportFormat.start(index(json("{'mappings': {}}")))
             + "\n"
             + ExportFormat.end(0, 0, index(EXPORTED));
-    var survey = new Survey();
+    var survey = new FileSurvey();
 
     new ListingFile(Files.writeString(folder.resolve("backup"), export), UTF_8, Shape.DETECTED)
         .read("Reading", survey);
@@ -48,10 +48,10 @@ class DefinitionsTest {
   }
 
   private static ExportFormat.Index index(JsonNode definition) {
-    return new ExportFormat.Index("jobs", definition, Json.object());
+    return new ExportFormat.Index("jobs", definition, ClientJson.object());
   }
 
   private static JsonNode json(String text) {
-    return Json.parse(text.replace('\'', '"').getBytes(UTF_8));
+    return ClientJson.parse(text.replace('\'', '"').getBytes(UTF_8));
   }
 }

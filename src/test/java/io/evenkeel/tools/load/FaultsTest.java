@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.evenkeel.testing.StubServer;
 import io.evenkeel.testing.StubServer.Reply;
 import io.evenkeel.testing.Syncs;
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -105,7 +105,7 @@ class FaultsTest {
               List<Integer> ids =
                   body.lines()
                       .filter(line -> line.contains("_id"))
-                      .map(line -> Json.parse(line.getBytes(UTF_8)).at("/index/_id").asInt())
+                      .map(line -> ClientJson.parse(line.getBytes(UTF_8)).at("/index/_id").asInt())
                       .toList();
               sent.addAll(ids);
               return json(
@@ -195,7 +195,7 @@ class FaultsTest {
 
   /** The reply to an {@code _mget}, in which only the first id may be there. */
   private static Reply docs(String request, String first) {
-    int others = Json.parse(request.getBytes(UTF_8)).get("ids").size() - 1;
+    int others = ClientJson.parse(request.getBytes(UTF_8)).get("ids").size() - 1;
     return json("{'docs':[" + first + ",{'found':false}".repeat(others) + "]}");
   }
 

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -34,10 +34,10 @@ class IdsTest {
         .map(json -> json.replace('\'', '"').getBytes(UTF_8))
         .map(
             source -> {
-              var row = new Row.Listing(1, (ObjectNode) Json.parse(source), null);
+              var row = new FileRow.Listing(1, (ObjectNode) ClientJson.parse(source), null);
               Ids.Id id = Objects.requireNonNull(ids.assign(row, ids.stated(row), source));
-              Item.Guard guard = id.guessed() ? Item.Guard.ABSENT : Item.Guard.NONE;
-              return namesakes.place(new Item(1, id.text(), guard, 0, source)).id();
+              BulkItem.Guard guard = id.guessed() ? BulkItem.Guard.ABSENT : BulkItem.Guard.NONE;
+              return namesakes.place(new BulkItem(1, id.text(), guard, 0, source)).id();
             })
         .toList();
   }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -339,9 +339,10 @@ class InferenceTest {
 
   private static String convertedIn(String format, String value)
       throws IOException, Converter.Misread {
-    var survey = new Survey();
+    var survey = new FileSurvey();
     var row =
-        new Row.Listing(1, JsonRows.object(("{\"closes\":" + value + "}").getBytes(UTF_8)), null);
+        new FileRow.Listing(
+            1, JsonRows.object(("{\"closes\":" + value + "}").getBytes(UTF_8)), null);
     survey.accept(row);
     String mappings =
         "{\"properties\":{\"closes\":{\"type\":\"date\",\"format\":\"%s\"}}}".formatted(format);
@@ -367,14 +368,16 @@ class InferenceTest {
     }
     String wrapped = "{\"k\":{\"$numberDecimal\":\"" + number + "\"}}";
     assertThat(Sample.read(folder, wrapped).rows().getFirst()).endsWith("{'k':" + number + "}");
-    assertThat(Json.bytes(JsonRows.parse(row.getBytes(UTF_8)))).asString(UTF_8).isEqualTo(row);
+    assertThat(ClientJson.bytes(JsonRows.parse(row.getBytes(UTF_8))))
+        .asString(UTF_8)
+        .isEqualTo(row);
   }
 
   @Test
   void anIdFromContentDoesNotDependOnTheSpellingOfADecimal() throws IOException {
     byte[] source = "{\"k\":[1e-07]}".getBytes(UTF_8);
     byte[] usual = "{\"k\":[1E-7]}".getBytes(UTF_8);
-    var row = new Row.Listing(1, JsonRows.object(source), null);
+    var row = new FileRow.Listing(1, JsonRows.object(source), null);
 
     assertThat(Ids.guessed(List.of()).assign(row, null, source))
         .isEqualTo(new Ids.Id(Long.toHexString(Hashes.of(usual, 0, usual.length)), false));

@@ -299,13 +299,13 @@ class ListingFileTest {
             .map(source -> "{\"_id\":1,\"_source\" :" + source + "}")
             .collect(Collectors.joining(wrapper.equals("%s") ? "\n" : ",\r\n"));
     Path file = Files.writeString(folder.resolve("hits"), wrapper.replace("%s", hits));
-    var rows = new ArrayList<Row>();
+    var rows = new ArrayList<FileRow>();
 
     new ListingFile(file, UTF_8, Shape.DETECTED).read("Reading", rows::add);
 
     assertThat(rows)
-        .filteredOn(Row.Listing.class::isInstance)
-        .map(row -> ((Row.Listing) row).stored())
+        .filteredOn(FileRow.Listing.class::isInstance)
+        .map(row -> ((FileRow.Listing) row).stored())
         .isEqualTo(sources);
   }
 

@@ -2,7 +2,7 @@ package io.evenkeel.tools.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -32,12 +32,12 @@ record Sample(List<String> rows, Map<String, String> types, String shown) {
   private static Sample read(Path folder, byte[] bytes, FieldPlan.Choices choices, Shape shape)
       throws IOException {
     var file = new ListingFile(Files.write(folder.resolve("sample"), bytes), UTF_8, shape);
-    var rows = new ArrayList<Row>();
+    var rows = new ArrayList<FileRow>();
     file.read("Reading", rows::add);
-    var survey = new Survey();
+    var survey = new FileSurvey();
     rows.forEach(survey);
     survey.requireLoadable();
-    var plan = new FieldPlan(survey, Json.object(), choices);
+    var plan = new FieldPlan(survey, ClientJson.object(), choices);
     Converter converter = plan.converter();
     var shown = new ByteArrayOutputStream();
     plan.show(new PrintStream(shown, true, UTF_8));
@@ -45,8 +45,8 @@ record Sample(List<String> rows, Map<String, String> types, String shown) {
     return new Sample(results, plan.additions(), shown.toString(UTF_8));
   }
 
-  private static Stream<String> result(Row row, Converter converter) {
-    if (row instanceof Row.Listing listing) {
+  private static Stream<String> result(FileRow row, Converter converter) {
+    if (row instanceof FileRow.Listing listing) {
       try {
         converter.convert(listing.fields());
       } catch (Converter.Misread e) {
@@ -54,7 +54,7 @@ record Sample(List<String> rows, Map<String, String> types, String shown) {
       }
       return Stream.of(listing.line() + ": " + listing.fields().toString().replace('"', '\''));
     }
-    return row instanceof Row.Unreadable bad
+    return row instanceof FileRow.Unreadable bad
         ? Stream.of(bad.line() + ": " + bad.reason())
         : Stream.empty();
   }

@@ -19,8 +19,8 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.testing.Launcher;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClusterClient;
-import io.evenkeel.tools.client.Json;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
 import io.evenkeel.tools.local.ReleaseFixture.Fate;
@@ -166,7 +166,7 @@ class EarlierReleasesIT {
       assertThat(reply.status()).as(id(number)).isEqualTo(fate.isLive() ? 200 : 404);
       if (fate.isLive()) {
         String source = ReleaseFixture.source(number, fate == Fate.EDITED);
-        assertThat(reply.json().get("_source")).isEqualTo(Json.MAPPER.readTree(source));
+        assertThat(reply.json().get("_source")).isEqualTo(ClientJson.MAPPER.readTree(source));
         assertThat(reply.json().path("_version").asLong()).isEqualTo(fate.lastVersion());
       }
     }
@@ -244,14 +244,14 @@ class EarlierReleasesIT {
 
   /** Only the settings change. Servers give the coordinators their new addresses as they join. */
   private void moveTo(int port) throws IOException {
-    var local = (ObjectNode) Json.MAPPER.readTree(dir.resolve("local.json").toFile());
-    JsonNode cluster = Json.MAPPER.readTree(dir.resolve("cluster.json").toFile());
+    var local = (ObjectNode) ClientJson.MAPPER.readTree(dir.resolve("local.json").toFile());
+    JsonNode cluster = ClientJson.MAPPER.readTree(dir.resolve("cluster.json").toFile());
     int shift = port - local.path("port").asInt();
     local.put("port", port);
     for (JsonNode address : cluster.path("coordinators")) {
       ((ObjectNode) address).put("port", address.path("port").asInt() + shift);
     }
-    Json.MAPPER.writeValue(dir.resolve("local.json").toFile(), local);
-    Json.MAPPER.writeValue(dir.resolve("cluster.json").toFile(), cluster);
+    ClientJson.MAPPER.writeValue(dir.resolve("local.json").toFile(), local);
+    ClientJson.MAPPER.writeValue(dir.resolve("cluster.json").toFile(), cluster);
   }
 }

@@ -17,11 +17,11 @@ import org.junit.jupiter.api.io.TempDir;
 class LocalClusterTest {
   @TempDir Path dir;
   @AutoClose private final PortBlock ports;
-  private final Layout layout;
+  private final NodeLayout layout;
 
   LocalClusterTest() throws IOException {
     ports = PortBlock.claim();
-    layout = new Layout(3, 1, ports.port());
+    layout = new NodeLayout(3, 1, ports.port());
   }
 
   private LocalCluster create() {

@@ -67,7 +67,7 @@ public final class ReleaseFixture {
         LocalCluster cluster =
             LocalCluster.create(
                 dir,
-                new Layout(SERVERS - 1, 1, ports.port()),
+                new NodeLayout(SERVERS - 1, 1, ports.port()),
                 Placement.TWO_CHOICE,
                 false,
                 Lifetime.BRIEF);

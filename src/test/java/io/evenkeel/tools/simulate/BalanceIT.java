@@ -33,7 +33,7 @@ class BalanceIT {
       long before = writes.done();
       writes.hollow("server-0", 300);
       await(() -> writes.done() - before == 300);
-      await(() -> cluster.balance().at("/worst/ratio").asDouble() < Outcome.PROMISE);
+      await(() -> cluster.balance().at("/worst/ratio").asDouble() < RunResult.PROMISE);
       await(() -> cluster.balance().path("moved").asInt() > 0);
 
       real.local().node("server-0").kill();

@@ -3,7 +3,7 @@ package io.evenkeel.tools.simulate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import org.junit.jupiter.api.Test;
 
 class LiveSearchesTest {
@@ -22,6 +22,6 @@ class LiveSearchesTest {
          "aggregations": {"lots": {"buckets": [
            {"key": "lot0", "doc_count": %d}, {"key": "lot3", "doc_count": 1}]}}}"""
             .formatted(total, secondHit, inFirstLot);
-    return LiveSearches.isRight(Json.parse(answer.getBytes(UTF_8)), new long[] {3, 4});
+    return LiveSearches.isRight(ClientJson.parse(answer.getBytes(UTF_8)), new long[] {3, 4});
   }
 }

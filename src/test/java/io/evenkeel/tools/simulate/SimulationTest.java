@@ -2,7 +2,7 @@ package io.evenkeel.tools.simulate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordTally;
 import java.io.StringReader;
 import java.util.EnumMap;
 import java.util.List;
@@ -28,53 +28,53 @@ class SimulationTest {
     return world;
   }
 
-  private static Outcome play(Scenario scenario, Method method, World world) {
+  private static RunResult play(Scenario scenario, Method method, World world) {
     return scenario.play(new Simulation(world, method), SIZE, SEED);
   }
 
   @Test
   void aLoadedClusterTracksAllWordsWithinThePromiseAndASeedRepeats() {
-    Outcome outcome = play(Scenario.STEADY, Method.EVENKEEL, LOADED.copy());
+    RunResult outcome = play(Scenario.STEADY, Method.EVENKEEL, LOADED.copy());
 
     assertThat(outcome.tracked()).isEqualTo(5_000);
-    assertThat(outcome.peak()).isLessThan(Outcome.PROMISE);
+    assertThat(outcome.peak()).isLessThan(RunResult.PROMISE);
     assertThat(play(Scenario.STEADY, Method.EVENKEEL, LOADED.copy())).isEqualTo(outcome);
   }
 
   @Test
   void aLostServersListingsStayLevelOnlyWhenReplacedOneByOne() {
     World world = LOADED.copy();
-    Outcome outcome = play(Scenario.ZONE_LOSS, Method.EVENKEEL, world);
+    RunResult outcome = play(Scenario.ZONE_LOSS, Method.EVENKEEL, world);
 
-    assertThat(outcome.peak()).isLessThan(Outcome.PROMISE);
+    assertThat(outcome.peak()).isLessThan(RunResult.PROMISE);
     assertThat(totals(world)).containsOnlyOnce(0);
     assertThat(play(Scenario.ZONE_LOSS, Method.WHOLE_SHARES, LOADED.copy()).peak())
-        .isGreaterThan(Outcome.PROMISE);
+        .isGreaterThan(RunResult.PROMISE);
   }
 
   @Test
   void newServersBreakThePromiseOnlyWhileTheyAreNamedAsFilling() {
-    Outcome outcome = play(Scenario.GROW_AND_DRAIN, Method.EVENKEEL, LOADED.copy());
+    RunResult outcome = play(Scenario.GROW_AND_DRAIN, Method.EVENKEEL, LOADED.copy());
 
-    assertThat(outcome.peak()).isGreaterThan(Outcome.PROMISE);
+    assertThat(outcome.peak()).isGreaterThan(RunResult.PROMISE);
     assertThat(outcome.filling()).hasSizeLessThan(120);
     assertThat(
             IntStream.range(0, outcome.ratios().size())
-                .filter(second -> outcome.ratios().get(second) > Outcome.PROMISE))
+                .filter(second -> outcome.ratios().get(second) > RunResult.PROMISE))
         .isSubsetOf(outcome.filling());
   }
 
   @Test
   void expiryStaysLevelOnlyWithMoves() {
-    Traffic expiry = Traffic.of(0, 0, SIZE.writes() * 3);
+    TickWrites expiry = TickWrites.of(0, 0, SIZE.writes() * 3);
     var with = new Simulation(LOADED.copy(), Method.EVENKEEL);
     var without = new Simulation(LOADED.copy(), Method.NO_MOVES);
 
     with.run(80, expiry);
     without.run(80, expiry);
 
-    assertThat(with.finish("").peak()).isLessThan(Outcome.PROMISE);
-    assertThat(without.finish("").peak()).isGreaterThan(Outcome.PROMISE);
+    assertThat(with.finish("").peak()).isLessThan(RunResult.PROMISE);
+    assertThat(without.finish("").peak()).isGreaterThan(RunResult.PROMISE);
   }
 
   @ParameterizedTest
@@ -82,8 +82,8 @@ class SimulationTest {
   void bulksKeepThePromiseOnlyIfWritesCanWait(Scenario scenario) {
     Bulk bulk = BULKS.computeIfAbsent(scenario, Bulk::play);
 
-    assertThat(bulk.withWaits.peak()).isLessThanOrEqualTo(Outcome.PROMISE);
-    assertThat(bulk.without.peak()).isGreaterThan(Outcome.PROMISE);
+    assertThat(bulk.withWaits.peak()).isLessThanOrEqualTo(RunResult.PROMISE);
+    assertThat(bulk.without.peak()).isGreaterThan(RunResult.PROMISE);
   }
 
   @ParameterizedTest
@@ -94,7 +94,7 @@ class SimulationTest {
     assertThat(bulk.withWaits.ratios().size()).as("seconds taken").isLessThan(30);
   }
 
-  private record Bulk(Outcome withWaits, Outcome without) {
+  private record Bulk(RunResult withWaits, RunResult without) {
     static Bulk play(Scenario scenario) {
       var small = new Scenario.Size(6, 6_000);
       World world = World.empty(small.servers(), SEED);
@@ -110,7 +110,7 @@ class SimulationTest {
   void aRisingWordIsSteeredWithinFiveSeconds() {
     var run = new Simulation(LOADED.copy(), Method.EVENKEEL);
 
-    run.run(5, Traffic.of(0, SIZE.writes(), 0).with(Texts.RISING, Scenario.RISING_SHARE));
+    run.run(5, TickWrites.of(0, SIZE.writes(), 0).with(Texts.RISING, Scenario.RISING_SHARE));
 
     assertThat(run.risingSteeredAt()).isBetween(0, 4);
   }
@@ -120,17 +120,17 @@ class SimulationTest {
     World world = LOADED.copy();
     var run = new Simulation(world, Method.EVENKEEL);
 
-    run.run(110, Traffic.of(SIZE.writes(), 0, 0).with(Texts.RISING, Scenario.RISING_SHARE));
+    run.run(110, TickWrites.of(SIZE.writes(), 0, 0).with(Texts.RISING, Scenario.RISING_SHARE));
 
-    Tally all = world.counts().tally(IntStream.range(0, SIZE.servers()).toArray());
+    WordTally all = world.counts().tally(IntStream.range(0, SIZE.servers()).toArray());
     assertThat(all.ratio(Texts.RISING_WORD)).isLessThan(1.2);
-    assertThat(all.sums()[Texts.RISING_WORD]).isLessThan(Tally.ofRarestTracked(all.sums()));
+    assertThat(all.sums()[Texts.RISING_WORD]).isLessThan(WordTally.ofRarestTracked(all.sums()));
   }
 
   @Test
   void aChartIsWellFormedWithALinePerMethod() throws Exception {
-    var ours = new Outcome("Ours", List.of(1.1, 1.2), Set.of(), 1, 0, "");
-    var theirs = new Outcome("Theirs", List.of(0.0, 2.6, 1.4), Set.of(), 1, 0, "");
+    var ours = new RunResult("Ours", List.of(1.1, 1.2), Set.of(), 1, 0, "");
+    var theirs = new RunResult("Theirs", List.of(0.0, 2.6, 1.4), Set.of(), 1, 0, "");
 
     String svg = Chart.draw("Title", "Small.", List.of(ours, theirs));
 

@@ -10,23 +10,23 @@ import java.util.function.Function;
 
 /** One search's answer from its sure matches, and from its possible ones. Not thread-safe. */
 final class Bounds {
-  private final Answer answer;
+  private final TimedReply answer;
   private final Search search;
-  private final Ranking ranking;
+  private final ExpectedOrder ranking;
   private final List<FacetBounds> facets;
   private final PriorityQueue<Double> bestSure = new PriorityQueue<>();
   private final PriorityQueue<Double> bestPossible = new PriorityQueue<>();
   private long sure;
   private long possible;
 
-  Bounds(Answer answer, Ranking ranking) {
+  Bounds(TimedReply answer, ExpectedOrder ranking) {
     this.answer = answer;
     this.search = answer.search();
     this.ranking = ranking;
     facets = search.facets().stream().map(FacetBounds::new).toList();
   }
 
-  Answer answer() {
+  TimedReply answer() {
     return answer;
   }
 
@@ -69,7 +69,7 @@ final class Bounds {
   }
 
   Verdict judge(Function<JsonNode, Candidate> identify) {
-    long total = Answer.total(answer.body());
+    long total = TimedReply.total(answer.body());
     if (total < sure || total > possible) {
       return Verdict.wrong("the total is %d, not %d to %d".formatted(total, sure, possible));
     }

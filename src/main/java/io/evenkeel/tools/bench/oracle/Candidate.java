@@ -1,6 +1,6 @@
 package io.evenkeel.tools.bench.oracle;
 
-import io.evenkeel.tools.corpus.Job;
+import io.evenkeel.tools.corpus.Advert;
 import io.evenkeel.tools.corpus.Keyword;
 import io.evenkeel.tools.corpus.Lazy;
 import io.evenkeel.tools.corpus.Point;
@@ -11,18 +11,18 @@ import io.evenkeel.tools.corpus.Search.Text;
 import java.util.List;
 
 /** One revision of a listing, ready to be held against searches. */
-record Candidate(Job job, Words title, Lazy<Words> prose) {
+record Candidate(Advert job, FieldText title, Lazy<FieldText> prose) {
   private static final double EARTH_RADIUS_METRES = 6_371_008.8;
   private static final double METRES_PER_DEGREE = Math.toRadians(EARTH_RADIUS_METRES);
 
   /** Engines round positions and distances, so this close to a circle's edge either is right. */
   private static final double EDGE_METRES = 2;
 
-  Candidate(Job job) {
-    this(job, new Words(job.title()), new Lazy<>(() -> new Words(job.description())));
+  Candidate(Advert job) {
+    this(job, new FieldText(job.title()), new Lazy<>(() -> new FieldText(job.description())));
   }
 
-  Words description() {
+  FieldText description() {
     return prose.get();
   }
 

@@ -1,7 +1,7 @@
 package io.evenkeel.tools.bench.oracle;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.tools.corpus.Job;
+import io.evenkeel.tools.corpus.Advert;
 import io.evenkeel.tools.corpus.Keyword;
 import io.evenkeel.tools.corpus.Search.Facet;
 import java.util.Arrays;
@@ -84,7 +84,7 @@ final class FacetBounds {
   }
 
   /** The position of a listing's key, or a negative number if it has none. */
-  static int bucketOf(Facet facet, Job job) {
+  static int bucketOf(Facet facet, Advert job) {
     return switch (facet) {
       case Facet.Top(Keyword keyword, int _) -> keyword.of(job);
       case Facet.SalaryBands _ -> {

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.corpus.Corpus;
 import io.evenkeel.tools.corpus.Search;
 import io.evenkeel.tools.corpus.Search.Facet;
@@ -19,18 +19,18 @@ import java.util.stream.LongStream;
 public final class ModelAnswers {
   private record Hit(Candidate listing, double key) {}
 
-  private final Ranking ranking;
+  private final ExpectedOrder ranking;
   private final List<Candidate> listings;
 
   public ModelAnswers(Corpus corpus) {
-    ranking = Ranking.of(corpus);
+    ranking = ExpectedOrder.of(corpus);
     listings =
         LongStream.range(0, corpus.size()).mapToObj(corpus::job).map(Candidate::new).toList();
   }
 
   public ObjectNode answer(Search search) {
     List<Candidate> matches = listings.stream().filter(each -> each.mustMatch(search)).toList();
-    ObjectNode body = Json.object();
+    ObjectNode body = ClientJson.object();
     body.putObject("_shards").put("total", 1).put("successful", 1).put("failed", 0);
     body.withObject("/hits/total").put("value", matches.size()).put("relation", "eq");
     ArrayNode hits = body.withArray("/hits/hits");
@@ -48,8 +48,8 @@ public final class ModelAnswers {
   }
 
   private static ObjectNode render(Hit hit) {
-    var source = (ObjectNode) Json.parse(hit.listing().job().json());
-    return Json.object()
+    var source = (ObjectNode) ClientJson.parse(hit.listing().job().json());
+    return ClientJson.object()
         .put("_id", hit.listing().job().id())
         .put("_score", hit.key())
         .set("_source", source.retain(Search.SHOWN_FIELDS));

@@ -2,8 +2,8 @@ package io.evenkeel.tools.bench.oracle;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.tools.bench.oracle.Verdict.Outcome;
+import io.evenkeel.tools.corpus.Advert;
 import io.evenkeel.tools.corpus.Corpus;
-import io.evenkeel.tools.corpus.Job;
 import io.evenkeel.tools.corpus.Search;
 import io.evenkeel.tools.corpus.Write;
 import io.evenkeel.tools.corpus.Writes;
@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class Oracle {
   private final Corpus corpus;
   private final Writes writes;
-  private final Ledger ledger;
-  private @Nullable Ranking ranking;
+  private final WriteTimes ledger;
+  private @Nullable ExpectedOrder ranking;
 
-  public Oracle(Corpus corpus, Ledger ledger) {
+  public Oracle(Corpus corpus, WriteTimes ledger) {
     this.corpus = corpus;
     this.writes = new Writes(corpus);
     this.ledger = ledger;
@@ -29,15 +29,15 @@ public final class Oracle {
    * Checks what the hits alone can show: the answer is complete, and its hits are distinct, in
    * order, current, and match the search. This holds even if others write from the same stream.
    */
-  public Verdict checkQuickly(Answer answer) {
-    if (!Answer.isComplete(answer.body())) {
+  public Verdict checkQuickly(TimedReply answer) {
+    if (!TimedReply.isComplete(answer.body())) {
       return new Verdict(Outcome.PARTIAL, "incomplete: " + answer.body().path("_shards"));
     }
     var ids = new HashSet<String>();
     double previousKey = Double.POSITIVE_INFINITY;
     for (JsonNode hit : answer.hits()) {
       String id = hit.path("_id").asText();
-      Job job = identify(hit);
+      Advert job = identify(hit);
       if (job == null) {
         return Verdict.wrong("nobody wrote this hit: " + hit);
       }
@@ -58,18 +58,21 @@ public final class Oracle {
    * Checks totals, facets and which hits were chosen, by reading the whole corpus once on all
    * cores. The answers must have passed the quick check, and the ledger must hold every write.
    */
-  public List<Verdict> checkExactly(List<Answer> answers) {
+  public List<Verdict> checkExactly(List<TimedReply> answers) {
     if (answers.isEmpty()) {
       return List.of();
     }
-    Ranking keys = ranking();
+    ExpectedOrder keys = ranking();
     return LongStream.range(0, ledger.limit())
         .parallel()
-        .collect(() -> new Census(corpus, ledger, keys, answers), Census::add, Census::addAll)
+        .collect(
+            () -> new BatchMatcher(corpus, ledger, keys, answers),
+            BatchMatcher::add,
+            BatchMatcher::addAll)
         .verdicts(this::identify);
   }
 
-  private Verdict checkHit(Answer answer, Job job) {
+  private Verdict checkHit(TimedReply answer, Advert job) {
     long settled = ledger.settledRevision(job.number(), answer);
     if (job.revision() < settled) {
       return new Verdict(
@@ -84,19 +87,19 @@ public final class Oracle {
   }
 
   /** The listing that a hit shows, or null if no write gave that id that content. */
-  private @Nullable Job identify(JsonNode hit) {
+  private @Nullable Advert identify(JsonNode hit) {
     JsonNode source = hit.path("_source");
     long revision = source.path("revision").asLong(-1);
     long number;
     try {
-      number = Job.number(hit.path("_id").asText());
+      number = Advert.number(hit.path("_id").asText());
     } catch (NumberFormatException foreign) {
       return null;
     }
     if (!wasWritten(number, revision)) {
       return null;
     }
-    Job job = corpus.job(number, revision);
+    Advert job = corpus.job(number, revision);
     boolean same =
         source.path("title").asText().equalsIgnoreCase(job.spelling().text(job.title()))
             && source.path("salary").asInt() == job.salary();
@@ -111,7 +114,7 @@ public final class Oracle {
     return write.number() == number && write.kind() != Write.Kind.DELETE;
   }
 
-  private static double shownKey(Search search, Job job, JsonNode hit) {
+  private static double shownKey(Search search, Advert job, JsonNode hit) {
     return switch (search.order()) {
       case RELEVANCE -> hit.path("_score").asDouble(Double.NaN);
       case NEWEST -> (double) job.postedMillis();
@@ -119,9 +122,9 @@ public final class Oracle {
     };
   }
 
-  private synchronized Ranking ranking() {
+  private synchronized ExpectedOrder ranking() {
     if (ranking == null) {
-      ranking = Ranking.of(corpus);
+      ranking = ExpectedOrder.of(corpus);
     }
     return ranking;
   }

@@ -2,8 +2,8 @@ package io.evenkeel.tools.verify.clients;
 
 import io.evenkeel.tools.local.Wait;
 import io.evenkeel.tools.verify.history.BlockKind;
-import io.evenkeel.tools.verify.history.Change;
-import io.evenkeel.tools.verify.history.Change.Condition;
+import io.evenkeel.tools.verify.history.WriteIntent;
+import io.evenkeel.tools.verify.history.WriteIntent.Condition;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -44,10 +44,10 @@ final class Demolisher {
     }
     long created = ++revision;
     for (int router = 0; router < routers.count(); router++) {
-      List<Change> changes =
+      List<WriteIntent> changes =
           IntStream.iterate(router, n -> n < BLOCK_SIZE, n -> n + routers.count())
               .filter(n -> n < routers.count() || random.nextBoolean())
-              .mapToObj(n -> Change.put(Change.id(block, n), created, Condition.CREATE))
+              .mapToObj(n -> WriteIntent.put(WriteIntent.id(block, n), created, Condition.CREATE))
               .toList();
       session.write(router, changes);
     }
@@ -58,7 +58,7 @@ final class Demolisher {
   /** Waits for the first deletion, which takes the listings of earlier clients. */
   void read(int router) {
     if (begun) {
-      session.search(router, block, Change.ANY_SHADE);
+      session.search(router, block, WriteIntent.ANY_SHADE);
       session.get(router, block);
     }
   }

@@ -1,10 +1,10 @@
 package io.evenkeel.tools.verify.clients;
 
-import io.evenkeel.tools.verify.history.Change;
-import io.evenkeel.tools.verify.history.Change.Condition;
-import io.evenkeel.tools.verify.history.Change.Verb;
 import io.evenkeel.tools.verify.history.Event;
 import io.evenkeel.tools.verify.history.Event.Write;
+import io.evenkeel.tools.verify.history.WriteIntent;
+import io.evenkeel.tools.verify.history.WriteIntent.Condition;
+import io.evenkeel.tools.verify.history.WriteIntent.Verb;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,9 +30,9 @@ final class Editor {
   private static final class Slot {
     final String id;
     final boolean external;
-    final List<Change> acknowledged = new ArrayList<>();
+    final List<WriteIntent> acknowledged = new ArrayList<>();
     long revision;
-    @Nullable Change undecided;
+    @Nullable WriteIntent undecided;
 
     Slot(String id, boolean external) {
       this.id = id;
@@ -91,7 +91,7 @@ final class Editor {
     return slots.get(random.nextInt(random.nextInt(4) == 0 ? HOT_SLOTS : slots.size()));
   }
 
-  private Change next(Slot slot) {
+  private WriteIntent next(Slot slot) {
     Verb verb = random.nextInt(4) == 0 ? Verb.DELETE : Verb.PUT;
     int draw = random.nextInt(10);
     if (slot.external) {
@@ -100,34 +100,37 @@ final class Editor {
       }
       return draw == 0 && !slot.acknowledged.isEmpty()
           ? anyOf(slot.acknowledged)
-          : new Change(slot.id, ++slot.revision, verb, Condition.EXTERNAL, 0);
+          : new WriteIntent(slot.id, ++slot.revision, verb, Condition.EXTERNAL, 0);
     }
     if (draw == 0) {
-      return Change.put(slot.id, ++slot.revision, Condition.CREATE);
+      return WriteIntent.put(slot.id, ++slot.revision, Condition.CREATE);
     }
     if (verb == Verb.PUT && random.nextInt(3) == 0) {
       verb = draw < 7 ? Verb.UPDATE : Verb.UPSERT;
     }
     if (draw < 4 && !slot.acknowledged.isEmpty()) {
-      Change basis = draw == 1 ? anyOf(slot.acknowledged) : slot.acknowledged.getLast();
+      WriteIntent basis = draw == 1 ? anyOf(slot.acknowledged) : slot.acknowledged.getLast();
       if (!basis.deletes()) {
-        return new Change(slot.id, ++slot.revision, verb, Condition.IF_SEQ_NO, basis.revision());
+        return new WriteIntent(
+            slot.id, ++slot.revision, verb, Condition.IF_SEQ_NO, basis.revision());
       }
     }
-    return new Change(slot.id, ++slot.revision, verb, Condition.NONE, 0);
+    return new WriteIntent(slot.id, ++slot.revision, verb, Condition.NONE, 0);
   }
 
   /** Two writes on one condition, through any routers at once. */
   private void race(Slot slot) {
-    Stream<Change> rivals;
+    Stream<WriteIntent> rivals;
     if (slot.external) {
-      Change change = Change.put(slot.id, ++slot.revision, Condition.EXTERNAL);
+      WriteIntent change = WriteIntent.put(slot.id, ++slot.revision, Condition.EXTERNAL);
       rivals = Stream.of(change, change);
     } else if (!slot.acknowledged.isEmpty() && !slot.acknowledged.getLast().deletes()) {
       long basis = slot.acknowledged.getLast().revision();
       rivals =
           Stream.of(Verb.PUT, random.nextBoolean() ? Verb.PUT : Verb.UPDATE)
-              .map(verb -> new Change(slot.id, ++slot.revision, verb, Condition.IF_SEQ_NO, basis));
+              .map(
+                  verb ->
+                      new WriteIntent(slot.id, ++slot.revision, verb, Condition.IF_SEQ_NO, basis));
     } else {
       return;
     }
@@ -149,10 +152,10 @@ final class Editor {
 
   private Slot newSlot() {
     int number = idsUsed++;
-    return new Slot(Change.id(name + number / BLOCK_SIZE, number), number % 2 == 0);
+    return new Slot(WriteIntent.id(name + number / BLOCK_SIZE, number), number % 2 == 0);
   }
 
-  private Change anyOf(List<Change> changes) {
+  private WriteIntent anyOf(List<WriteIntent> changes) {
     return changes.get(random.nextInt(changes.size()));
   }
 }

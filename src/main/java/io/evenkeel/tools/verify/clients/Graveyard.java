@@ -1,7 +1,7 @@
 package io.evenkeel.tools.verify.clients;
 
-import io.evenkeel.tools.verify.history.Change;
-import io.evenkeel.tools.verify.history.Change.Condition;
+import io.evenkeel.tools.verify.history.WriteIntent;
+import io.evenkeel.tools.verify.history.WriteIntent.Condition;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -18,17 +18,18 @@ final class Graveyard {
   Graveyard(Session session) {
     this.session = session;
     String block = session.listings().run() + "graves";
-    ids = IntStream.range(0, SIZE).mapToObj(n -> Change.id(block, n)).toList();
+    ids = IntStream.range(0, SIZE).mapToObj(n -> WriteIntent.id(block, n)).toList();
   }
 
   void dig() {
     replay();
-    session.write(0, ids.stream().map(id -> Change.delete(id, 2, Condition.EXTERNAL)).toList());
+    session.write(
+        0, ids.stream().map(id -> WriteIntent.delete(id, 2, Condition.EXTERNAL)).toList());
   }
 
   void replay() {
     session.write(
         session.routers().any(),
-        ids.stream().map(id -> Change.put(id, 1, Condition.EXTERNAL)).toList());
+        ids.stream().map(id -> WriteIntent.put(id, 1, Condition.EXTERNAL)).toList());
   }
 }

@@ -2,11 +2,11 @@ package io.evenkeel.tools.verify.clients;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.verify.history.AnchorQuestion;
 import io.evenkeel.tools.verify.history.BlockKind;
-import io.evenkeel.tools.verify.history.Change;
-import io.evenkeel.tools.verify.history.Question;
+import io.evenkeel.tools.verify.history.WriteIntent;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -55,11 +55,11 @@ public record Listings(String index, String run, int anchors) {
     return "/" + Request.escape(index) + endpoint;
   }
 
-  ObjectNode changing(Change change) {
+  ObjectNode changing(WriteIntent change) {
     String id = change.id();
-    String block = Change.blockOf(id);
+    String block = WriteIntent.blockOf(id);
     ObjectNode listing =
-        listing(id, shaded(block, Change.shadeOf(change.revision())), id, change.revision());
+        listing(id, shaded(block, WriteIntent.shadeOf(change.revision())), id, change.revision());
     if (BlockKind.of(block).hasOwnField()) {
       listing.putObject(objectOf(block)).put(block, 1);
     }
@@ -77,7 +77,7 @@ public record Listings(String index, String run, int anchors) {
   }
 
   static String shaded(String block, int shade) {
-    return shade == Change.ANY_SHADE ? block : block + " shade" + shade;
+    return shade == WriteIntent.ANY_SHADE ? block : block + " shade" + shade;
   }
 
   String anchorId(int number) {
@@ -85,7 +85,7 @@ public record Listings(String index, String run, int anchors) {
   }
 
   String anchor(int number) {
-    int slice = Question.sliceOf(number);
+    int slice = AnchorQuestion.sliceOf(number);
     String words = "%sanchor slice%d".formatted(run, slice);
     return listing(anchorId(number), words, Integer.toString(slice), number).toString();
   }
@@ -119,8 +119,8 @@ public record Listings(String index, String run, int anchors) {
   }
 
   /** For {@code _count} if the question wants neither hits nor facets, else for {@code _search}. */
-  String census(Question question) {
-    String slice = question.slice() == Question.ALL ? "" : " slice" + question.slice();
+  String census(AnchorQuestion question) {
+    String slice = question.slice() == AnchorQuestion.ALL ? "" : " slice" + question.slice();
     String query = allOf(run + "anchor" + slice);
     if (isCount(question)) {
       return "{\"query\": " + query + "}";
@@ -131,7 +131,7 @@ public record Listings(String index, String run, int anchors) {
         .formatted(query, question.size(), order(question), question.faceted() ? facet : "");
   }
 
-  private static String order(Question question) {
+  private static String order(AnchorQuestion question) {
     String byNumber = "{\"number\": \"desc\"}";
     return switch (question.shape()) {
       case PLAIN -> "\"sort\": [%s]".formatted(byNumber);
@@ -150,7 +150,7 @@ public record Listings(String index, String run, int anchors) {
     return "word" + rank;
   }
 
-  static boolean isCount(Question question) {
+  static boolean isCount(AnchorQuestion question) {
     return question.size() == 0 && !question.faceted();
   }
 
@@ -163,7 +163,7 @@ public record Listings(String index, String run, int anchors) {
         word.startsWith("places.")
             ? Map.of("nested", Map.of("path", "places", "query", term))
             : term;
-    return Json.MAPPER.valueToTree(query).toString();
+    return ClientJson.MAPPER.valueToTree(query).toString();
   }
 
   static String allOf(String words) {
@@ -177,7 +177,7 @@ public record Listings(String index, String run, int anchors) {
             .mapToObj(draw -> " " + word((int) (draw * draw * VOCABULARY)))
             .collect(Collectors.joining());
     ObjectNode listing =
-        Json.object().put("text", words + common).put("key", key).put("number", number);
+        ClientJson.object().put("text", words + common).put("key", key).put("number", number);
     if (!isGuest()) {
       ArrayNode places = listing.putArray("places");
       places.addObject().put("city", "city" + Math.floorMod(id.hashCode(), CITIES));

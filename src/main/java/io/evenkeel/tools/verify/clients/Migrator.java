@@ -5,11 +5,11 @@ import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.Wait;
 import io.evenkeel.tools.verify.history.BlockKind;
-import io.evenkeel.tools.verify.history.Change;
-import io.evenkeel.tools.verify.history.Change.Condition;
 import io.evenkeel.tools.verify.history.Event;
 import io.evenkeel.tools.verify.history.Event.Awaited;
 import io.evenkeel.tools.verify.history.Promise;
+import io.evenkeel.tools.verify.history.WriteIntent;
+import io.evenkeel.tools.verify.history.WriteIntent.Condition;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -52,11 +52,11 @@ final class Migrator {
 
   void step(SplittableRandom random) {
     for (int i = 0; i < WRITES_IN_A_ROUND; i++) {
-      String id = Change.id(block, random.nextInt(BLOCK_SIZE));
-      Change change =
+      String id = WriteIntent.id(block, random.nextInt(BLOCK_SIZE));
+      WriteIntent change =
           random.nextInt(3) == 0
-              ? Change.delete(id, ++revision, Condition.EXTERNAL)
-              : Change.put(id, ++revision, Condition.EXTERNAL);
+              ? WriteIntent.delete(id, ++revision, Condition.EXTERNAL)
+              : WriteIntent.put(id, ++revision, Condition.EXTERNAL);
       if (!session.write(routers.any(), List.of(change)).getFirst().acknowledged()) {
         break;
       }
@@ -69,8 +69,8 @@ final class Migrator {
   }
 
   void read(SplittableRandom random) {
-    session.search(routers.any(), block, random.nextInt(Change.ANY_SHADE, Change.SHADES));
-    session.count(routers.any(), block, Change.ANY_SHADE, random.nextBoolean());
+    session.search(routers.any(), block, random.nextInt(WriteIntent.ANY_SHADE, WriteIntent.SHADES));
+    session.count(routers.any(), block, WriteIntent.ANY_SHADE, random.nextBoolean());
     session.get(routers.any(), block);
   }
 
@@ -88,9 +88,10 @@ final class Migrator {
         "written",
         () -> {
           long next = ++revision;
-          List<Change> all =
+          List<WriteIntent> all =
               IntStream.range(0, BLOCK_SIZE)
-                  .mapToObj(n -> Change.put(Change.id(block, n), next, Condition.EXTERNAL))
+                  .mapToObj(
+                      n -> WriteIntent.put(WriteIntent.id(block, n), next, Condition.EXTERNAL))
                   .toList();
           return session.write(routers.any(), all).stream().allMatch(Event.Write::acknowledged);
         });

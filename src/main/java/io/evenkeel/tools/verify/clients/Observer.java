@@ -3,12 +3,12 @@ package io.evenkeel.tools.verify.clients;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.Wait;
-import io.evenkeel.tools.verify.history.Change;
+import io.evenkeel.tools.verify.history.AnchorQuestion;
 import io.evenkeel.tools.verify.history.Event.Awaited;
 import io.evenkeel.tools.verify.history.Event.Health;
 import io.evenkeel.tools.verify.history.Event.Survey;
 import io.evenkeel.tools.verify.history.Promise;
-import io.evenkeel.tools.verify.history.Question;
+import io.evenkeel.tools.verify.history.WriteIntent;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -86,7 +86,7 @@ public final class Observer {
     }
     List<String> servers = servers(routers);
     var owners = new TreeMap<Integer, String>();
-    var highest = Question.highest(session.listings().anchors(), SURVEYED, false);
+    var highest = AnchorQuestion.highest(session.listings().anchors(), SURVEYED, false);
     servers.stream()
         .gather(
             Gatherers.mapConcurrent(
@@ -95,7 +95,7 @@ public final class Observer {
     session.recorder().add(new Survey(session.recorder().now(), servers, owners));
   }
 
-  private List<Integer> hitsOn(String server, Question question) {
+  private List<Integer> hitsOn(String server, AnchorQuestion question) {
     var request =
         Request.post(
             onlyOn(server, session.listings().index(), "/_search"),
@@ -152,7 +152,7 @@ public final class Observer {
   }
 
   private boolean readAll() {
-    var everything = Question.highest(session.listings().anchors(), 10, true);
+    var everything = AnchorQuestion.highest(session.listings().anchors(), 10, true);
     return IntStream.range(0, routers.count())
         .allMatch(
             router ->
@@ -161,7 +161,9 @@ public final class Observer {
                         .allMatch(
                             block ->
                                 session.get(router, block)
-                                    && session.search(router, block, Change.ANY_SHADE).complete()));
+                                    && session
+                                        .search(router, block, WriteIntent.ANY_SHADE)
+                                        .complete()));
   }
 
   /** The cluster's own figure must hold, and so must a count of every word on each server. */

@@ -2,8 +2,8 @@ package io.evenkeel.tools.verify.clients;
 
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.verify.history.BlockKind;
-import io.evenkeel.tools.verify.history.Change;
-import io.evenkeel.tools.verify.history.Change.Condition;
+import io.evenkeel.tools.verify.history.WriteIntent;
+import io.evenkeel.tools.verify.history.WriteIntent.Condition;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -57,7 +57,7 @@ final class Pioneer {
     if (count > 0) {
       int oldest = random.nextInt(4) == 0 ? 0 : Math.max(0, count - RECENT_BLOCKS);
       String block = written.get(random.nextInt(oldest, count));
-      session.search(routers.any(), block, Change.ANY_SHADE);
+      session.search(routers.any(), block, WriteIntent.ANY_SHADE);
       session.get(routers.any(), block);
     }
   }
@@ -68,9 +68,9 @@ final class Pioneer {
 
   /** One listing alone and the rest in a bulk, each through any router. */
   private void write(String block, SplittableRandom random) {
-    List<Change> changes =
+    List<WriteIntent> changes =
         IntStream.range(0, BLOCK_SIZE)
-            .mapToObj(n -> Change.put(Change.id(block, n), 1, Condition.CREATE))
+            .mapToObj(n -> WriteIntent.put(WriteIntent.id(block, n), 1, Condition.CREATE))
             .toList();
     int first = random.nextBoolean() ? 1 : BLOCK_SIZE - 1;
     session.write(routers.any(), changes.subList(0, first));

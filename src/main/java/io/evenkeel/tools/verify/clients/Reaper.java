@@ -1,8 +1,8 @@
 package io.evenkeel.tools.verify.clients;
 
-import io.evenkeel.tools.verify.history.Change;
-import io.evenkeel.tools.verify.history.Change.Condition;
 import io.evenkeel.tools.verify.history.Event;
+import io.evenkeel.tools.verify.history.WriteIntent;
+import io.evenkeel.tools.verify.history.WriteIntent.Condition;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Gatherers;
@@ -34,14 +34,14 @@ final class Reaper {
     boolean fills = left == 0;
     int kept = fills ? 0 : Math.max(0, left - 1 - random.nextInt(MOST_AT_ONCE));
     revision++;
-    List<Change> changes =
+    List<WriteIntent> changes =
         IntStream.range(kept, fills ? BLOCK_SIZE : left)
-            .mapToObj(n -> Change.id(block, n))
+            .mapToObj(n -> WriteIntent.id(block, n))
             .map(
                 id ->
                     fills
-                        ? Change.put(id, revision, Condition.NONE)
-                        : Change.delete(id, revision, Condition.NONE))
+                        ? WriteIntent.put(id, revision, Condition.NONE)
+                        : WriteIntent.delete(id, revision, Condition.NONE))
             .toList();
     Event.Call call = session.write(session.routers().any(), changes).getFirst().call();
     left = fills ? BLOCK_SIZE : kept;
@@ -62,8 +62,8 @@ final class Reaper {
                 routers,
                 router ->
                     List.of(
-                        session.count(router, block, Change.ANY_SHADE, facetedFirst),
-                        session.count(router, block, Change.ANY_SHADE, !facetedFirst))))
+                        session.count(router, block, WriteIntent.ANY_SHADE, facetedFirst),
+                        session.count(router, block, WriteIntent.ANY_SHADE, !facetedFirst))))
         .forEach(_ -> {});
   }
 }

@@ -3,11 +3,11 @@ package io.evenkeel.tools.verify.clients;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.Wait;
 import io.evenkeel.tools.verify.clients.Routers.Reply;
-import io.evenkeel.tools.verify.history.Change;
+import io.evenkeel.tools.verify.history.AnchorQuestion;
 import io.evenkeel.tools.verify.history.Event;
 import io.evenkeel.tools.verify.history.Event.Admin;
 import io.evenkeel.tools.verify.history.Event.Awaited;
@@ -24,8 +24,8 @@ import io.evenkeel.tools.verify.history.Event.Shown;
 import io.evenkeel.tools.verify.history.Event.Sweep;
 import io.evenkeel.tools.verify.history.Event.Write;
 import io.evenkeel.tools.verify.history.Promise;
-import io.evenkeel.tools.verify.history.Question;
 import io.evenkeel.tools.verify.history.Recorder;
+import io.evenkeel.tools.verify.history.WriteIntent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,7 @@ public final class Session {
   static final String NO_REFRESH = "false";
 
   private static final JsonNode NO_MATCHES =
-      Json.object().put("count", 0).set("_shards", Json.object().put("failed", 0));
+      ClientJson.object().put("count", 0).set("_shards", ClientJson.object().put("failed", 0));
 
   private final Routers routers;
   private final Recorder recorder;
@@ -86,17 +86,18 @@ public final class Session {
   }
 
   /** Sends one change on its own, or several to different ids as a bulk. */
-  public List<Write> write(int router, List<Change> changes) {
+  public List<Write> write(int router, List<WriteIntent> changes) {
     return write(router, changes, NO_REFRESH);
   }
 
   /** The same, with a value for the {@code refresh} parameter. */
-  List<Write> write(int router, List<Change> changes, String refresh) {
-    for (Change change : changes) {
+  List<Write> write(int router, List<WriteIntent> changes, String refresh) {
+    for (WriteIntent change : changes) {
       // Readers must never find a block without ids.
       idsByBlock
           .computeIfAbsent(
-              Change.blockOf(change.id()), _ -> new ConcurrentSkipListSet<>(Set.of(change.id())))
+              WriteIntent.blockOf(change.id()),
+              _ -> new ConcurrentSkipListSet<>(Set.of(change.id())))
           .add(change.id());
     }
     if (changes.size() == 1) {
@@ -105,7 +106,7 @@ public final class Session {
     }
     Reply reply = routers.send(router, requests.bulk(changes, refresh));
     var writes = new ArrayList<Write>();
-    for (Change change : changes) {
+    for (WriteIntent change : changes) {
       JsonNode item =
           reply.body().path("items").path(writes.size()).path(WriteRequests.action(change));
       writes.add(record(change, ofItem(reply.call(), item), item, refresh));
@@ -162,7 +163,7 @@ public final class Session {
     return lacksIndex(reply.body()) ? new Reply(withStatus(reply.call(), 200), NO_MATCHES) : reply;
   }
 
-  public Census census(int router, Question question, boolean strict) {
+  public Census census(int router, AnchorQuestion question, boolean strict) {
     String endpoint = Listings.isCount(question) ? "/_count" : "/_search";
     String path = listings.path(endpoint + "?allow_partial_search_results=" + !strict);
     Reply reply = routers.send(router, Request.post(path, listings.census(question)));
@@ -239,7 +240,7 @@ public final class Session {
     recorder.add(new Refresh(reply.call(), noServerFailed(reply.body())));
   }
 
-  private Write record(Change change, Call call, JsonNode result, String refresh) {
+  private Write record(WriteIntent change, Call call, JsonNode result, String refresh) {
     var receipt =
         new Receipt(
             result.path("_version").asLong(),

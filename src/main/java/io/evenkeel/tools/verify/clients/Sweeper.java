@@ -1,8 +1,8 @@
 package io.evenkeel.tools.verify.clients;
 
-import io.evenkeel.tools.verify.history.Change;
-import io.evenkeel.tools.verify.history.Change.Condition;
 import io.evenkeel.tools.verify.history.Event;
+import io.evenkeel.tools.verify.history.WriteIntent;
+import io.evenkeel.tools.verify.history.WriteIntent.Condition;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -36,17 +36,18 @@ final class Sweeper {
           // The indexes have yet to see these edits, some of which save a listing from the sweep.
           default -> edit(block, Session.NO_REFRESH, random) && sweep(block, random);
         };
-    IntStream.range(0, Change.SHADES).forEach(shade -> session.search(routers.any(), block, shade));
+    IntStream.range(0, WriteIntent.SHADES)
+        .forEach(shade -> session.search(routers.any(), block, shade));
     session.get(routers.any(), block);
     blocksUsed += answered ? 0 : 1;
   }
 
   private boolean edit(String block, String refresh, SplittableRandom random) {
-    List<Change> changes =
+    List<WriteIntent> changes =
         random
             .ints(random.nextInt(4) == 0 ? 1 : EDITS, 0, BLOCK_SIZE)
             .distinct()
-            .mapToObj(n -> Change.put(Change.id(block, n), revision++, Condition.NONE))
+            .mapToObj(n -> WriteIntent.put(WriteIntent.id(block, n), revision++, Condition.NONE))
             .toList();
     return session.write(routers.any(), changes, refresh).getFirst().call().status()
         != Event.NO_REPLY;
@@ -59,7 +60,7 @@ final class Sweeper {
   }
 
   private boolean sweep(String block, SplittableRandom random) {
-    int shade = random.nextInt(Change.SHADES);
+    int shade = random.nextInt(WriteIntent.SHADES);
     boolean refresh = random.nextInt(4) == 0;
     return session.sweep(routers.any(), block, shade, revision++, refresh).call().status()
         != Event.NO_REPLY;

@@ -1,14 +1,14 @@
 package io.evenkeel.tools.verify.clients;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.verify.history.BlockKind;
-import io.evenkeel.tools.verify.history.Change;
-import io.evenkeel.tools.verify.history.Change.Condition;
-import io.evenkeel.tools.verify.history.Change.Verb;
 import io.evenkeel.tools.verify.history.Event.Receipt;
 import io.evenkeel.tools.verify.history.Event.Write;
+import io.evenkeel.tools.verify.history.WriteIntent;
+import io.evenkeel.tools.verify.history.WriteIntent.Condition;
+import io.evenkeel.tools.verify.history.WriteIntent.Verb;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,7 +30,7 @@ final class WriteRequests {
     receipts.put(new Revision(write.change().id(), write.change().revision()), write.receipt());
   }
 
-  Request single(Change change, String refresh) {
+  Request single(WriteIntent change, String refresh) {
     String parameters =
         conditions(change)
             .put("refresh", refresh)
@@ -49,10 +49,10 @@ final class WriteRequests {
     };
   }
 
-  Request bulk(List<Change> changes, String refresh) {
+  Request bulk(List<WriteIntent> changes, String refresh) {
     var lines = new StringBuilder();
-    for (Change change : changes) {
-      ObjectNode action = Json.object();
+    for (WriteIntent change : changes) {
+      ObjectNode action = ClientJson.object();
       ObjectNode options = conditions(change);
       action.set(action(change), isPosted(change.id()) ? options : options.put("_id", change.id()));
       lines.append(action).append('\n');
@@ -64,7 +64,7 @@ final class WriteRequests {
   }
 
   /** As a bulk names it. */
-  static String action(Change change) {
+  static String action(WriteIntent change) {
     return switch (change.verb()) {
       case DELETE, SWEEP -> "delete";
       case UPDATE, UPSERT -> "update";
@@ -75,11 +75,11 @@ final class WriteRequests {
 
   /** Whether this is only the history's name for a listing whose id the cluster chooses. */
   static boolean isPosted(String id) {
-    return BlockKind.of(Change.blockOf(id)) == BlockKind.POSTED;
+    return BlockKind.of(WriteIntent.blockOf(id)) == BlockKind.POSTED;
   }
 
   /** An update leaves out the key. If it failed to keep the old one, the facet would show that. */
-  private ObjectNode body(Change change) {
+  private ObjectNode body(WriteIntent change) {
     ObjectNode listing = listings.changing(change);
     if (!change.updates()) {
       return listing;
@@ -88,18 +88,20 @@ final class WriteRequests {
     if (!upsert) {
       listing.remove("key");
     }
-    return Json.object().put("doc_as_upsert", upsert).set("doc", listing);
+    return ClientJson.object().put("doc_as_upsert", upsert).set("doc", listing);
   }
 
-  private ObjectNode conditions(Change change) {
+  private ObjectNode conditions(WriteIntent change) {
     return switch (change.condition()) {
-      case NONE, CREATE -> Json.object();
+      case NONE, CREATE -> ClientJson.object();
       case EXTERNAL ->
-          Json.object().put("version", change.revision()).put("version_type", "external");
+          ClientJson.object().put("version", change.revision()).put("version_type", "external");
       case IF_SEQ_NO -> {
         Receipt basis =
             Objects.requireNonNull(receipts.get(new Revision(change.id(), change.basis())));
-        yield Json.object().put("if_seq_no", basis.seqNo()).put("if_primary_term", basis.term());
+        yield ClientJson.object()
+            .put("if_seq_no", basis.seqNo())
+            .put("if_primary_term", basis.term());
       }
     };
   }

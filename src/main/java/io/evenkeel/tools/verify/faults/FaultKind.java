@@ -105,9 +105,9 @@ public enum FaultKind {
       case FULL_COORDINATOR -> Disks.fillCoordinator(stage);
       case DAMAGE_INDEX -> Disks.damage(stage, "index");
       case DAMAGE_STORE -> Disks.damage(stage, "records");
-      case ADD_SERVER -> Membership.add(stage);
-      case DRAIN_SERVER -> Membership.drain(stage);
-      case LOSE_SERVER -> Membership.lose(stage);
+      case ADD_SERVER -> MembershipFaults.add(stage);
+      case DRAIN_SERVER -> MembershipFaults.drain(stage);
+      case LOSE_SERVER -> MembershipFaults.lose(stage);
       case REDEFINE -> Redefinitions.thereAndBack(stage);
       case REPLAY_AFTER_DELETE -> Scenarios.replayAfterDelete(stage);
       case MISSED_DELETE -> Scenarios.missedDelete(stage);

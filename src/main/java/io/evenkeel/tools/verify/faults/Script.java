@@ -5,10 +5,10 @@ import io.evenkeel.tools.local.Wait;
 import io.evenkeel.tools.verify.clients.Observer;
 import io.evenkeel.tools.verify.clients.Session;
 import io.evenkeel.tools.verify.history.BlockKind;
-import io.evenkeel.tools.verify.history.Change;
-import io.evenkeel.tools.verify.history.Change.Condition;
-import io.evenkeel.tools.verify.history.Change.Verb;
 import io.evenkeel.tools.verify.history.Event.Write;
+import io.evenkeel.tools.verify.history.WriteIntent;
+import io.evenkeel.tools.verify.history.WriteIntent.Condition;
+import io.evenkeel.tools.verify.history.WriteIntent.Verb;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -39,30 +39,30 @@ final class Script {
     }
   }
 
-  List<Change> puts(long revision) {
+  List<WriteIntent> puts(long revision) {
     return changes(revision, Verb.PUT);
   }
 
-  List<Change> deletes(long revision) {
+  List<WriteIntent> deletes(long revision) {
     return changes(revision, Verb.DELETE);
   }
 
   /** Sends changes until each is acknowledged or in conflict. */
-  void insist(int router, List<Change> changes) {
+  void insist(int router, List<WriteIntent> changes) {
     if (!Wait.until(Observer.RECOVERY_LIMIT, () -> decided(session.write(router, changes)))) {
       throw new CommandException("Writes did not resume.");
     }
   }
 
   /** Sends changes once, without waiting. Each goes alone, so that none waits for another. */
-  CompletableFuture<?> scatter(int router, List<Change> changes) {
+  CompletableFuture<?> scatter(int router, List<WriteIntent> changes) {
     return CompletableFuture.allOf(
         changes.stream()
             .map(change -> send(router, List.of(change)))
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  CompletableFuture<?> send(int router, List<Change> changes) {
+  CompletableFuture<?> send(int router, List<WriteIntent> changes) {
     return inBackground(() -> session.write(router, changes));
   }
 
@@ -70,7 +70,7 @@ final class Script {
   CompletableFuture<?> peek(int router) {
     return CompletableFuture.allOf(
         inBackground(() -> session.get(router, block)),
-        inBackground(() -> session.search(router, block, Change.ANY_SHADE)));
+        inBackground(() -> session.search(router, block, WriteIntent.ANY_SHADE)));
   }
 
   void read() {
@@ -85,9 +85,10 @@ final class Script {
     return writes.stream().allMatch(write -> write.acknowledged() || write.conflicted());
   }
 
-  private List<Change> changes(long revision, Verb verb) {
+  private List<WriteIntent> changes(long revision, Verb verb) {
     return IntStream.range(0, SIZE)
-        .mapToObj(n -> new Change(Change.id(block, n), revision, verb, Condition.EXTERNAL, 0))
+        .mapToObj(
+            n -> new WriteIntent(WriteIntent.id(block, n), revision, verb, Condition.EXTERNAL, 0))
         .toList();
   }
 }

@@ -6,9 +6,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import io.evenkeel.tools.local.LocalCluster;
 import io.evenkeel.tools.local.NodeFolder;
 import io.evenkeel.tools.local.Wait;
+import io.evenkeel.tools.verify.clients.ClientThreads;
 import io.evenkeel.tools.verify.clients.Observer;
 import io.evenkeel.tools.verify.clients.Session;
-import io.evenkeel.tools.verify.clients.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -24,13 +24,17 @@ public final class Stage {
 
   final LocalCluster cluster;
   final Session session;
-  final Workload workload;
+  final ClientThreads workload;
   final Random random;
   final Switchboard network;
   private final List<String> victims = new ArrayList<>();
 
   public Stage(
-      LocalCluster cluster, Switchboard network, Session session, Workload workload, long seed) {
+      LocalCluster cluster,
+      Switchboard network,
+      Session session,
+      ClientThreads workload,
+      long seed) {
     this.cluster = cluster;
     this.network = network;
     this.session = session;

@@ -1,8 +1,8 @@
 package io.evenkeel.tools.verify.faults;
 
-import io.evenkeel.tools.local.Layout;
 import io.evenkeel.tools.local.LocalCluster;
 import io.evenkeel.tools.local.NodeFolder;
+import io.evenkeel.tools.local.NodeLayout;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -86,7 +86,7 @@ public final class Switchboard implements Closeable {
   }
 
   private int portOf(String name) {
-    Layout layout = cluster.layout();
+    NodeLayout layout = cluster.layout();
     int number = Integer.parseInt(name.substring(name.indexOf('-') + 1));
     if (name.startsWith("server")) {
       return layout.serverPort(number);

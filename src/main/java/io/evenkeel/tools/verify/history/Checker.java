@@ -37,7 +37,7 @@ public final class Checker {
   private final TotalsCheck totals;
   private final BalanceCheck balance;
   private final NameCheck names;
-  private final Map<Question, Answer> rightAnswers = new HashMap<>();
+  private final Map<AnchorQuestion, Answer> rightAnswers = new HashMap<>();
   private final Set<String> requestsInDoubt = new HashSet<>();
 
   private Checker(Findings findings) {
@@ -187,7 +187,7 @@ public final class Checker {
         () -> "the total should be %d in %s".formatted(right.total(), census));
   }
 
-  private static boolean isPartOf(Answer part, Answer whole, Question question) {
+  private static boolean isPartOf(Answer part, Answer whole, AnchorQuestion question) {
     return part.total() <= whole.total()
         && part.hits().stream().allMatch(question::mayShow)
         && Set.copyOf(part.hits()).size() == part.hits().size()

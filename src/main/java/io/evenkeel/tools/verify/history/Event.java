@@ -61,7 +61,7 @@ public sealed interface Event {
   }
 
   /** A write and its reply. */
-  record Write(Call call, Change change, Receipt receipt) implements Event {
+  record Write(Call call, WriteIntent change, Receipt receipt) implements Event {
     public long version() {
       return receipt.version();
     }
@@ -72,7 +72,8 @@ public sealed interface Event {
 
     /** Whether the listing's state forbade it. */
     public boolean conflicted() {
-      return call.status() == 409 || (call.status() == 404 && change.verb() == Change.Verb.UPDATE);
+      return call.status() == 409
+          || (call.status() == 404 && change.verb() == WriteIntent.Verb.UPDATE);
     }
 
     public boolean mayHaveApplied() {
@@ -135,7 +136,7 @@ public sealed interface Event {
   /**
    * A search for the listings of a block that have a shade, with a facet on their ids.
    *
-   * @param shade {@link Change#ANY_SHADE} for all
+   * @param shade {@link WriteIntent#ANY_SHADE} for all
    */
   record Search(
       Call call,
@@ -167,7 +168,7 @@ public sealed interface Event {
    */
   record Census(
       Call call,
-      Question question,
+      AnchorQuestion question,
       boolean strict,
       Coverage coverage,
       List<Integer> hits,

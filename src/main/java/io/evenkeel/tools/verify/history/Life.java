@@ -1,9 +1,9 @@
 package io.evenkeel.tools.verify.history;
 
-import io.evenkeel.tools.verify.history.Change.Condition;
 import io.evenkeel.tools.verify.history.Event.Call;
 import io.evenkeel.tools.verify.history.Event.Receipt;
 import io.evenkeel.tools.verify.history.Event.Write;
+import io.evenkeel.tools.verify.history.WriteIntent.Condition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -25,8 +25,8 @@ final class Life {
   final String block;
 
   Life(String id) {
-    block = Change.blockOf(id);
-    add(new Write(new Call(0, 0, 0, 200), Change.delete(id, 0, Condition.NONE), Receipt.NONE));
+    block = WriteIntent.blockOf(id);
+    add(new Write(new Call(0, 0, 0, 200), WriteIntent.delete(id, 0, Condition.NONE), Receipt.NONE));
   }
 
   void add(Write write) {

@@ -27,7 +27,7 @@ final class ReadCheck {
   }
 
   Life life(String id) {
-    return block(Change.blockOf(id)).computeIfAbsent(id, Life::new);
+    return block(WriteIntent.blockOf(id)).computeIfAbsent(id, Life::new);
   }
 
   List<Life> lives() {
@@ -71,8 +71,9 @@ final class ReadCheck {
   }
 
   private static boolean matches(Search search, Shown hit) {
-    return Change.blockOf(hit.id()).equals(search.block())
-        && Change.put(hit.id(), hit.revision(), Change.Condition.NONE).matches(search.shade());
+    return WriteIntent.blockOf(hit.id()).equals(search.block())
+        && WriteIntent.put(hit.id(), hit.revision(), WriteIntent.Condition.NONE)
+            .matches(search.shade());
   }
 
   private void checkIndexed(Search search, String id, Life life, boolean hit) {

@@ -1,12 +1,12 @@
 package io.evenkeel.tools.verify.history;
 
-import io.evenkeel.tools.verify.history.Change.Condition;
-import io.evenkeel.tools.verify.history.Change.Verb;
 import io.evenkeel.tools.verify.history.Event.Call;
 import io.evenkeel.tools.verify.history.Event.Drop;
 import io.evenkeel.tools.verify.history.Event.Receipt;
 import io.evenkeel.tools.verify.history.Event.Sweep;
 import io.evenkeel.tools.verify.history.Event.Write;
+import io.evenkeel.tools.verify.history.WriteIntent.Condition;
+import io.evenkeel.tools.verify.history.WriteIntent.Verb;
 import java.util.Map;
 
 /**
@@ -59,7 +59,7 @@ final class SweepCheck {
       Call call, String id, long revision, boolean sure, boolean refreshed) {
     return new Write(
         new Call(call.router(), call.start(), call.end(), sure ? 200 : Event.UNKNOWN),
-        new Change(id, revision, Verb.SWEEP, Condition.NONE, 0),
+        new WriteIntent(id, revision, Verb.SWEEP, Condition.NONE, 0),
         new Receipt(0, 0, 0, 0, sure && refreshed));
   }
 }

@@ -1,7 +1,7 @@
 package io.evenkeel.tools.verify.history;
 
-import io.evenkeel.tools.verify.history.Change.Condition;
 import io.evenkeel.tools.verify.history.Event.Write;
+import io.evenkeel.tools.verify.history.WriteIntent.Condition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,7 @@ final class WriteCheck {
   }
 
   private static boolean hasReceipt(Write write) {
-    return write.acknowledged() && write.change().verb() != Change.Verb.SWEEP;
+    return write.acknowledged() && write.change().verb() != WriteIntent.Verb.SWEEP;
   }
 
   /** Some state that the write may have met must explain its reply. */
@@ -49,7 +49,7 @@ final class WriteCheck {
   private static void checkOneWinner(List<Write> writes, Findings findings) {
     Map<Long, Write> winners = new HashMap<>();
     for (Write write : writes) {
-      Change change = write.change();
+      WriteIntent change = write.change();
       boolean external = change.condition() == Condition.EXTERNAL;
       if (write.acknowledged() && (external || change.condition() == Condition.IF_SEQ_NO)) {
         Write rival = winners.put(external ? change.revision() : change.basis(), write);
@@ -86,7 +86,7 @@ final class WriteCheck {
       }
       if (write.mayHaveApplied()) {
         highest++;
-        lowest = dropped && write.change().verb() == Change.Verb.SWEEP ? 1 : lowest;
+        lowest = dropped && write.change().verb() == WriteIntent.Verb.SWEEP ? 1 : lowest;
       }
     }
   }

@@ -9,9 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.tools.bench.oracle.Verdict.Outcome;
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
+import io.evenkeel.tools.corpus.Advert;
 import io.evenkeel.tools.corpus.Corpus;
-import io.evenkeel.tools.corpus.Job;
 import io.evenkeel.tools.corpus.Keyword;
 import io.evenkeel.tools.corpus.Search;
 import io.evenkeel.tools.corpus.Search.Order;
@@ -33,14 +33,14 @@ import org.junit.jupiter.api.Test;
 /** Plants one fault at a time in a right answer. {@code BenchIT} holds it against a real engine. */
 class OracleTest {
   private static final Corpus CORPUS = new Corpus(3, 2_000, 60);
-  private static final Ranking RANKING = Ranking.of(CORPUS);
+  private static final ExpectedOrder RANKING = ExpectedOrder.of(CORPUS);
   private static final int NURSE = Vocabulary.ranks("nurse")[0];
   private static final Search NEWEST = nurses(Order.NEWEST);
   private static final Search BEST = nurses(Order.RELEVANCE);
 
-  private final Ledger ledger = new Ledger(CORPUS.size());
+  private final WriteTimes ledger = new WriteTimes(CORPUS.size());
   private final Oracle oracle = new Oracle(CORPUS, ledger);
-  private final Map<Long, Job> index = new TreeMap<>();
+  private final Map<Long, Advert> index = new TreeMap<>();
 
   OracleTest() {
     LongStream.range(0, CORPUS.size()).forEach(number -> index.put(number, CORPUS.job(number)));
@@ -56,7 +56,7 @@ class OracleTest {
   void passesModelAnswersOfEveryShape() {
     var model = new ModelAnswers(CORPUS);
     var searches = new Searches(CORPUS, Searches.Mix.FULL, 1);
-    List<Answer> answers =
+    List<TimedReply> answers =
         LongStream.range(0, 500)
             .mapToObj(searches::search)
             .map(search -> at(search, model.answer(search), 0))
@@ -101,7 +101,7 @@ class OracleTest {
 
   @Test
   void catchesAHitThatDoesNotMatchOrWasNeverWrittenAtOnce() {
-    Job other =
+    Advert other =
         index.values().stream().filter(job -> !mentionsNurse(job)).findFirst().orElseThrow();
     assertCaughtQuickly(body -> hits(body).removeAll().add(hit(other, 1)));
     assertCaughtQuickly(body -> body.withObject("/hits/hits/0/_source").put("revision", 1));
@@ -121,7 +121,7 @@ class OracleTest {
 
   @Test
   void catchesASkippedHitOrAShortPage() {
-    Job eleventh = matches(NEWEST).get(10);
+    Advert eleventh = matches(NEWEST).get(10);
     assertThat(spoil(body -> hits(body).add(hit(eleventh, 1)).remove(4))).isEqualTo(WRONG);
     assertThat(spoil(body -> hits(body).remove(9))).isEqualTo(WRONG);
   }
@@ -185,19 +185,19 @@ class OracleTest {
   }
 
   private Outcome judge(Search search, ObjectNode body, long millis) {
-    Answer answer = at(search, body, millis);
+    TimedReply answer = at(search, body, millis);
     Verdict quick = oracle.checkQuickly(answer);
     return (quick.correct() ? oracle.checkExactly(List.of(answer)).getFirst() : quick).outcome();
   }
 
-  private static Answer at(Search search, ObjectNode body, long millis) {
+  private static TimedReply at(Search search, ObjectNode body, long millis) {
     long nanos = Duration.ofMillis(millis).toNanos();
-    return new Answer(search, nanos, nanos, body);
+    return new TimedReply(search, nanos, nanos, body);
   }
 
   private ObjectNode answer(Search search) {
-    List<Job> matches = matches(search);
-    ObjectNode body = Json.object();
+    List<Advert> matches = matches(search);
+    ObjectNode body = ClientJson.object();
     body.putObject("_shards").put("total", 1).put("successful", 1).put("failed", 0);
     body.withObject("/hits/total").put("value", matches.size()).put("relation", "eq");
     matches.subList(0, 10).forEach(job -> hits(body).add(hit(job, key(search, job))));
@@ -209,27 +209,27 @@ class OracleTest {
     return body;
   }
 
-  private List<Job> matches(Search search) {
+  private List<Advert> matches(Search search) {
     return index.values().stream()
         .filter(OracleTest::mentionsNurse)
         .sorted(Comparator.comparingDouble(job -> -key(search, job)))
         .toList();
   }
 
-  private static double key(Search search, Job job) {
+  private static double key(Search search, Advert job) {
     return RANKING.key(search, new Candidate(job));
   }
 
-  private static boolean mentionsNurse(Job job) {
+  private static boolean mentionsNurse(Advert job) {
     return IntStream.concat(IntStream.of(job.title()), IntStream.of(job.description()))
         .anyMatch(word -> word == NURSE);
   }
 
-  private static ObjectNode hit(Job job, double score) {
-    return Json.object()
+  private static ObjectNode hit(Advert job, double score) {
+    return ClientJson.object()
         .put("_id", job.id())
         .put("_score", score)
-        .set("_source", Json.parse(job.json()));
+        .set("_source", ClientJson.parse(job.json()));
   }
 
   private static ArrayNode hits(ObjectNode body) {

@@ -3,7 +3,7 @@ package io.evenkeel.tools.verify.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.tools.client.Json;
+import io.evenkeel.tools.client.ClientJson;
 import org.junit.jupiter.api.Test;
 
 class SoundnessTest {
@@ -23,7 +23,7 @@ class SoundnessTest {
     assertThat(soundness.isHealthy(idleCoordinator)).isFalse();
     assertThat(soundness.isHealthy(status("down", false, 8))).isFalse();
     assertThat(soundness.isHealthy(status("up", false, 7))).isFalse();
-    assertThat(soundness.isHealthy(Json.object())).isFalse();
+    assertThat(soundness.isHealthy(ClientJson.object())).isFalse();
   }
 
   @Test
@@ -37,7 +37,7 @@ class SoundnessTest {
   void aServerThatReturnsIsOldButOneThatTakesADrainedServersNameIsNew() {
     soundness.isHealthy(status("up", false, 8));
     soundness.isHealthy(status("down", false, 7));
-    soundness.isHealthy(Json.object());
+    soundness.isHealthy(ClientJson.object());
     assertThat(soundness.isHealthy(status("up", true, 8))).isTrue();
 
     soundness.isHealthy(status("draining", false, 8));
@@ -45,7 +45,7 @@ class SoundnessTest {
   }
 
   private static ObjectNode status(String state, boolean filling, int wholeGroups) {
-    ObjectNode status = Json.object();
+    ObjectNode status = ClientJson.object();
     status.putObject("groups").put("total", 8).put("whole", wholeGroups);
     status.putArray("coordinators").addObject().put("working", true);
     status

@@ -1,12 +1,11 @@
 package io.evenkeel.tools.verify.history;
 
-import static io.evenkeel.tools.verify.history.Change.Condition.CREATE;
-import static io.evenkeel.tools.verify.history.Change.Condition.EXTERNAL;
-import static io.evenkeel.tools.verify.history.Change.Condition.IF_SEQ_NO;
-import static io.evenkeel.tools.verify.history.Change.Condition.NONE;
+import static io.evenkeel.tools.verify.history.WriteIntent.Condition.CREATE;
+import static io.evenkeel.tools.verify.history.WriteIntent.Condition.EXTERNAL;
+import static io.evenkeel.tools.verify.history.WriteIntent.Condition.IF_SEQ_NO;
+import static io.evenkeel.tools.verify.history.WriteIntent.Condition.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.tools.verify.history.Change.Verb;
 import io.evenkeel.tools.verify.history.Event.Admin;
 import io.evenkeel.tools.verify.history.Event.Call;
 import io.evenkeel.tools.verify.history.Event.Census;
@@ -23,6 +22,7 @@ import io.evenkeel.tools.verify.history.Event.Shown;
 import io.evenkeel.tools.verify.history.Event.Survey;
 import io.evenkeel.tools.verify.history.Event.Sweep;
 import io.evenkeel.tools.verify.history.Event.Write;
+import io.evenkeel.tools.verify.history.WriteIntent.Verb;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 class CheckerTest {
   private static final String ID = "b-0";
   private static final Write FIRST = put(100, 1, 201);
-  private static final Write DELETED = write(200, Change.delete(ID, 2, NONE), 200, 2);
+  private static final Write DELETED = write(200, WriteIntent.delete(ID, 2, NONE), 200, 2);
 
   @Test
   void aLostWriteIsCaught() {
@@ -55,13 +55,14 @@ class CheckerTest {
     assertThat(broken(FIRST, unknown, get(300, 1), get(400, 2))).isEmpty();
     assertThat(broken(FIRST, unknown, search(300, 1, 2), get(400, 1)))
         .containsExactly(Promise.NEVER_OLDER);
-    assertThat(broken(FIRST, unknown, write(300, Change.put(ID, 3, NONE), 200, 2), get(400, 2)))
+    assertThat(
+            broken(FIRST, unknown, write(300, WriteIntent.put(ID, 3, NONE), 200, 2), get(400, 2)))
         .containsExactly(Promise.NEVER_OLDER);
   }
 
   @Test
   void aDeletedListingThatReappearsIsCaught() {
-    Write unknown = write(200, Change.delete(ID, 2, NONE), 500, 0);
+    Write unknown = write(200, WriteIntent.delete(ID, 2, NONE), 500, 0);
 
     assertThat(broken(FIRST, DELETED, search(300, 1, 1)))
         .containsExactly(Promise.STAYS_DELETED, Promise.UNCOUNTED);
@@ -72,7 +73,7 @@ class CheckerTest {
   @Test
   void aRefusedWriteThatTakesEffectIsCaught() {
     assertThat(broken(FIRST, put(200, 2, 503), get(300, 2))).containsExactly(Promise.REFUSED);
-    assertThat(broken(FIRST, write(200, Change.delete(ID, 2, NONE), 429, 0), get(300)))
+    assertThat(broken(FIRST, write(200, WriteIntent.delete(ID, 2, NONE), 429, 0), get(300)))
         .containsExactly(Promise.DURABLE);
   }
 
@@ -91,7 +92,7 @@ class CheckerTest {
 
   @Test
   void anAcknowledgedDeleteIsOutOfEveryCountAtOnce() {
-    Write unknown = write(200, Change.delete(ID, 2, NONE), 500, 0);
+    Write unknown = write(200, WriteIntent.delete(ID, 2, NONE), 500, 0);
     Write again = put(220, 3, 201);
     for (boolean faceted : new boolean[] {false, true}) {
       assertThat(broken(FIRST, DELETED, count(211, 1, faceted))).containsExactly(Promise.UNCOUNTED);
@@ -131,15 +132,15 @@ class CheckerTest {
 
   @Test
   void aWriteAppliedTwiceIsCaught() {
-    assertThat(broken(FIRST, write(200, Change.put(ID, 2, NONE), 200, 3)))
+    assertThat(broken(FIRST, write(200, WriteIntent.put(ID, 2, NONE), 200, 3)))
         .containsExactly(Promise.VERSIONS);
   }
 
   @Test
   void anOldExternalVersionMustConflict() {
-    Change old = Change.put(ID, 1, EXTERNAL);
+    WriteIntent old = WriteIntent.put(ID, 1, EXTERNAL);
     Write first = write(100, old, 201, 1);
-    Write delete = write(200, Change.delete(ID, 2, EXTERNAL), 200, 2);
+    Write delete = write(200, WriteIntent.delete(ID, 2, EXTERNAL), 200, 2);
 
     assertThat(broken(first, delete, write(300, old, 409, 0))).isEmpty();
     assertThat(broken(first, delete, write(300, old, 201, 1))).containsExactly(Promise.VERSIONS);
@@ -149,8 +150,8 @@ class CheckerTest {
 
   @Test
   void exactlyOneOfTwoRacingWritesWins() {
-    Write winner = write(200, new Change(ID, 2, Verb.PUT, IF_SEQ_NO, 1), 200, 2);
-    var rival = new Change(ID, 3, Verb.PUT, IF_SEQ_NO, 1);
+    Write winner = write(200, new WriteIntent(ID, 2, Verb.PUT, IF_SEQ_NO, 1), 200, 2);
+    var rival = new WriteIntent(ID, 3, Verb.PUT, IF_SEQ_NO, 1);
 
     assertThat(broken(FIRST, winner, write(202, rival, 409, 0))).isEmpty();
     assertThat(broken(FIRST, winner, write(202, rival, 200, 3))).containsExactly(Promise.VERSIONS);
@@ -159,7 +160,7 @@ class CheckerTest {
 
   @Test
   void createMustNotReplaceAListing() {
-    assertThat(broken(FIRST, write(200, Change.put(ID, 2, CREATE), 201, 2)))
+    assertThat(broken(FIRST, write(200, WriteIntent.put(ID, 2, CREATE), 201, 2)))
         .containsExactly(Promise.VERSIONS);
   }
 
@@ -215,7 +216,7 @@ class CheckerTest {
 
   @Test
   void anUpdateNeedsAListingAndConflictsOnlyWithAnotherWrite() {
-    var update = new Change(ID, 3, Verb.UPDATE, NONE, 0);
+    var update = new WriteIntent(ID, 3, Verb.UPDATE, NONE, 0);
 
     assertThat(broken(FIRST, write(300, update, 200, 2))).isEmpty();
     assertThat(broken(FIRST, DELETED, write(300, update, 404, 0))).isEmpty();
@@ -413,15 +414,18 @@ class CheckerTest {
 
   private static Write create(long millis, String block, long revision, int status) {
     return write(
-        millis, Change.put(Change.id(block, 0), revision, CREATE), status, status < 300 ? 1 : 0);
+        millis,
+        WriteIntent.put(WriteIntent.id(block, 0), revision, CREATE),
+        status,
+        status < 300 ? 1 : 0);
   }
 
   private static Get absent(long millis, String block) {
-    return new Get(call(millis, 200), List.of(), List.of(Change.id(block, 0)));
+    return new Get(call(millis, 200), List.of(), List.of(WriteIntent.id(block, 0)));
   }
 
   private static Search search(long millis, String block, long counted, long... revisions) {
-    String id = Change.id(block, 0);
+    String id = WriteIntent.id(block, 0);
     return search(
         millis,
         id,
@@ -443,12 +447,12 @@ class CheckerTest {
     return new Call(0, millis * 1000, (millis + 10) * 1000, status);
   }
 
-  private static Write write(long millis, Change change, int status, long version) {
+  private static Write write(long millis, WriteIntent change, int status, long version) {
     return new Write(call(millis, status), change, new Receipt(version, 0, 0, 3, false));
   }
 
   private static Write put(long millis, long revision, int status) {
-    return write(millis, Change.put(ID, revision, NONE), status, status < 300 ? revision : 0);
+    return write(millis, WriteIntent.put(ID, revision, NONE), status, status < 300 ? revision : 0);
   }
 
   private static List<Shown> shown(long... revisions) {
@@ -468,14 +472,15 @@ class CheckerTest {
     Map<String, Long> facet = counted == 0 ? Map.of() : Map.of(id, counted);
     var coverage = new Coverage(counted, true, List.of());
     return new Search(
-        call(millis, 200), Change.blockOf(id), Change.ANY_SHADE, coverage, hits, facet);
+        call(millis, 200), WriteIntent.blockOf(id), WriteIntent.ANY_SHADE, coverage, hits, facet);
   }
 
   /** A search for the first revision's shade has no hits, but its facet still has the listing. */
   private static List<Promise> brokenByPage(Write second, long total) {
     var coverage = new Coverage(total, true, List.of());
     var page =
-        new Search(call(300, 200), "b", Change.shadeOf(1), coverage, List.of(), Map.of(ID, 1L));
+        new Search(
+            call(300, 200), "b", WriteIntent.shadeOf(1), coverage, List.of(), Map.of(ID, 1L));
     var findings = new Findings();
     var reads = new ReadCheck(findings);
     reads.life(ID).add(FIRST);
@@ -488,17 +493,18 @@ class CheckerTest {
   private static Count count(long millis, long total, boolean faceted) {
     Map<String, Long> facet = faceted && total > 0 ? Map.of(ID, total) : Map.of();
     var coverage = new Coverage(total, true, List.of());
-    return new Count(call(millis, 200), "b", Change.ANY_SHADE, coverage, faceted, facet);
+    return new Count(call(millis, 200), "b", WriteIntent.ANY_SHADE, coverage, faceted, facet);
   }
 
   private static Census laterPage(List<String> missing, Integer... hits) {
-    var question = new Question(100, Question.ALL, 2, false, Question.Shape.PAGED);
+    var question =
+        new AnchorQuestion(100, AnchorQuestion.ALL, 2, false, AnchorQuestion.Shape.PAGED);
     var coverage = new Coverage(100, missing.isEmpty(), missing);
     return new Census(call(100, 200), question, false, coverage, List.of(hits), Map.of());
   }
 
   private static Census census(long total, boolean exact, List<String> missing, Integer... hits) {
-    var question = Question.highest(100, 2, false);
+    var question = AnchorQuestion.highest(100, 2, false);
     var coverage = new Coverage(total, exact, missing);
     return new Census(call(100, 200), question, false, coverage, List.of(hits), Map.of());
   }

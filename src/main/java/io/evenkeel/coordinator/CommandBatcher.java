@@ -1,0 +1,120 @@
+package io.evenkeel.coordinator;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorCalls;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.map.Publications;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.SpacedCall;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs the commands that reach a leader into log entries, one entry at a time. Every entry is a
+ * version that every node receives, so entries are spaced, and publications and splits wait for
+ * their beat. {@link Command#NOTHING} needs no entry, and is answered by a linearizable read.
+ */
+final class CommandBatcher {
+  private static final long URGENT_GAP_NANOS = Duration.ofMillis(20).toNanos();
+
+  private record Waiting(List<Command> commands, CompletableFuture<CoordinatorCalls.Reply> reply) {}
+
+  private final RaftRunner runner;
+  private final Loop loop;
+  private final IntSupplier servers;
+  private final List<Waiting> waiting = new ArrayList<>();
+  private final SpacedCall<CoordinatorCalls.Reply> reads;
+  private CompletableFuture<?> lastUrgent = CompletableFuture.completedFuture(null);
+  private Loop.@Nullable Timer timer;
+  private boolean urgent;
+  private boolean replicating;
+  private long lastEntryNanos;
+
+  /** It asks {@code servers} for the size of the cluster. */
+  CommandBatcher(RaftRunner runner, Loop loop, IntSupplier servers) {
+    this.servers = servers;
+    this.runner = runner;
+    this.loop = loop;
+    reads = new SpacedCall<>(loop, () -> Duration.ofNanos(URGENT_GAP_NANOS), this::read);
+    lastEntryNanos = loop.nowNanos() - Publications.gap(Integer.MAX_VALUE).toNanos();
+  }
+
+  CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands) {
+    if (commands.stream().allMatch(Command.NOTHING::equals)) {
+      return reads.get();
+    }
+    var next = new Waiting(commands, new CompletableFuture<>());
+    waiting.add(next);
+    boolean wasUrgent = urgent;
+    if (!commands.stream()
+        .allMatch(
+            each -> each instanceof Command.PublishGeneration || each instanceof Command.Split)) {
+      urgent = true;
+      lastUrgent = next.reply();
+    }
+    if (timer == null || urgent != wasUrgent) {
+      arm();
+    }
+    return next.reply();
+  }
+
+  /**
+   * It waits for the changes that were accepted before it, or one whose client has given up could
+   * take effect after a later request was answered as if there were none.
+   */
+  private CompletableFuture<CoordinatorCalls.Reply> read() {
+    return lastUrgent
+        .thenCompose(_ -> runner.confirmLead())
+        .handleAsync(
+            (_, failure) ->
+                failure == null
+                    ? new CoordinatorCalls.Done(
+                        List.of(new Outcome.Applied(runner.map().version())))
+                    : new CoordinatorCalls.NotLeader(-1),
+            loop);
+  }
+
+  private void arm() {
+    if (replicating || waiting.isEmpty()) {
+      return;
+    }
+    if (timer != null) {
+      timer.cancel();
+    }
+    long gapNanos = Publications.gap(servers.getAsInt()).toNanos();
+    long dueNanos = lastEntryNanos + (urgent ? URGENT_GAP_NANOS : gapNanos);
+    timer = loop.schedule(Duration.ofNanos(Math.max(0, dueNanos - loop.nowNanos())), this::flush);
+  }
+
+  private void flush() {
+    List<Waiting> batch = List.copyOf(waiting);
+    waiting.clear();
+    timer = null;
+    urgent = false;
+    replicating = true;
+    lastEntryNanos = loop.nowNanos();
+    Replies.onLoop(
+        runner.replicate(batch.stream().flatMap(each -> each.commands().stream()).toList()),
+        loop,
+        outcomes -> replicated(batch, outcomes));
+  }
+
+  private void replicated(List<Waiting> batch, @Nullable List<Outcome> outcomes) {
+    replicating = false;
+    int from = 0;
+    for (Waiting each : batch) {
+      int to = from + each.commands().size();
+      each.reply()
+          .complete(
+              outcomes == null
+                  ? new CoordinatorCalls.NotLeader(-1)
+                  : new CoordinatorCalls.Done(outcomes.subList(from, to)));
+      from = to;
+    }
+    arm();
+  }
+}

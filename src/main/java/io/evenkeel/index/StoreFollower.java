@@ -1,0 +1,362 @@
+package io.evenkeel.index;
+
+import com.carrotsearch.hppc.IntLongHashMap;
+import io.evenkeel.index.segment.GroupFilter;
+import io.evenkeel.index.segment.Visibility;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Ranges;
+import io.evenkeel.runtime.Clock;
+import io.evenkeel.schema.AnalysedListing;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.LogPoint;
+import io.evenkeel.store.RecordReader;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings an index up to date with the record store, group by group. A group is first waiting, then
+ * being reconciled, then followed change by change; a reset makes it wait again. Confined to the
+ * indexer's thread.
+ */
+final class StoreFollower implements AutoCloseable {
+  private final int self;
+  private final LocalIndex index;
+  private final RecordReader records;
+  private final Backlog backlog;
+  private final Analysis analysis;
+  private final Map<Integer, GroupProgress> marks = new HashMap<>();
+
+  /**
+   * The {@linkplain Visibility#range ranges} that are still as a checkpoint left them, and have not
+   * begun to be reconciled.
+   */
+  private final Map<Integer, Checkpoint.Group> restored = new HashMap<>();
+
+  private @Nullable Reconciliation reconciling;
+
+  /** How much of each group's log has been indexed since the last checkpoint. */
+  private final IntLongHashMap unsavedBytes = new IntLongHashMap();
+
+  /** What the scan stands at, until the listing changes or the edition is no longer being built. */
+  private Analysis.@Nullable Unreadable unreadable;
+
+  /** Those of the map when a group last began to be reconciled. */
+  private Ranges ranges = ClusterMap.EMPTY.ranges();
+
+  /** The groups outside which it last found no listing. */
+  private @Nullable Set<Integer> lastKept;
+
+  private long mostUnsavedBytes;
+  private long publishedAtScan;
+  private boolean marksChanged;
+  private boolean withheld;
+
+  /** Takes over the index. */
+  StoreFollower(int self, LocalIndex index, RecordReader records, Backlog backlog) {
+    this.self = self;
+    this.index = index;
+    this.records = records;
+    this.backlog = backlog;
+    analysis = new Analysis(index.edition());
+  }
+
+  LocalIndex index() {
+    return index;
+  }
+
+  /** Goes on from a checkpoint, if its files are whole. It must come before all other work. */
+  void restore(Checkpoint checkpoint) {
+    if (index.restore(checkpoint)) {
+      restored.putAll(checkpoint.groups());
+    }
+  }
+
+  /** Whether some waiting group needs only the little that has changed since a checkpoint. */
+  boolean isResuming() {
+    return !restored.isEmpty() && backlog.groups().stream().anyMatch(this::isRestored);
+  }
+
+  private boolean isRestored(int group) {
+    return restored.keySet().stream().anyMatch(range -> Visibility.groupIn(range) == group);
+  }
+
+  /** The most that a group has changed since the last call of {@link #checkpoint}. */
+  long mostUnsavedBytes() {
+    return mostUnsavedBytes;
+  }
+
+  Checkpoint checkpoint() {
+    unsavedBytes.clear();
+    mostUnsavedBytes = 0;
+    Map<Integer, LogPoint> points = new HashMap<>();
+    ready()
+        .forEach((group, mark) -> points.put(Visibility.range(group, mark.depth()), mark.point()));
+    points.keySet().removeIf(range -> isWaiting(Visibility.groupIn(range)));
+    Checkpoint checkpoint = index.checkpoint(points, ranges);
+    checkpoint.groups().putAll(restored);
+    return checkpoint;
+  }
+
+  /** Indexes an entry, unless a scan has covered it or will. The map must be no older than it. */
+  void apply(Backlog.Entry entry, ClusterMap map) throws IOException {
+    GroupProgress mark = marks.get(entry.group());
+    Backlog.Split split = entry.split();
+    if (split != null) {
+      split(split, mark);
+      return;
+    }
+    if (mark == null || mark.resets() != entry.heard().resets()) {
+      return;
+    }
+    marksChanged = true;
+    mostUnsavedBytes =
+        Math.max(
+            mostUnsavedBytes,
+            unsavedBytes.addTo(entry.group(), Change.loggedBytes(entry.changes())));
+    mark = mark.withGeneration(entry.heard().generation());
+    if (entry.point().position() <= mark.position()) {
+      marks.put(entry.group(), mark);
+      return;
+    }
+    if (!entry.changes().isEmpty() && analysis.follow(map)) {
+      for (Change change : entry.changes()) {
+        mark = mark.after(change);
+        write(entry.group(), change);
+      }
+    }
+    marks.put(entry.group(), mark.at(entry.point()));
+  }
+
+  /** The listings stay where they are. Only a whole that was ready makes two halves that are. */
+  private void split(Backlog.Split split, @Nullable GroupProgress whole) {
+    int childsResets = backlog.heard(split.child()).resets();
+    if (whole == null
+        || whole.depth() != split.depth()
+        || unready().contains(split.group())
+        || backlog.origin(split.child()) == null) {
+      backlog.reset(split.group());
+      backlog.reset(split.child());
+      return;
+    }
+    marks.put(split.group(), whole.half(whole.resets()));
+    marks.put(split.child(), whole.half(childsResets));
+    mostUnsavedBytes = Long.MAX_VALUE;
+    marksChanged = true;
+  }
+
+  /**
+   * A move takes a new slot as an edit does, so that a server's own listings always lie together.
+   */
+  private void write(int group, Change change) throws IOException {
+    Listing before = change.before();
+    Listing after = change.after();
+    int range = Visibility.range(group, mark(group).depth());
+    AnalysedListing moved = null;
+    if (reconciling != null && reconciling.group() == group) {
+      reconciling.skip(change.latest());
+      index.remove(change.latest());
+    } else if (before != null && !before.deleted()) {
+      if (change.isMove() && change.analysis().length == 0) {
+        moved = Intake.take(index, before);
+      } else {
+        index.remove(before);
+      }
+    }
+    if (moved != null) {
+      index.add(range, change.latest(), moved);
+    } else if (after != null && !after.deleted()) {
+      try {
+        Intake.add(index, analysis, range, after, change.analysis());
+      } catch (Analysis.Unreadable _) {
+        backlog.reset(group); // Its scan will stop at the listing, if that is still there.
+      }
+    }
+  }
+
+  /** The groups that are waiting or being reconciled. */
+  List<Integer> unready() {
+    return backlog.groups().stream()
+        .filter(group -> isWaiting(group) || (reconciling != null && reconciling.group() == group))
+        .toList();
+  }
+
+  /** Reconciles waiting groups until the deadline. Returns whether there was anything to do. */
+  boolean reconcile(ClusterMap map, Clock clock, long deadlineNanos) throws IOException {
+    boolean worked = false;
+    unreadable = null;
+    for (Reconciliation work = current(map); work != null; work = current(map)) {
+      int group = work.group();
+      if (analysis.follow(map)) {
+        while (step(work)) {
+          if (clock.nowNanos() - deadlineNanos >= 0) {
+            return true;
+          }
+        }
+      }
+      if (!work.scanned() || analysis.cameTooLate()) {
+        break;
+      }
+      work.finish();
+      // Only the last batch of moves is sure to be remembered by every listing that it moved.
+      // If none has moved, as in a new index, every generation is the same.
+      long generation = work.generation();
+      long floor = generation == 0 ? 0 : Math.max(publishedAtScan, generation - 1);
+      marks.put(group, mark(group).withGeneration(generation).withFloor(floor));
+      stopReconciling();
+      mostUnsavedBytes = Long.MAX_VALUE;
+      marksChanged = true;
+      worked = true;
+    }
+    return worked;
+  }
+
+  /** A group is never ready past a listing that cannot be read, so no restart can forget one. */
+  private boolean step(Reconciliation work) throws IOException {
+    try {
+      return work.step(analysis);
+    } catch (Analysis.Unreadable e) {
+      unreadable = e;
+      return false;
+    }
+  }
+
+  Analysis.@Nullable Unreadable unreadable() {
+    return unreadable;
+  }
+
+  private @Nullable Reconciliation current(ClusterMap map) {
+    if (reconciling != null && isWaiting(reconciling.group())) {
+      marks.remove(reconciling.group());
+      stopReconciling();
+    }
+    if (reconciling == null) {
+      backlog.groups().stream()
+          .filter(
+              group -> isWaiting(group) && !backlog.isUnborn(group) && group < map.groups().size())
+          .max(Comparator.comparing(this::isRestored)) // The quick ones first.
+          .ifPresent(group -> begin(group, map));
+    }
+    return reconciling;
+  }
+
+  private void begin(int group, ClusterMap map) {
+    publishedAtScan = map.group(group).generation();
+    ranges = map.ranges();
+    Backlog.Heard heard = backlog.heard(group);
+    RecordReader.Edited edited = editedSinceCheckpoint(group);
+    RecordReader.Scan scan = edited == null ? records.scan(group, index.id()) : edited.scan();
+    int depth =
+        scan.depth() == RecordReader.Scan.NOT_HELD
+            ? ranges.depth(group)
+            : Math.max(scan.depth(), ranges.firstDepth(group));
+    restored
+        .keySet()
+        .removeIf(
+            range ->
+                ranges.overlap(group, depth, Visibility.groupIn(range), Visibility.depthIn(range)));
+
+    reconciling = new Reconciliation(ranges, group, depth, scan, index);
+    marks.put(group, new GroupProgress(heard.resets(), depth, scan.point(), 0, heard.generation()));
+    if (edited == null) {
+      reconciling.start();
+    } else {
+      reconciling.start(edited);
+    }
+  }
+
+  /** Null unless the checkpoint, the store and the map all give the group the same range. */
+  private RecordReader.@Nullable Edited editedSinceCheckpoint(int group) {
+    int depth = ranges.depth(group);
+    Checkpoint.Group saved = restored.get(Visibility.range(group, depth));
+    RecordReader.Edited edited =
+        saved == null
+            ? null
+            : records.scanEdited(group, index.id(), saved.point(), saved.unfolded());
+    if (edited != null && edited.scan().depth() != depth) {
+      edited.scan().close();
+      return null;
+    }
+    return edited;
+  }
+
+  private boolean isWaiting(int group) {
+    GroupProgress mark = marks.get(group);
+    return mark == null || mark.resets() != backlog.heard(group).resets();
+  }
+
+  private GroupProgress mark(int group) {
+    return Objects.requireNonNull(marks.get(group));
+  }
+
+  /** Drops the listings of groups that left while the server was down, as an old map shows. */
+  void dropGroupsThatLeft(ClusterMap settled) {
+    if (!settled.laidOut()) {
+      return;
+    }
+    Ranges then = settled.ranges();
+    Set<Integer> kept = new HashSet<>();
+    settled.groupsOf(self).forEach(group -> kept.add(group.id()));
+    marks.forEach((group, mark) -> kept.addAll(then.heirsOf(group, mark.depth())));
+    if (!kept.equals(lastKept)) {
+      lastKept = kept;
+      restored
+          .keySet()
+          .removeIf(
+              range ->
+                  !kept.containsAll(
+                      then.heirsOf(Visibility.groupIn(range), Visibility.depthIn(range))));
+      index.remove(new GroupFilter(then, group -> !kept.contains(group), _ -> true));
+    }
+  }
+
+  /** Whether a snapshot would differ from the one at the last call. */
+  boolean takeChanged() {
+    boolean changed = index.takeChanged() || marksChanged;
+    marksChanged = false;
+    return changed;
+  }
+
+  /** Everything indexed so far. */
+  Snapshot snapshot() {
+    return new Snapshot(index.id(), index.served(), index.standby(), ready(), withheld);
+  }
+
+  private Map<Integer, GroupProgress> ready() {
+    Map<Integer, GroupProgress> ready = new HashMap<>(marks);
+    if (reconciling != null) {
+      ready.remove(reconciling.group());
+    }
+    return ready;
+  }
+
+  boolean hasAnyReady() {
+    return !ready().isEmpty();
+  }
+
+  /** Says whether snapshots are to show no group as ready, whatever has been reconciled. */
+  void withhold(boolean all) {
+    marksChanged |= all != withheld;
+    withheld = all;
+  }
+
+  private void stopReconciling() {
+    if (reconciling != null) {
+      reconciling.close();
+      reconciling = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    stopReconciling();
+    index.close();
+  }
+}

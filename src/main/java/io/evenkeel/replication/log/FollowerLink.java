@@ -1,0 +1,290 @@
+package io.evenkeel.replication.log;
+
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.Append;
+import io.evenkeel.replication.PeerMessage.CopyTaken;
+import io.evenkeel.replication.PeerMessage.GroupMessage;
+import io.evenkeel.replication.PeerMessage.Mismatch;
+import io.evenkeel.replication.PeerMessage.Pledge;
+import io.evenkeel.replication.PeerMessage.Progress;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.catchup.CopyBudget;
+import io.evenkeel.replication.catchup.CopySender;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.StallWatch;
+import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.LiveEntry;
+import io.evenkeel.store.LogPoint;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's view of one follower, and the sending of the log or of a copy to it. */
+final class FollowerLink {
+  private static final long BATCH_BYTES = 512 << 10;
+  private static final long PROBE = 150 * Timing.MILLI;
+
+  private enum Purpose {
+    ENTRIES,
+    NOTICE,
+    PROBE
+  }
+
+  final Replica replica;
+  private final Member member;
+  private final Host host;
+  private final CopyBudget copies;
+  private final StallWatch watch;
+
+  private final long madeNanos;
+  private long sent;
+  private long sentCommitted;
+  private long round;
+  private long rollCall;
+  private long sentCall;
+  private long activeNanos;
+  private boolean triedStart;
+  private boolean stalled;
+  private boolean wantsSearchable;
+  private @Nullable CopySender copy;
+
+  /** The last roll call that the follower has answered. */
+  long answeredCall;
+
+  // What the follower has reported in this epoch.
+  long durable;
+  long applied;
+  long released;
+  long searchable;
+  boolean fenced;
+  boolean pledged;
+
+  FollowerLink(Member member, Replica replica, CopyBudget copies) {
+    this.copies = copies;
+    this.member = member;
+    this.replica = replica;
+    host = member.host;
+    madeNanos = host.now();
+    watch = new StallWatch(host.loop, Timing.STALL);
+    sent = member.log().last().position();
+    beginEpoch();
+  }
+
+  void beginEpoch() {
+    durable = -1;
+    applied = -1;
+    released = -1;
+    searchable = IndexProgress.NOT_READY;
+    fenced = true;
+    pledged = false;
+    activeNanos = host.now() - PROBE;
+  }
+
+  /**
+   * Whether commits need this follower. One that is still catching up is sent a batch at a time.
+   */
+  private boolean needed() {
+    Pledge pledge = member.pledge();
+    return member.group().inSync().contains(replica)
+        || (pledge != null && pledge.joiner().equals(replica));
+  }
+
+  boolean stalled() {
+    return stalled;
+  }
+
+  /** Whether it is being copied to, or sent entries that are already applied here. */
+  boolean catchingUp() {
+    return copy != null || (sent < member.log().applied() && !stalled);
+  }
+
+  /** Asks the follower to keep the leader told of what it can search, or to stop. */
+  void askSearchable(boolean wanted) {
+    boolean newlyWanted = wanted && !wantsSearchable;
+    wantsSearchable = wanted;
+    if (newlyWanted) {
+      probe();
+    }
+  }
+
+  /** Has the follower answer that roll call, from the next flush on. */
+  void call(long number) {
+    rollCall = number;
+  }
+
+  /** Sends what the follower has not been sent. */
+  void flush() {
+    if (copy != null) {
+      return;
+    }
+    GroupLog log = member.log();
+    boolean needed = needed();
+    while (sent < log.last().position() && (needed || digested()) && sent >= log.start()) {
+      send(Purpose.ENTRIES);
+    }
+    if ((sentCommitted < log.committed() || sentCall < rollCall) && durable >= 0) {
+      inform();
+    }
+  }
+
+  /** Catching up goes at the pace of the follower's index, which its other groups depend on. */
+  private boolean digested() {
+    return durable >= sent && released >= Math.min(sent, sentCommitted);
+  }
+
+  /** Tells the follower what is committed and cleared. It answers only if it has news. */
+  void inform() {
+    if (copy == null) {
+      send(Purpose.NOTICE);
+    }
+  }
+
+  void probe() {
+    if (copy == null) {
+      send(Purpose.PROBE);
+    }
+  }
+
+  private void send(Purpose purpose) {
+    GroupLog log = member.log();
+    if (sent < log.start()) {
+      startCopy();
+      return;
+    }
+    LogPoint previous = log.pointAt(sent);
+    var entries = new ArrayList<LiveEntry>();
+    boolean withEntries = purpose == Purpose.ENTRIES;
+    for (long bytes = 0; withEntries && bytes < BATCH_BYTES && sent < log.last().position(); ) {
+      entries.add(log.entry(++sent));
+      bytes += entries.getLast().bytes();
+    }
+    sentCommitted = log.committed();
+    sentCall = rollCall;
+    activeNanos = host.now();
+    host.send(
+        replica.server(),
+        new Append(
+            member.id,
+            member.group().epoch(),
+            host.self,
+            replica.bootId(),
+            host.map.version(),
+            round,
+            previous,
+            entries,
+            sentCommitted,
+            log.overwrites().cleared(),
+            member.pledge(),
+            wantsSearchable,
+            rollCall,
+            entries.isEmpty() && purpose != Purpose.NOTICE));
+  }
+
+  void receive(GroupMessage message) {
+    if (message instanceof CopyTaken taken) {
+      taken(taken);
+    } else if (message.epoch() == member.group().epoch() && copy == null) {
+      if (message instanceof Progress progress) {
+        progressed(progress);
+      } else if (message instanceof Mismatch mismatch) {
+        goBack(mismatch);
+      } else {
+        probe();
+      }
+    }
+  }
+
+  private void progressed(Progress progress) {
+    durable = Math.max(durable, progress.durable());
+    applied = Math.max(applied, progress.applied());
+    released = Math.max(released, progress.released());
+    searchable = progress.searchable();
+    answeredCall = Math.max(answeredCall, progress.rollCall());
+    fenced &= progress.fenced();
+    pledged |= progress.pledged();
+    sent = Math.max(sent, durable);
+  }
+
+  private void goBack(Mismatch mismatch) {
+    if (mismatch.round() != round) {
+      return;
+    }
+    round++;
+    GroupLog log = member.log();
+    long after = mismatch.retryAfter();
+    if (member.group().inSync().contains(replica)) {
+      // It holds every committed entry, whatever it has applied, and must never be wiped.
+      sent = Math.clamp(after, log.committed(), log.last().position());
+    } else if (after != Mismatch.NOWHERE && after < log.start() && !triedStart) {
+      // It may have applied less than the kept log goes back, and still hold the entries between.
+      triedStart = true;
+      sent = log.start();
+    } else if (after < log.start() || after > log.last().position()) {
+      startCopy();
+      return;
+    } else {
+      sent = after;
+    }
+    send(Purpose.ENTRIES);
+  }
+
+  private void startCopy() {
+    if (!needed()) {
+      beginEpoch();
+      copy = new CopySender(member, replica, copies);
+    }
+  }
+
+  private void taken(CopyTaken taken) {
+    if (copy != null && copy.receive(taken)) {
+      sent = copy.position();
+      endCopy();
+      probe();
+    }
+  }
+
+  private void endCopy() {
+    if (copy != null) {
+      copy.close();
+      copy = null;
+      round++;
+    }
+  }
+
+  void tick() {
+    if (copy != null) {
+      if (!copy.tick()) {
+        endCopy();
+        sent = member.log().last().position();
+      }
+      return;
+    }
+    GroupLog log = member.log();
+    boolean unsynced = durable < log.last().position();
+    boolean unreleased = released < log.committed();
+    stalled =
+        watch.stalled(unsynced || applied < log.committed(), durable + applied) && !connecting();
+    boolean unpledged = member.pledge() != null && !pledged;
+    if ((unsynced
+            || unreleased
+            || fenced
+            || unpledged
+            || answeredCall < rollCall
+            || wantsSearchable)
+        && host.now() - activeNanos >= PROBE) {
+      probe();
+    }
+  }
+
+  /** Entries have a connection of their own, which is slow to open when a whole cluster starts. */
+  private boolean connecting() {
+    return durable < 0
+        && member.group().epoch() == 1
+        && host.now() - madeNanos < Timing.FIRST_CONTACT;
+  }
+
+  void close() {
+    endCopy();
+  }
+}

@@ -1,0 +1,348 @@
+package io.evenkeel.rest.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Errors;
+import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.rest.Bytes;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.rest.Limits;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.analysis.Budget;
+import io.evenkeel.store.Listing;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An action on its way to an outcome. It is parsed; if an update, based on the stored listing;
+ * checked against the mapping; and written. Any step may end it. One thread at a time.
+ */
+final class PendingAction {
+  private static final String NOOP = "noop";
+
+  private final Action action;
+  private final @Nullable SourceFilter shownByDefault;
+  private @Nullable SourceFilter shown;
+  private boolean upserts;
+  private boolean refusedByMapping;
+  private boolean settled;
+  private boolean settledAsNoop;
+  private int retriesLeft;
+  private @Nullable OpenIndex index;
+  private WriteOp.Kind kind;
+  private Condition condition;
+  private byte @Nullable [] source;
+  private @Nullable WriteOp checked;
+  private @Nullable JsonNode newFields;
+  private @Nullable ActionResult outcome;
+
+  PendingAction(Action action, @Nullable SourceFilter shownByDefault) {
+    this.action = action;
+    this.shownByDefault = shownByDefault;
+    retriesLeft = action.retries();
+    condition = action.condition();
+    kind =
+        switch (action.type()) {
+          case INDEX, UPDATE -> WriteOp.Kind.INDEX;
+          case CREATE -> WriteOp.Kind.CREATE;
+          case DELETE -> WriteOp.Kind.DELETE;
+        };
+    step(this::parse);
+  }
+
+  private void parse() {
+    action.checkId();
+    switch (action.type()) {
+      case INDEX, CREATE -> source = storable(action.body());
+      case UPDATE -> withUpdate(0, this::checkUpdate);
+      case DELETE -> {}
+    }
+  }
+
+  /**
+   * Parsed anew for each use: its tree can be thirty times its size, too much to hold while
+   * waiting. Large ones take turns.
+   */
+  private void withUpdate(int listingBytes, Consumer<Update> use) {
+    Budget.run(
+        Budget.For.LISTING,
+        () -> {
+          Budget.current().holdTree((long) action.body().length() + listingBytes);
+          use.accept(Update.parse(action.body().json(), shownByDefault));
+          return true;
+        });
+  }
+
+  private void checkUpdate(Update update) {
+    upserts = update.upsert() != null;
+    shown = update.shown();
+    if (upserts && condition instanceof Condition.IfSeqNo) {
+      throw Invalid.request("compare and write operations can not be used with upsert");
+    }
+  }
+
+  private byte @Nullable [] show(byte @Nullable [] listing) {
+    return listing != null && shown != null && shown.enabled() ? shown.apply(listing) : null;
+  }
+
+  /** Listings are spliced into responses as they are, so they must be UTF-8 with no mark. */
+  private static byte[] storable(Bytes body) {
+    byte[] source = body.trimmed().atMost(Limits.LISTING_BYTES, "a listing").toArray();
+    if (source.length < 2
+        || source[0] != '{'
+        || source[1] == 0
+        || !ByteBufUtil.isText(Unpooled.wrappedBuffer(source), UTF_8)) {
+      throw new ApiException(
+          400,
+          "mapper_parsing_exception",
+          "failed to parse: a listing must be a JSON object in UTF-8");
+    }
+    return source;
+  }
+
+  /** Runs a step unless the job has ended. A step that throws ends it. */
+  void step(Runnable step) {
+    try {
+      if (outcome == null) {
+        step.run();
+      }
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  /** Notes the index that the action's name or alias stands for. */
+  void aimAt(OpenIndex meant) {
+    settled &= index != null && index.id() == meant.id();
+    settledAsNoop &= settled;
+    index = meant;
+  }
+
+  /** The index that it was last aimed at. */
+  OpenIndex index() {
+    return Objects.requireNonNull(index);
+  }
+
+  /** Turns an update into a write that holds only if the listing is still as it was read. */
+  void baseOn(ReadResult stored) {
+    byte[] listing = stored instanceof ReadResult.Found found ? found.listing().source() : null;
+    withUpdate(listing == null ? 0 : listing.length, changes -> baseOn(stored, changes));
+  }
+
+  private void baseOn(ReadResult stored, Update changes) {
+    switch (stored) {
+      case ReadResult.Unconfirmed _ -> throw ReadEndpoints.unconfirmed(action.id());
+      case ReadResult.Found(Listing listing) -> change(changes, listing);
+      case ReadResult.Absent _ -> {
+        source = changes.upsertSource();
+        if (source == null) {
+          throw new ApiException(
+              404, "document_missing_exception", "[" + action.id() + "]: document missing");
+        }
+        kind = WriteOp.Kind.CREATE;
+        condition = Condition.NONE;
+      }
+    }
+  }
+
+  private void change(Update changes, Listing listing) {
+    kind = WriteOp.Kind.INDEX;
+    condition = new Condition.IfSeqNo(listing.seqNo(), listing.term());
+    if (action.condition() instanceof Condition.IfSeqNo wanted && !wanted.equals(condition)) {
+      throw ApiException.conflict(
+          "[%s]: version conflict, required seqNo [%d], primary term [%d]. current document has seqNo [%d] and primary term [%d]"
+              .formatted(
+                  action.id(), wanted.seqNo(), wanted.term(), listing.seqNo(), listing.term()));
+    }
+    byte[] before = Objects.requireNonNull(listing.source());
+    byte[] after = changes.applyTo(before);
+    if (after == null) {
+      outcome =
+          new ActionResult.Done(
+              index().name(),
+              200,
+              NOOP,
+              listing.version(),
+              listing.seqNo(),
+              listing.term(),
+              0,
+              show(before));
+    } else {
+      source = Bytes.of(after).atMost(Limits.LISTING_BYTES, "the updated listing").toArray();
+    }
+  }
+
+  /** Checks the listing against the mapping. It may be written once it has no new fields. */
+  void check(OpenIndex index) {
+    if (source == null) {
+      checked = WriteOp.delete(index.id(), index.info().mappingVersion(), action.id(), condition);
+      return;
+    }
+    Schema.Checked result;
+    try {
+      result = action.lenient() ? asRebuilt(index.schema(), source) : index.schema().check(source);
+    } catch (ApiException refusal) {
+      refusedByMapping = true;
+      throw refusal;
+    }
+    newFields = result.newFields();
+    checked =
+        new WriteOp(
+            kind,
+            index.id(),
+            index.info().mappingVersion(),
+            action.id(),
+            source,
+            result.words(),
+            result.analysis(),
+            condition,
+            false,
+            null);
+  }
+
+  /** How far the hashes of its words outweigh what its size has been charged for. */
+  long extraBytes() {
+    return checked == null || source == null
+        ? 0
+        : Math.max(0, (long) Long.BYTES * checked.words().length - 3L * source.length);
+  }
+
+  /** Drops what its check made. It must be checked again before it is sent. */
+  void forgetCheck() {
+    checked = null;
+  }
+
+  /** As a rebuild takes a stored listing: a value that does not fit is kept, and is not indexed. */
+  private static Schema.Checked asRebuilt(Schema schema, byte[] source) {
+    if (schema.next() != null) {
+      throw ApiException.badRequest("the index is being redefined; restore into it afterwards");
+    }
+    return schema.checkLeniently(source);
+  }
+
+  /** Ends the job, unless it is an update that lost a race and may start again. */
+  void finish(WriteResult result) {
+    if (isUpdate()
+        && retriesLeft > 0
+        && result instanceof WriteResult.Failed failed
+        && failed.status() == 409) {
+      retriesLeft--;
+    } else {
+      outcome = ActionResult.of(index().name(), result, show(source));
+    }
+  }
+
+  /** Ends a job that was never sent, so whatever else is in doubt, the write was not applied. */
+  void fail(RuntimeException cause) {
+    ApiException error = Errors.explain(cause);
+    boolean inDoubt = error.status() == 504 || error.type().equals(Coordination.CHANGE_UNKNOWN);
+    outcome = new ActionResult.Failed(inDoubt ? uncoordinated() : error);
+  }
+
+  private static ApiException uncoordinated() {
+    return new ApiException(
+        503,
+        "cluster_manager_not_discovered_exception",
+        "the listing was not written: this router has no index or mapping that it fits, and the coordinators did not answer");
+  }
+
+  /**
+   * The status of a failure that is no fault of the action, so a client may send it again; or 0.
+   */
+  int passingFailure() {
+    return outcome instanceof ActionResult.Failed failed && failed.status() >= 429
+        ? failed.status()
+        : 0;
+  }
+
+  /** Whether it has ended in a way that a later mapping, or a later index, might not bear out. */
+  boolean mayBeRefusedWrongly() {
+    return refusedByMapping;
+  }
+
+  /**
+   * Whether an update has been judged by a read alone, which an earlier write might yet outdate.
+   */
+  boolean restsOnUnsettledRead() {
+    return isNoop() ? !settledAsNoop : !settled && outcome != null && passingFailure() == 0;
+  }
+
+  boolean isNoop() {
+    return outcome instanceof ActionResult.Done done && done.result().equals(NOOP);
+  }
+
+  /** Notes that the earlier writes to its id are settled, or else why they are not. */
+  void settled(WriteResult.@Nullable Failed failure, boolean asNoop) {
+    settled = failure == null;
+    settledAsNoop = settled && asNoop;
+    if (failure != null) {
+      fail(failure.toException());
+    }
+  }
+
+  /** Lets go of an update's listing, and returns the size of what its outcome still shows of it. */
+  int forgetListing() {
+    source = null;
+    checked = null;
+    byte[] kept = outcome instanceof ActionResult.Done done ? done.source() : null;
+    return kept == null ? 0 : kept.length;
+  }
+
+  void reopen() {
+    outcome = null;
+    refusedByMapping = false;
+    newFields = null;
+  }
+
+  /** As in OpenSearch, an external delete does, so that its tombstone bars older versions. */
+  boolean createsIndex() {
+    return isUpdate() ? upserts : source != null || condition instanceof Condition.External;
+  }
+
+  Action action() {
+    return action;
+  }
+
+  boolean isUpdate() {
+    return action.type() == Action.Type.UPDATE;
+  }
+
+  boolean isOpen() {
+    return outcome == null;
+  }
+
+  @Nullable JsonNode newFields() {
+    return newFields;
+  }
+
+  /**
+   * An external version gives its own order, and an update with retries has asked to be merged into
+   * whatever listing is there. Any other write must not replace a later one.
+   */
+  private boolean givesWay() {
+    return !(condition instanceof Condition.External)
+        && !(action.retries() > 0 && condition instanceof Condition.IfSeqNo);
+  }
+
+  WriteOp op(boolean needsNewestMapping, WriteOp.Arrival request) {
+    var arrival =
+        new WriteOp.Arrival(request.nanos(), request.yields() && givesWay(), request.heldNanos());
+    WriteOp op = Objects.requireNonNull(checked).arrived(arrival);
+    return needsNewestMapping ? op.needingNewestMapping() : op;
+  }
+
+  ActionResult outcome() {
+    return Objects.requireNonNull(outcome);
+  }
+}

@@ -1,0 +1,156 @@
+package io.evenkeel.rest.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.rest.index.Replanning;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.Surrogates;
+import io.evenkeel.search.SearchResult;
+import io.evenkeel.statistics.Statistics;
+import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.Hashes;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every match of one search, a page at a time. The sort must end in the id. A page is never
+ * partial, since the next would start after the listings that it lacked.
+ *
+ * @param nowMillis what {@code now} stands for on every page
+ * @param parameters the URL parameters that the search's parser reads
+ * @param aliases what a query on {@code _index} takes for the index's on every page
+ */
+record MatchPages(
+    Searcher searcher,
+    OpenIndex index,
+    long nowMillis,
+    ObjectNode body,
+    Map<String, String> parameters,
+    Iterable<String> aliases) {
+  private static final Codec<Plan> PLANS = Codec.of(Plan.class);
+
+  /** With the aliases that the index has at the first page. */
+  MatchPages(
+      Searcher searcher,
+      OpenIndex index,
+      long nowMillis,
+      ObjectNode body,
+      Map<String, String> parameters) {
+    this(searcher, index, nowMillis, body, parameters, index.schema().aliasNames());
+  }
+
+  /** The aliases if the search asks for them, and otherwise none. */
+  List<String> aliasesAskedFor() {
+    var asked = new TreeSet<String>();
+    Iterable<String> noted =
+        () -> {
+          aliases.forEach(asked::add);
+          return aliases.iterator();
+        };
+    var _ = new MatchPages(searcher, index, nowMillis, body, parameters, noted).check();
+    return List.copyOf(asked);
+  }
+
+  /** Parses the search without running it, and throws its 400 if it has one. */
+  SearchRequest check() {
+    return parse(new NoStatistics());
+  }
+
+  SearchRequest parse(TermStatistics statistics) {
+    SearchRequest search =
+        searcher
+            .parser(index, statistics, nowMillis)
+            .withAliases(aliases)
+            .search(Surrogates.escaped(body.toString()).getBytes(UTF_8), parameters);
+    if (search.awaitsPreliminary()) {
+      // Its matches would be chosen afresh for each page.
+      throw ApiException.badRequest(
+          "a scroll or a write by query does not support [knn] with [k], [hybrid], [rescore], [completion], or [more_like_this] with [_id]");
+    }
+    return search;
+  }
+
+  /**
+   * A hash of what decides the matches and their order under that mapping. Even a new field can
+   * change it: a word that the other fields drop may count there, or a pattern may take it in.
+   */
+  long meaningIn(OpenIndex mapped) {
+    Plan plan =
+        new MatchPages(
+                searcher, mapped.withFilter(index.filter()), nowMillis, body, parameters, aliases)
+            .check()
+            .plan();
+    byte[] bytes =
+        PLANS.encode(
+            new Plan(plan.query(), plan.postFilter(), plan.sort(), List.of(), 0, false, List.of()));
+    return Hashes.of(bytes, 0, bytes.length);
+  }
+
+  /**
+   * The statistics of the moment, if they bear on which listings match or in what order. Blocks.
+   */
+  @Nullable Statistics weights() {
+    var none = new NoStatistics();
+    return parse(none).needsStatistics() && none.wanted()
+        ? searcher.service().pins().newest(index.info()).join()
+        : null;
+  }
+
+  /**
+   * The page after the hit with these sort values, or else the first. Every page must be given the
+   * same {@link #weights}. Blocks.
+   */
+  SearchResult page(@Nullable JsonNode after, @Nullable Statistics fixed) {
+    ObjectNode search = body.objectNode().setAll(body);
+    byte[] bytes =
+        Surrogates.escaped((after == null ? search : search.set("search_after", after)).toString())
+            .getBytes(UTF_8);
+    SearchResult result = searchLatest(bytes, fixed);
+    if (!result.missing().isEmpty()) {
+      throw Searcher.incomplete(result);
+    }
+    return result;
+  }
+
+  private SearchResult searchLatest(byte[] bytes, @Nullable Statistics fixed) {
+    long startNanos = searcher.service().nowNanos();
+    Indexes indexes = searcher.indexes();
+    return new Replanning(
+            indexes,
+            () -> CompletableFuture.completedFuture(List.of(indexes.reopen(index))),
+            used -> indexes.isCurrent(used.getFirst()))
+        .run(
+            used -> {
+              CompletableFuture<SearchResult> found =
+                  search(used.getFirst(), bytes, fixed, startNanos);
+              found
+                  .exceptionally(_ -> null)
+                  .join(); // So the next try is parsed on this thread too.
+              return found;
+            })
+        .join();
+  }
+
+  private CompletableFuture<SearchResult> search(
+      OpenIndex asKnown, byte[] bytes, @Nullable Statistics fixed, long startNanos) {
+    return searcher.search(
+        asKnown,
+        nowMillis,
+        fixed,
+        null,
+        parser -> parser.withAliases(aliases).search(bytes, parameters),
+        startNanos,
+        Runnable::run);
+  }
+}

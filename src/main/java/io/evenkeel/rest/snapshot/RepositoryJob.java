@@ -1,0 +1,57 @@
+package io.evenkeel.rest.snapshot;
+
+import io.evenkeel.rest.Registry;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.snapshot.SnapshotId;
+import io.evenkeel.snapshot.blob.Repository;
+import java.util.Optional;
+
+/**
+ * Long work in a repository, as the map lists it.
+ *
+ * @param id stays when another router takes it over
+ * @param router the address of the one that runs it
+ * @param turn new with each router that runs it
+ * @param saved what the next router goes on from, as JSON, or empty
+ */
+record RepositoryJob(
+    Kind kind,
+    String id,
+    Repository repository,
+    SnapshotId snapshot,
+    String router,
+    String turn,
+    String saved) {
+  enum Kind {
+    SNAPSHOT,
+    RESTORE,
+    LOG
+  }
+
+  static RepositoryJob of(Kind kind, Repository repository, SnapshotId snapshot) {
+    return new RepositoryJob(kind, SnapshotId.unique(), repository, snapshot, "", "", "");
+  }
+
+  /** Two jobs with one key exclude each other. */
+  String key() {
+    return kind + "/" + repository.name() + "/" + (kind == Kind.RESTORE ? id : snapshot.name());
+  }
+
+  /** As OpenSearch's errors name a snapshot. */
+  String label() {
+    return "[" + repository.name() + ":" + snapshot.name() + "]";
+  }
+
+  RepositoryJob takenBy(Address next) {
+    return new RepositoryJob(
+        kind, id, repository, snapshot, next.toString(), SnapshotId.unique(), saved);
+  }
+
+  RepositoryJob saving(Object state) {
+    return new RepositoryJob(kind, id, repository, snapshot, router, turn, Registry.text(state));
+  }
+
+  <T> Optional<T> saved(Class<T> type) {
+    return saved.isEmpty() ? Optional.empty() : Optional.of(Registry.parse(saved, type));
+  }
+}

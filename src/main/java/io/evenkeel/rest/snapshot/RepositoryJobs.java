@@ -1,0 +1,214 @@
+package io.evenkeel.rest.snapshot;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.http.Errors;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Registry;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Permit;
+import io.evenkeel.runtime.Platform;
+import io.evenkeel.runtime.Request;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs this router's jobs, and takes over those of a router that has stopped answering. That one
+ * may only be paused, so every job must be safe to run twice at once.
+ */
+final class RepositoryJobs {
+  private static final Logger LOG = LoggerFactory.getLogger(RepositoryJobs.class);
+  private static final Duration PERIOD = Duration.ofSeconds(2);
+  private static final int FIRST_PATIENCE = 3;
+
+  record AskProgress(String turn) implements Request<Report> {}
+
+  /** With no progress, the router does not run that turn. */
+  record Report(Turn.@Nullable Progress progress) {}
+
+  private final Coordination coordination;
+  private final Calls calls;
+  private final Registry<RepositoryJob> registry;
+  private final Executor threads = Platform.threads(Thread::startVirtualThread);
+  private final Map<RepositoryJob.Kind, Consumer<Turn>> runners = new ConcurrentHashMap<>();
+  private final Map<String, Turn> turns = new ConcurrentHashMap<>();
+
+  /** By turn, how many checks in a row its router has failed. */
+  private final Map<String, Integer> misses = new ConcurrentHashMap<>();
+
+  /**
+   * By job, how many misses it takes. That doubles whenever the job is taken from this router, or
+   * two that cannot reach each other would take it in turns for ever.
+   */
+  private final Map<String, Integer> patience = new ConcurrentHashMap<>();
+
+  RepositoryJobs(Coordination coordination, Calls calls) {
+    this.coordination = coordination;
+    this.calls = calls;
+    registry = new Registry<>(coordination, "job/", RepositoryJob.class);
+    calls.serve(
+        AskProgress.class,
+        Runnable::run,
+        ask -> {
+          Turn turn = turns.get(ask.turn);
+          return completedFuture(new Report(turn == null ? null : turn.progress()));
+        });
+  }
+
+  /** Says how to run each kind of job, and begins to watch the others' jobs. */
+  void runWith(Map<RepositoryJob.Kind, Consumer<Turn>> byKind, Loop loop) {
+    runners.putAll(byKind);
+    loop.every(PERIOD, this::check);
+  }
+
+  /** The jobs in a repository, as of now. */
+  List<RepositoryJob> in(String repository) {
+    return all().stream().filter(job -> job.repository().name().equals(repository)).toList();
+  }
+
+  Collection<RepositoryJob> all() {
+    return registry.latest().values();
+  }
+
+  /**
+   * Lists the job, prepares it on this thread and runs it on another. Returns null if one with its
+   * key is listed already. If preparing fails, the job is dropped.
+   */
+  @Nullable Turn start(RepositoryJob job, Permit client, Runnable prepare) {
+    return take(null, job, client, prepare);
+  }
+
+  private @Nullable Turn take(
+      @Nullable RepositoryJob listed, RepositoryJob job, Permit client, Runnable prepare) {
+    var turn = new Turn(registry, job.takenBy(calls.self()));
+    turns.put(turn.job().turn(), turn);
+    boolean running = false;
+    try {
+      if (!registry.set(job.key(), listed, turn.job(), client)) {
+        return null;
+      }
+      prepare.run();
+      threads.execute(() -> run(turn));
+      running = true;
+      return turn;
+    } finally {
+      if (!running) {
+        end(turn);
+      }
+    }
+  }
+
+  private void run(Turn turn) {
+    try {
+      requireNonNull(runners.get(turn.job().kind())).accept(turn);
+    } catch (RuntimeException e) {
+      if (turn.state() == Permit.State.HOLDS) {
+        LOG.warn("{} has failed: {}", turn.job().key(), Errors.explain(e).reason());
+      }
+    } finally {
+      if (turn.state() == Permit.State.ENDED) {
+        patience.merge(turn.job().id(), 2 * FIRST_PATIENCE, (before, _) -> 2 * before);
+      }
+      end(turn);
+    }
+  }
+
+  private void end(Turn turn) {
+    turn.end();
+    turns.remove(turn.job().turn());
+  }
+
+  /** Its router stops when it learns of this. */
+  void cancel(RepositoryJob job, Permit client) {
+    for (RepositoryJob listed; (listed = listed(job)) != null; ) {
+      client.require();
+      var _ = registry.set(job.key(), listed, null, client);
+    }
+  }
+
+  /** Returns when the job is over, whoever runs it by then. Throws if the client hangs up. */
+  void await(RepositoryJob job, Permit client) {
+    while (listed(job) != null) {
+      client.require();
+      coordination.await(_ -> listed(job) == null, PERIOD);
+    }
+  }
+
+  private @Nullable RepositoryJob listed(RepositoryJob job) {
+    RepositoryJob listed = registry.known().get(job.key());
+    return listed != null && listed.id().equals(job.id()) ? listed : null;
+  }
+
+  Map<String, Long> heldUp() {
+    return Stream.of(RepositoryJob.Kind.values())
+        .collect(
+            Collectors.toMap(
+                kind -> kind.name().toLowerCase(Locale.ROOT),
+                kind ->
+                    turns.values().stream()
+                        .filter(
+                            turn ->
+                                turn.job().kind() == kind && !turn.progress().trouble().isEmpty())
+                        .count()));
+  }
+
+  Turn.Progress progress(RepositoryJob job) {
+    return requireNonNullElse(
+        ask(job).join().progress,
+        new Turn.Progress(0, 0, "its router does not answer, and another will take over"));
+  }
+
+  private CompletableFuture<Report> ask(RepositoryJob job) {
+    return calls
+        .call(Address.parse(job.router()), new AskProgress(job.turn()), PERIOD)
+        .exceptionally(_ -> new Report(null));
+  }
+
+  private void check() {
+    Collection<RepositoryJob> listed = registry.known().values();
+    misses.keySet().retainAll(listed.stream().map(RepositoryJob::turn).toList());
+    patience.keySet().retainAll(listed.stream().map(RepositoryJob::id).toList());
+    for (RepositoryJob job : listed) {
+      ask(job)
+          .thenAccept(
+              report -> {
+                if (report.progress != null) {
+                  misses.remove(job.turn());
+                } else if (misses.merge(job.turn(), 1, Integer::sum)
+                    >= patience.getOrDefault(job.id(), FIRST_PATIENCE)) {
+                  misses.remove(job.turn());
+                  threads.execute(() -> takeOver(job));
+                }
+              });
+    }
+  }
+
+  private void takeOver(RepositoryJob job) {
+    try {
+      var _ =
+          take(
+              job,
+              job,
+              Permit.ALWAYS,
+              () -> LOG.info("Taking over {} from {}", job.key(), job.router()));
+    } catch (RuntimeException e) {
+      LOG.debug("{} could not be taken over", job.key(), e);
+    }
+  }
+}

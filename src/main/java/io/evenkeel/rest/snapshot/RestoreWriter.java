@@ -1,0 +1,115 @@
+package io.evenkeel.rest.snapshot;
+
+import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
+import io.evenkeel.runtime.Platform;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.snapshot.Item;
+import io.evenkeel.snapshot.LayerReader;
+import io.evenkeel.snapshot.SideBySide;
+import io.evenkeel.snapshot.blob.Blobs;
+import io.evenkeel.snapshot.work.Work;
+import io.evenkeel.snapshot.work.Workshop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Writes one batch of a restore, with the conditions that an export's lines get, so that writing it
+ * twice changes nothing.
+ *
+ * <p>Invariant: no write from here lands once the index is open. Opening raises its mapping
+ * version, and each write needs the newest one.
+ */
+record RestoreWriter(Indexes indexes, DocumentClient documents, LayerReader reader)
+    implements Workshop.Worker<Work.Load> {
+  /** Analysis can make a hundred times a listing's size. */
+  private static final long WRITE_BYTES = 8 << 20;
+
+  private static final int TRIES = 10;
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  @Override
+  public Work.Counted run(Work.Load load, Blobs blobs, Permit permit) {
+    OpenIndex index = indexes.withId("being restored", load.indexId());
+    if (index.isWhole()) {
+      throw ApiException.badRequest("[" + index.name() + "] is restored already");
+    }
+    List<Item> items =
+        SideBySide.map(
+                load.slices(),
+                SideBySide.REQUESTS,
+                slice -> reader.read(blobs, slice.layers(), slice.range()))
+            .stream()
+            .flatMap(List::stream)
+            .toList();
+    for (Iterator<Item> rest = items.iterator(); rest.hasNext(); ) {
+      var ops = new ArrayList<WriteOp>();
+      for (long bytes = 0; bytes < WRITE_BYTES && rest.hasNext(); bytes += ops.getLast().bytes()) {
+        ops.add(op(index, rest.next()).needingNewestMapping());
+      }
+      write(ops, permit, TRIES);
+    }
+    return new Work.Counted(items.size());
+  }
+
+  private void write(List<WriteOp> ops, Permit permit, int tries) {
+    List<WriteResult> results = documents.write(ops, permit).join();
+    var again = new ArrayList<WriteOp>();
+    for (int i = 0; i < ops.size(); i++) {
+      // A conflict is with the same tombstone, from an earlier try.
+      if (results.get(i) instanceof WriteResult.Failed failed
+          && (failed.status() != 409 || failed.isIndexChange())) {
+        if (tries == 1 || failed.isIndexChange()) {
+          throw ApiException.unanswered(failed.reason());
+        }
+        again.add(ops.get(i));
+      }
+    }
+    if (!again.isEmpty()) {
+      Platform.parkNanos(PAUSE.toNanos());
+      write(again, permit, tries - 1);
+    }
+  }
+
+  private static WriteOp op(OpenIndex index, Item item) {
+    int mappingVersion = index.info().mappingVersion();
+    Condition condition =
+        item.external()
+            ? new Condition.External(item.version(), true)
+            : new Condition.Exported(item.version());
+    byte[] source = item.source();
+    if (source == null) {
+      return WriteOp.delete(index.id(), mappingVersion, item.id(), condition);
+    }
+    Schema.Checked checked = check(index.schema(), source);
+    return new WriteOp(
+        WriteOp.Kind.INDEX,
+        index.id(),
+        mappingVersion,
+        item.id(),
+        source,
+        checked.words(),
+        checked.analysis(),
+        condition,
+        false,
+        null);
+  }
+
+  /** A listing from before its mapping was tightened is kept, with what does not fit unindexed. */
+  private static Schema.Checked check(Schema schema, byte[] source) {
+    try {
+      Schema.Checked checked = schema.check(source);
+      return checked.newFields() == null ? checked : schema.checkLeniently(source);
+    } catch (ApiException unfit) {
+      return schema.checkLeniently(source);
+    }
+  }
+}

@@ -1,0 +1,301 @@
+package io.evenkeel.search;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.fanout.Answer;
+import io.evenkeel.fanout.FanOut;
+import io.evenkeel.fanout.Job;
+import io.evenkeel.fanout.Scope;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.query.Collapse;
+import io.evenkeel.query.Extras;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Partial;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.MemoryBudget;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search, from its plan to its listings. A <em>round</em> fans out, and then fetches the
+ * versions that were found. One is nearly always enough. Another follows if:
+ *
+ * <ul>
+ *   <li>the servers no longer had the map that it named;
+ *   <li>asking each owner for few hits left the page short;
+ *   <li>the groups of a page with {@link InnerHits} changed under it;
+ *   <li>a version was replaced, and is no longer kept. The member that says so has first seen to it
+ *       that no search finds that version again;
+ *   <li>aggregations have counted a hit that cannot be fetched. Its owner is then left out.
+ * </ul>
+ *
+ * <p>It passes from thread to thread, and is on one at a time.
+ */
+final class RunningSearch {
+  /** After so many rounds, servers are named where another round might have done without that. */
+  private static final int HOPEFUL_ROUNDS = 4;
+
+  private static final int MOST_ROUNDS = 20;
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(4);
+
+  private final SearchService.Parts parts;
+  private final IndexInfo index;
+  private final SearchRequest request;
+  private final @Nullable Collapse collapse;
+  private final @Nullable InnerHits innerHits;
+  private final int mark;
+  private final Scope scope;
+  private final Executor worker;
+  private final CompletableFuture<SearchResult> result = new CompletableFuture<>();
+
+  /** The owners that are named, and no longer asked. */
+  private final Set<Integer> omitted = new TreeSet<>();
+
+  private long deadlineNanos;
+  private int rounds;
+  private long paidBytes;
+
+  /** The worker does what takes too long for a loop. */
+  RunningSearch(
+      SearchService.Parts parts,
+      IndexInfo index,
+      SearchRequest request,
+      int mark,
+      @Nullable Set<Integer> onlyServers,
+      Executor worker) {
+    this.parts = parts;
+    this.index = index;
+    this.request = request;
+    this.mark = mark;
+    this.worker = worker;
+    scope = onlyServers == null ? Scope.ALL : Scope.of(onlyServers);
+    Extras extras = request.extras();
+    collapse = extras == null ? null : extras.collapse();
+    innerHits =
+        collapse == null || collapse.innerHits().isEmpty()
+            ? null
+            : new InnerHits(request, collapse);
+  }
+
+  /** Searches. All rounds share one deadline, which counts from that start. */
+  CompletableFuture<SearchResult> start(long startNanos) {
+    ClusterMap asOf = parts.settled().having(index);
+    Duration timeout = request.timeout();
+    deadlineNanos = startNanos + requireNonNullElse(timeout, FanOut.LONGEST_WAIT).toNanos();
+    if (timeout != null) {
+      if (hasTimedOut()) {
+        return completedFuture(timedOut(asOf));
+      }
+      Loop.Timer timer =
+          parts.loop().schedule(atMost(timeout), () -> result.complete(timedOut(asOf)));
+      result.whenComplete((_, _) -> timer.cancel());
+    }
+    Futures.relay(Futures.attempt(() -> round(asOf)), result);
+    return result;
+  }
+
+  private SearchResult timedOut(ClusterMap asOf) {
+    List<Integer> owners = parts.fanOut().owners(asOf, scope);
+    return new SearchResult(
+        request,
+        Partial.EMPTY,
+        List.of(),
+        Float.NaN,
+        asked(owners.size()),
+        named(owners),
+        true,
+        -1,
+        SearchResult.Inner.NONE);
+  }
+
+  /** A server that was asked for by name counts even if it owns nothing. */
+  private int asked(int owners) {
+    Set<Integer> only = scope.only();
+    return only == null ? owners : only.size();
+  }
+
+  private List<ServerInfo> named(Collection<Integer> servers) {
+    return servers.isEmpty()
+        ? List.of()
+        : servers.stream().map(parts.maps().current()::server).toList();
+  }
+
+  /** That long, or until the deadline if that is sooner. */
+  private Duration atMost(Duration wait) {
+    return Duration.ofNanos(Math.min(wait.toNanos(), leftNanos()));
+  }
+
+  private long leftNanos() {
+    return deadlineNanos - parts.loop().nowNanos();
+  }
+
+  /** Once it has, nothing more is asked of any server, and the timer gives the result. */
+  private boolean hasTimedOut() {
+    return request.timeout() != null && leftNanos() <= 0;
+  }
+
+  private boolean isHopeful() {
+    return rounds < HOPEFUL_ROUNDS && leftNanos() > 0;
+  }
+
+  private CompletableFuture<SearchResult> again() {
+    return hasTimedOut() ? result : round(parts.settled().having(index));
+  }
+
+  private CompletableFuture<SearchResult> round(ClusterMap asOf) {
+    if (!SettledMap.has(asOf, index)) {
+      throw asOf.index(index.id()) == null
+          ? ApiException.noSuchIndex(index.name())
+          : ApiException.blocked("the index has just been redefined");
+    } else if (!asOf.laidOut()) {
+      throw ApiException.blocked("the cluster is waiting for its first servers");
+    } else if (rounds++ == MOST_ROUNDS) {
+      throw new ApiException(
+          503,
+          "search_phase_execution_exception",
+          "in each of %d tries, the hits changed or could not be read. Try again, or ask for fewer hits"
+              .formatted(MOST_ROUNDS));
+    }
+    InnerHits inner = innerHits;
+    CompletableFuture<Answer> found =
+        inner == null
+            ? fanOut(request.plan().withTopN(neededHits()), asOf)
+            : fanOut(inner.scout(), asOf)
+                .thenCompose(scout -> fanOut(inner.expansion(scout), asOf));
+    return found.thenCompose(answer -> answered(asOf, answer));
+  }
+
+  /** A collapsed page comes from an aggregation. */
+  private int neededHits() {
+    return request.size() == 0 || collapse != null ? 0 : request.plan().topN();
+  }
+
+  private CompletableFuture<Answer> fanOut(Plan marked, ClusterMap asOf) {
+    Plan plan = Cursors.unmarked(marked);
+    Job job =
+        rounds == 1 && plan.topN() > 0
+            ? Job.sparing(plan, plan.topN(), asked(parts.fanOut().lastOwners()))
+            : Job.inFull(plan);
+    long untilNanos = parts.loop().nowNanos() + atMost(FanOut.LONGEST_WAIT).toNanos();
+    return parts
+        .fanOut()
+        .search(job, index.id(), asOf, scope.without(omitted), untilNanos, this::payForAnswer);
+  }
+
+  /** Each answer takes the place of the one before. */
+  private void payForAnswer(long bytes) {
+    MemoryBudget.Claim payer = parts.payer();
+    if (payer != null) {
+      payer.add(bytes - paidBytes);
+      paidBytes = bytes;
+    }
+  }
+
+  /**
+   * Waits for a map with a change to the index, so that the caller can see that it planned too
+   * soon.
+   */
+  private CompletableFuture<ClusterMap> catchUp(long version) {
+    CompletableFuture<ClusterMap> map = parts.maps().atLeast(version);
+    parts
+        .loop()
+        .schedule(
+            CATCH_UP_TIMEOUT,
+            () ->
+                map.completeExceptionally(
+                    ApiException.blocked(
+                        "the index has changed, and this router has yet to hear how")));
+    return map;
+  }
+
+  private CompletableFuture<SearchResult> answered(ClusterMap asOf, Answer answer) {
+    ClusterMap newest = parts.maps().current();
+    long redefinedBy = answer.coverage().redefinedBy();
+    if (hasTimedOut()) {
+      return result;
+    } else if (redefinedBy > newest.version()) {
+      return catchUp(redefinedBy).thenComposeAsync(_ -> answered(asOf, answer), parts.loop());
+    }
+    // Owners that are missing for any other reason would be missing again, at twice the cost.
+    boolean outdated =
+        !answer.coverage().missing().isEmpty()
+            && newest.version() > asOf.version()
+            && (answer.coverage().outdated() || !SettledMap.has(newest, index));
+    if ((outdated || isShort(answer)) && isHopeful()) {
+      return round(outdated ? newest : asOf);
+    }
+    Found found = read(answer);
+    if (found == null) {
+      return again();
+    }
+    // Once one fetch has waited in vain, no other waits as long.
+    Duration patience = omitted.isEmpty() ? FETCH_TIMEOUT : FETCH_TIMEOUT.dividedBy(20);
+    var fetch =
+        new VersionFetch(
+            parts, index.id(), request.timeout() == null ? patience : atMost(patience));
+    return fetch.run(request, found, worker).thenCompose(_ -> fetched(answer, found, fetch));
+  }
+
+  private boolean isShort(Answer answer) {
+    int hits = answer.partial().hits().size();
+    return answer.more() && hits > 0 && hits < neededHits();
+  }
+
+  private @Nullable Found read(Answer answer) {
+    if (innerHits != null) {
+      return innerHits.read(answer);
+    }
+    return collapse == null
+        ? Found.plain(request, answer.partial())
+        : Found.collapsed(request, collapse, answer.partial());
+  }
+
+  private CompletableFuture<SearchResult> fetched(Answer answer, Found found, VersionFetch fetch) {
+    if (!fetch.lacking.isEmpty()) {
+      if (hasTimedOut() || (!fetch.unanswered && isHopeful())) {
+        return again();
+      } else if (!request.plan().aggs().isEmpty()) {
+        omitted.addAll(fetch.lacking);
+        return again();
+      }
+    }
+    return completedFuture(result(answer, found, fetch));
+  }
+
+  private SearchResult result(Answer answer, Found found, VersionFetch fetch) {
+    var missing = new TreeSet<>(answer.coverage().missing());
+    missing.addAll(omitted);
+    missing.addAll(fetch.lacking);
+    Partial merged = found.merged();
+    if (isShort(answer)) {
+      missing.add(merged.hits().getLast().server());
+    }
+    Plan plan = request.plan();
+    int dropped = found.page().size() - fetch.page.size();
+    return new SearchResult(
+        request,
+        new Partial(merged.total() - dropped, merged.hits(), merged.aggs()),
+        collapse == null && Cursors.hasScores(plan)
+            ? fetch.page.stream().map(each -> each.marked(plan, mark)).toList()
+            : fetch.page,
+        found.maxScore(),
+        Math.max(asked(answer.owners() + omitted.size()), missing.size()),
+        named(missing),
+        false,
+        answer.coverage().slowest(),
+        fetch.inner);
+  }
+}

@@ -1,0 +1,129 @@
+package io.evenkeel.snapshot.work;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.replication.ClientMessage;
+import io.evenkeel.replication.ScanPage;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Headroom;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Permit;
+import io.evenkeel.runtime.Platform;
+import io.evenkeel.snapshot.HashRange;
+import io.evenkeel.snapshot.Mark;
+import io.evenkeel.store.Listing;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * This server's copies of its groups, read under its leases and at a pace that spares searches.
+ *
+ * @param searches how many this server has answered
+ */
+public record LocalCopies(
+    Source source, Loop loop, Supplier<ClusterMap> maps, Headroom headroom, LongSupplier searches) {
+  /** About 2 ms of work, which is how long a search may have to wait for the core. */
+  private static final int PAGE_LISTINGS = 20;
+
+  /** The most of a core that a scan takes while searches come. See journal/snapshots.md. */
+  private static final float SHARE_BESIDE_SEARCHES = 1 / 16f;
+
+  private static final long QUIET_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long LONGEST_READ_NANOS = 300_000;
+  private static final int PAGE_TRIES = 20;
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
+  /** Tells this job from the sending of any group. */
+  private static final long NO_GROUP = -1;
+
+  /** What replication provides. Both are called on the loop, and throw a 503 without the leases. */
+  public record Source(
+      Function<ClientMessage.ScanGroup, CompletableFuture<ScanPage>> scan,
+      BiFunction<Integer, Long, Mark> markOfGroupAndIndex) {}
+
+  /**
+   * Runs on the loop with the mark of the group that has the whole range, or throws a 503. Blocks.
+   */
+  <T> T withMark(long indexId, HashRange range, BiFunction<Integer, Mark, T> use) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              int group = groupOf(range);
+              return use.apply(group, source.markOfGroupAndIndex.apply(group, indexId));
+            },
+            loop)
+        .join();
+  }
+
+  /**
+   * Gives the listings of each hash in turn, tombstones included. Blocks.
+   *
+   * @return a mark before which it has shown every write
+   */
+  Mark scan(long indexId, HashRange range, Permit permit, Consumer<List<Listing>> reader) {
+    Mark mark = withMark(indexId, range, (_, now) -> now);
+    long searched = searches.getAsLong();
+    long quietFromNanos = loop.nowNanos();
+    for (Long from = range.first(); from != null; ) {
+      permit.require();
+      long startNanos = Platform.threadCpuNanos();
+      long askedNanos = loop.nowNanos();
+      ScanPage page = page(indexId, new HashRange(from, range.last()));
+      long readNanos = loop.nowNanos() - askedNanos;
+      page.listings().stream()
+          .collect(Collectors.groupingBy(Listing::hash, LinkedHashMap::new, Collectors.toList()))
+          .values()
+          .forEach(reader);
+      from = page.next();
+      float share =
+          headroom.share(Headroom.Work.SENDING, NO_GROUP, Headroom.Need.ELECTIVE, loop.nowNanos());
+      if (searches.getAsLong() != searched) {
+        searched = searches.getAsLong();
+        quietFromNanos = loop.nowNanos() + QUIET_NANOS;
+      }
+      if (loop.nowNanos() - quietFromNanos < 0) {
+        share = Math.min(share, SHARE_BESIDE_SEARCHES);
+      }
+      // On a busy machine, most of a read's time is spent waiting for a core.
+      long workedNanos =
+          Platform.threadCpuNanos() - startNanos + Math.min(readNanos, LONGEST_READ_NANOS);
+      Platform.parkNanos(Headroom.restNanos(workedNanos, share));
+    }
+    return mark;
+  }
+
+  /** It outwaits a change of members, so that the pages so far need not be read again. */
+  private ScanPage page(long indexId, HashRange range) {
+    for (int tries = 1; ; tries++) {
+      var request =
+          new ClientMessage.ScanGroup(
+              groupOf(range), indexId, range.first(), range.last(), PAGE_LISTINGS);
+      try {
+        return completedFuture(request).thenComposeAsync(source.scan, loop).join();
+      } catch (CompletionException e) {
+        if (tries == PAGE_TRIES || maps.get().hasDeleted(indexId)) {
+          throw e;
+        }
+        Platform.parkNanos(PAUSE.toNanos());
+      }
+    }
+  }
+
+  private int groupOf(HashRange range) {
+    ClusterMap map = maps.get();
+    if (!map.laidOut() || range.cutBy(map.ranges()).size() > 1) {
+      throw ApiException.unanswered("the range is not that of one group");
+    }
+    return map.groupOf(range.first()).id();
+  }
+}

@@ -1,0 +1,89 @@
+package io.evenkeel.tools.bench;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.client.Response;
+import io.evenkeel.tools.corpus.Advert;
+import io.evenkeel.tools.corpus.Corpus;
+import io.evenkeel.tools.corpus.Write;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Sends writes until each is acknowledged. They carry external versions, so resending or reordering
+ * them never changes what the index ends up holding. Thread-safe.
+ */
+record VersionedSender(Target target, Corpus corpus, Trouble trouble) {
+  private static final Duration BACK_OFF = Duration.ofMillis(100);
+  private static final int PATIENCE_SECONDS = 180;
+
+  /** Returns how many writes were sent again. */
+  long send(List<Write> writes) {
+    long start = System.nanoTime();
+    long resent = 0;
+    for (List<Write> left = sendOnce(writes); !left.isEmpty(); left = sendOnce(left)) {
+      if (Waits.secondsSince(start) > PATIENCE_SECONDS) {
+        throw new CommandException("Writes went unacknowledged for " + PATIENCE_SECONDS + " s.");
+      }
+      resent += left.size();
+      Waits.pause(BACK_OFF);
+    }
+    return resent;
+  }
+
+  /** Returns the writes that are still to be acknowledged. */
+  private List<Write> sendOnce(List<Write> writes) {
+    var request = Request.ndjson(target.path("/_bulk"), lines(writes));
+    Response reply;
+    try {
+      reply = target.client().sendAsync(request).join();
+    } catch (CompletionException noReply) {
+      return writes;
+    }
+    if (mayPassLater(reply.status())) {
+      return writes;
+    }
+    JsonNode items = reply.orThrow().json().path("items");
+    var left = new ArrayList<Write>();
+    for (int i = 0; i < writes.size(); i++) {
+      JsonNode item = items.path(i).path(action(writes.get(i)));
+      int status = item.path("status").asInt();
+      if (mayPassLater(status)) {
+        left.add(writes.get(i));
+      } else if (status != 409 && (status == 0 || item.has("error"))) {
+        // A 409 means that this revision or a later one is there already.
+        throw new CommandException("The cluster rejected a write: " + item + ".");
+      }
+    }
+    return left;
+  }
+
+  private static boolean mayPassLater(int status) {
+    return status == 429 || status >= 500;
+  }
+
+  private static String action(Write write) {
+    return write.kind() == Write.Kind.DELETE ? "delete" : "index";
+  }
+
+  private byte[] lines(List<Write> writes) {
+    var out = new ByteArrayOutputStream(writes.size() * (400 + 8 * Corpus.USUAL_WORDS));
+    for (Write write : writes) {
+      String header =
+          ("{\"" + action(write) + "\":{\"_id\":\"" + Advert.id(write.number()))
+              + ("\",\"version_type\":\"external\",\"version\":" + (write.revision() + 1) + "}}\n");
+      out.writeBytes(header.getBytes(US_ASCII));
+      if (write.kind() != Write.Kind.DELETE) {
+        out.writeBytes(corpus.job(write.number(), write.revision()).json(trouble.ending(write)));
+        out.write('\n');
+      }
+    }
+    return out.toByteArray();
+  }
+}

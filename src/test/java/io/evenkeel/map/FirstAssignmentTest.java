@@ -1,0 +1,100 @@
+package io.evenkeel.map;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.runtime.Address;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FirstAssignmentTest {
+  @ParameterizedTest
+  @CsvSource({"2,24,3", "3,24,3", "12,48,3", "30,120,3", "12,48,4", "1998,7992,3"})
+  void everyServerHoldsAsManyGroupsAndEveryGroupSpansTheZones(int servers, int groups, int size) {
+    ClusterMap map = FirstAssignment.example(servers, groups, size, 7);
+
+    assertThat(map.groups()).hasSize(groups);
+    for (Group group : map.groups()) {
+      assertThat(map.machinesOf(group.members())).isEqualTo(Math.min(size, servers));
+      assertThat(zonesOf(map, group)).isEqualTo(Math.min(3, servers));
+    }
+    var held = perServer(map, server -> map.groupsOf(server).size());
+    assertThat(held.getMax() - held.getMin()).isLessThanOrEqualTo(1);
+    var led = perServer(map, s -> (int) map.groups().stream().filter(g -> g.leader() == s).count());
+    assertThat(led.getMax()).isLessThanOrEqualTo(groups / servers + 2);
+  }
+
+  @Test
+  void aServersGroupsHaveDifferentPartners() {
+    ClusterMap map = FirstAssignment.example(300, 1_200, 3, 7);
+    var neighbours =
+        perServer(
+            map,
+            server -> {
+              var partners = new HashSet<Integer>();
+              map.groupsOf(server).forEach(group -> partners.addAll(group.members()));
+              return partners.size() - 1;
+            });
+
+    assertThat(neighbours.getAverage()).isGreaterThan(21);
+  }
+
+  @Test
+  void serversOnOneMachineNeverShareAGroup() {
+    ClusterMap map = layOut(16, i -> "machine-" + i / 4, _ -> "one-zone");
+
+    assertThat(map.groups()).allMatch(group -> map.machinesOf(group.members()) == 3);
+    assertThat(perServer(map, server -> map.groupsOf(server).size()).getMax()).isLessThan(14);
+  }
+
+  @Test
+  void aSmallZoneStillHoldsEveryGroup() {
+    ClusterMap map = layOut(7, i -> "machine-" + i, i -> i == 0 ? "small" : "zone-" + i % 2);
+
+    assertThat(map.groups()).allMatch(group -> zonesOf(map, group) == 3);
+  }
+
+  @Test
+  void theGroupsRangesCoverEveryHashOnce() {
+    for (int count : List.of(1, 2, 3, 24, 48, 1_000, 8_000)) {
+      assertThat(Ranges.equal(count).firstHash(0)).isZero();
+      assertThat(Ranges.equal(count).lastHash(count - 1)).isEqualTo(-1L);
+      for (int group = 0; group < count; group++) {
+        assertThat(Ranges.equal(count).groupOf(Ranges.equal(count).firstHash(group)))
+            .isEqualTo(group);
+        assertThat(Ranges.equal(count).groupOf(Ranges.equal(count).lastHash(group)))
+            .isEqualTo(group);
+      }
+    }
+  }
+
+  private static ClusterMap layOut(
+      int servers, IntFunction<String> machine, IntFunction<String> zone) {
+    var state = new MapState(3);
+    for (int i = 0; i < servers; i++) {
+      var address = new Address("host", i);
+      state.apply(
+          List.of(
+              new Command.RegisterServer("s" + i, address, machine.apply(i), zone.apply(i), 1)));
+    }
+    state.apply(
+        List.of(FirstAssignment.initial(state.map(), 4 * servers, 3, new SplittableRandom(1))));
+    assertThat(state.map().groups()).hasSize(4 * servers);
+    return state.map();
+  }
+
+  private static long zonesOf(ClusterMap map, Group group) {
+    return group.members().stream().map(id -> map.server(id).zone()).distinct().count();
+  }
+
+  private static IntSummaryStatistics perServer(ClusterMap map, ToIntFunction<Integer> figure) {
+    return IntStream.range(0, map.servers().size()).map(figure::applyAsInt).summaryStatistics();
+  }
+}
