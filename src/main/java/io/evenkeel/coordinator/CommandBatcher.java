@@ -1,5 +1,6 @@
 package io.evenkeel.coordinator;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.Outcome;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommandBatcher {
   private static final long URGENT_GAP_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** The gap for each server that has registered, while the layout waits for the rest anyway. */
+  private static final long FOUNDER_GAP_NANOS = 150_000;
 
   private record Waiting(List<Command> commands, CompletableFuture<CoordinatorCalls.Reply> reply) {}
 
@@ -85,9 +89,16 @@ final class CommandBatcher {
     if (timer != null) {
       timer.cancel();
     }
-    long gapNanos = Publications.gap(servers.getAsInt()).toNanos();
-    long dueNanos = lastEntryNanos + (urgent ? URGENT_GAP_NANOS : gapNanos);
+    long dueNanos = lastEntryNanos + gapNanos();
     timer = loop.schedule(Duration.ofNanos(Math.max(0, dueNanos - loop.nowNanos())), this::flush);
+  }
+
+  private long gapNanos() {
+    if (!urgent) {
+      return Publications.gap(servers.getAsInt()).toNanos();
+    }
+    ClusterMap map = runner.map();
+    return Math.max(URGENT_GAP_NANOS, map.laidOut() ? 0 : FOUNDER_GAP_NANOS * map.servers().size());
   }
 
   private void flush() {

@@ -2,7 +2,11 @@ package io.evenkeel.map;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +21,10 @@ public final class MemberChooser {
   private final RandomGenerator random;
   private final List<ServerInfo> candidates = new ArrayList<>();
   private final int[] groupCounts;
-  private final int zones;
+
+  /** For each zone, how many of its candidates are in each number of groups. */
+  private final Map<String, NavigableMap<Integer, Integer>> loads = new HashMap<>();
+
   private final int machines;
 
   /** Chooses among the map's servers that are up, counting the groups that they are members of. */
@@ -26,10 +33,10 @@ public final class MemberChooser {
     this.random = random;
     map.servers().stream().filter(s -> s.state() == ServerInfo.State.UP).forEach(candidates::add);
     Collections.shuffle(candidates, random);
-    zones = (int) candidates.stream().map(ServerInfo::zone).distinct().count();
     machines = (int) candidates.stream().map(ServerInfo::machine).distinct().count();
     groupCounts = new int[map.servers().size()];
     map.groups().forEach(group -> group.members().forEach(member -> groupCounts[member]++));
+    candidates.forEach(server -> tally(server, 1));
   }
 
   /** The best allowed server to stand beside those that stay, or null if none can. */
@@ -42,7 +49,7 @@ public final class MemberChooser {
       List<Integer> staying, IntPredicate eligible, IntPredicate free) {
     IntPredicate allowed = eligible.and(free);
     List<ServerInfo> partners = staying.stream().map(map::server).toList();
-    boolean newZoneExists = zonesOf(staying) < zones;
+    boolean newZoneExists = zonesOf(staying) < zones();
     ServerInfo best = newZoneExists ? leastLoaded(partners, true, eligible) : null;
     if (best == null) {
       return leastLoaded(partners, false, allowed);
@@ -55,15 +62,31 @@ public final class MemberChooser {
       List<ServerInfo> partners, boolean inNewZone, IntPredicate allowed) {
     ServerInfo best = null;
     int start = random.nextInt(Math.max(1, candidates.size()));
+    int fewest = fewestOutsideZonesOf(inNewZone ? partners : List.of());
     for (int i = 0; i < candidates.size(); i++) {
       ServerInfo candidate = candidates.get((start + i) % candidates.size());
       if ((best == null || groupCounts[candidate.id()] < groupCounts[best.id()])
           && fits(candidate, partners, inNewZone)
           && allowed.test(candidate.id())) {
         best = candidate;
+        // Reading on would hold up a large layout for longer than a coordinator's lead lasts.
+        if (groupCounts[best.id()] == fewest) {
+          break;
+        }
       }
     }
     return best;
+  }
+
+  private int fewestOutsideZonesOf(List<ServerInfo> servers) {
+    List<String> taken = servers.stream().map(ServerInfo::zone).toList();
+    int fewest = Integer.MAX_VALUE;
+    for (var zone : loads.entrySet()) {
+      if (!taken.contains(zone.getKey())) {
+        fewest = Math.min(fewest, zone.getValue().firstKey());
+      }
+    }
+    return fewest;
   }
 
   private static boolean fits(ServerInfo candidate, List<ServerInfo> partners, boolean inNewZone) {
@@ -78,8 +101,22 @@ public final class MemberChooser {
 
   /** Counts a change of one group's members into later choices. */
   public void count(List<Integer> before, List<Integer> after) {
-    before.forEach(member -> groupCounts[member]--);
-    after.forEach(member -> groupCounts[member]++);
+    before.forEach(member -> addGroups(member, -1));
+    after.forEach(member -> addGroups(member, 1));
+  }
+
+  private void addGroups(int server, int groups) {
+    tally(map.server(server), -1);
+    groupCounts[server] += groups;
+    tally(map.server(server), 1);
+  }
+
+  private void tally(ServerInfo server, int change) {
+    if (server.state() == ServerInfo.State.UP) {
+      loads
+          .computeIfAbsent(server.zone(), _ -> new TreeMap<>())
+          .merge(groupCounts[server.id()], change, (a, b) -> a + b == 0 ? null : a + b);
+    }
   }
 
   /** How many groups the server is a member of. */
@@ -107,7 +144,7 @@ public final class MemberChooser {
 
   /** How many zones have a server that is up. */
   public int zones() {
-    return zones;
+    return loads.size();
   }
 
   /** How many machines have a server that is up. */
