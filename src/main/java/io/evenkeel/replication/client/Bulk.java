@@ -8,12 +8,14 @@ import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.store.ListingId;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +42,7 @@ final class Bulk {
   private final WriteResult[] results;
   private final Set<Integer> begunGroups = new HashSet<>();
   private final long firstNumber;
+  private final long calledNanos;
   private final long roomByNanos;
 
   // Which writes have been in a part, and when each first was.
@@ -64,6 +67,7 @@ final class Bulk {
     results = new WriteResult[ops.size()];
     unanswered = ops.size();
     firstNumber = sender.takeNumbers(ops.size());
+    calledNanos = sender.nowNanos();
     sentNanos = new long[ops.size()];
     // A request that does not yield can run for hours, so each of its calls has its own time.
     roomByNanos =
@@ -77,9 +81,19 @@ final class Bulk {
                 .orElse(sender.nowNanos());
   }
 
-  /** The positions of each group's writes. It needs no loop, so callers do the hashing. */
+  /**
+   * The positions of each group's writes. Those to one id are put together, so that its leader can
+   * log them as one. It needs no loop, so callers do the hashing.
+   */
   static Map<Integer, List<Integer>> split(List<WriteOp> ops, Ranges ranges) {
-    return split(ops, IntStream.range(0, ops.size()).boxed().toList(), ranges);
+    var byId = LinkedHashMap.<ListingId, List<Integer>>newLinkedHashMap(ops.size());
+    for (int slot = 0; slot < ops.size(); slot++) {
+      WriteOp op = ops.get(slot);
+      byId.computeIfAbsent(new ListingId(op.indexId(), op.id()), _ -> new ArrayList<>(1)).add(slot);
+    }
+    var slots = new ArrayList<Integer>(ops.size());
+    byId.values().forEach(slots::addAll);
+    return split(ops, slots, ranges);
   }
 
   private static Map<Integer, List<Integer>> split(
@@ -167,7 +181,8 @@ final class Bulk {
         sentNanos[slot] = now;
       }
     }
-    var history = new PendingPart.History(begunGroups.add(queue.group), sentBefore, roomByNanos);
+    var history =
+        new PendingPart.History(begunGroups.add(queue.group), sentBefore, roomByNanos, calledNanos);
     sender
         .send(queue.group, queue.depth, numbers, taken, ops.size() > FEW_WRITES, permit, history)
         .thenAccept(some -> answered(queue, slots, some));

@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +36,13 @@ final class PendingPart {
    * @param first whether there were none to its group
    * @param sent how many of its first writes their leader has been sent
    * @param roomByNanos until when it may wait for room
+   * @param calledNanos when the router was given its writes
    */
-  record History(boolean first, int sent, long roomByNanos) {}
+  record History(boolean first, int sent, long roomByNanos, long calledNanos) {}
 
   final Part part;
   final long bytes;
+  final long calledNanos;
   final long createdNanos;
   final Permit permit;
   final CompletableFuture<List<WriteResult>> results = new CompletableFuture<>();
@@ -55,6 +59,8 @@ final class PendingPart {
   /** How many of the first writes the leader should have kept. */
   private int kept;
 
+  private final Map<Obstacle, Integer> declines = new TreeMap<>();
+  private long firstSentNanos;
   private long lastExpiryNanos;
   private long startedNanos;
   private long heardNanos;
@@ -76,7 +82,21 @@ final class PendingPart {
     this.permit = permit;
     this.part = part;
     this.bytes = bytes;
+    calledNanos = history.calledNanos;
     createdNanos = nowNanos;
+  }
+
+  /** Says where its time has gone. */
+  String account(long nowNanos) {
+    long firstSent = lastAttempt < 0 ? nowNanos : firstSentNanos;
+    long lastSent = lastAttempt < 0 ? nowNanos : lastExpiryNanos - Timing.ADMISSION;
+    return "%d ms behind earlier writes, %d unsent, %d in earlier attempts %s, %d in the last"
+        .formatted(
+            (createdNanos - calledNanos) / Timing.MILLI,
+            (firstSent - createdNanos) / Timing.MILLI,
+            (lastSent - firstSent) / Timing.MILLI,
+            declines,
+            (nowNanos - lastSent) / Timing.MILLI);
   }
 
   /** Whether some attempt may have been admitted. */
@@ -86,7 +106,9 @@ final class PendingPart {
 
   /** An inquiry about this part, under way. It ends as unknown, and by when, this would have. */
   PendingPart continuedBy(Part inquiry, long nowNanos) {
-    var next = new PendingPart(inquiry, 0, permit, new History(false, 0, deadlineNanos), nowNanos);
+    var next =
+        new PendingPart(
+            inquiry, 0, permit, new History(false, 0, deadlineNanos, calledNanos), nowNanos);
     next.start(nowNanos);
     next.open.addAll(open);
     next.lastExpiryNanos = lastExpiryNanos;
@@ -129,6 +151,7 @@ final class PendingPart {
 
   void sent(long attempt, long epoch, long nowNanos) {
     open.add(attempt);
+    firstSentNanos = lastAttempt < 0 ? nowNanos : firstSentNanos;
     lastAttempt = attempt;
     kept = part.ops().size();
     sentEpoch = epoch;
@@ -159,6 +182,7 @@ final class PendingPart {
 
   /** Returns the pause before the next attempt. */
   long declined(long attempt, Obstacle why, long nowNanos) {
+    declines.merge(why, 1, Integer::sum);
     boolean repeated = !open.remove(attempt);
     if (why == Obstacle.QUEUED || (why == Obstacle.WAITLISTED && repeated)) {
       progressed(nowNanos);

@@ -11,6 +11,7 @@ import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
+import io.evenkeel.replication.SlowWrites;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
@@ -97,6 +98,7 @@ final class WriteSender {
   private final Network network;
   private final MapSource maps;
   private final ServerClocks clocks;
+  private final SlowWrites slowWrites;
   private final Detours detours = new Detours();
   private final long router;
   private final Map<Lane, Window> windows = new HashMap<>();
@@ -115,6 +117,7 @@ final class WriteSender {
     this.network = network;
     this.maps = maps;
     clocks = new ServerClocks(loop);
+    slowWrites = new SlowWrites("write", loop);
     router = loop.random().nextLong();
     network.listen(WriteReply.class, loop, this::receive);
     network.onUnreachable(loop, this::unreachable);
@@ -190,7 +193,7 @@ final class WriteSender {
                 request),
             bytes,
             permit,
-            new History(false, 0, loop.nowNanos()));
+            new History(false, 0, loop.nowNanos(), loop.nowNanos()));
     return pending.results.thenApply(
         results -> {
           if (results.isEmpty() || !(results.getFirst() instanceof WriteResult.Failed failed)) {
@@ -258,7 +261,15 @@ final class WriteSender {
     }
   }
 
+  private String account(PendingPart pending) {
+    ClusterMap map = maps.current();
+    Group group = map.group(pending.part.group());
+    return "to group %d at %s: %s"
+        .formatted(group.id(), map.server(group.leader()).name(), pending.account(loop.nowNanos()));
+  }
+
   private void finish(PendingPart pending) {
+    slowWrites.note(loop.nowNanos() - pending.calledNanos, () -> account(pending));
     active.remove(pending.part.request());
     unsent.remove(pending);
     Window window = windowOf(pending);

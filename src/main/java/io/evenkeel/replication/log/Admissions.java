@@ -39,8 +39,7 @@ public final class Admissions {
   /** The thread that reads for so few writes can do the rest too, and keep no search waiting. */
   private static final int FEW_WRITES = 8;
 
-  /** About the least that a part's turn at a busy id takes. */
-  private static final long LEAST_TURN = 4 * Timing.MILLI;
+  private static final long LONGEST_PAUSE = 100 * Timing.MILLI;
 
   private record Asker(Address router, RequestId attempt) {}
 
@@ -209,8 +208,8 @@ public final class Admissions {
 
   private @Nullable Obstacle admit(Offer offer, Placer.Waiter waiter) {
     Part part = offer.part;
-    Leader leader = leaderFor(part);
-    if (leader == null) {
+    Leader leader = offer.leader;
+    if (!leader.equals(leaderFor(part))) {
       return Obstacle.NOT_LEADER;
     }
     if (host.now() - offer.attempt.expiresNanos() >= 0) {
@@ -244,9 +243,10 @@ public final class Admissions {
     if (obstacle != null) {
       return obstacle;
     }
-    Dates dates = leader.datesOf(attempt);
-    offer.placesAhead = leader.retries.placesAhead(part);
-    if (offer.placesAhead > 0) {
+    offer.cameAt = Math.min(offer.cameAt, leader.retries.cameAt(part, leader.clockNanos()));
+    Dates dates = leader.datesOf(attempt, offer.cameAt);
+    boolean held = leader.retries.holdsUp(part, offer.cameAt);
+    if (held) {
       obstacle = Obstacle.OVERTAKEN;
     } else if (part.isBarrier()) {
       obstacle = raiseBarrier(leader, part, dates, offer::tell);
@@ -256,7 +256,9 @@ public final class Admissions {
       host.parts.placer().tried(waiter);
     }
     if (obstacle == Obstacle.OVERTAKEN || (obstacle == Obstacle.VAGUE && !part.isBarrier())) {
-      leader.retries.keep(part, host.now());
+      // Its router tries again at once, so one that is held up for long is told less often.
+      offer.pauseNanos = held ? Math.min((dates.now() - offer.cameAt) / 4, LONGEST_PAUSE) : 0;
+      leader.retries.keep(part, offer.cameAt, dates.now() + offer.pauseNanos);
     } else if (obstacle != Obstacle.UNEVEN || offer.lackedRoom) {
       leader.retries.remove(part);
     }
@@ -367,12 +369,17 @@ public final class Admissions {
     private final ActiveParts.Job job;
     private final long squeezedInBefore = squeezedIn;
     private boolean lackedRoom;
-    private long placesAhead;
+    private final Leader leader;
+    private long pauseNanos;
+
+    /** When its part was first tried, on that leader's clock. */
+    private long cameAt = Long.MAX_VALUE;
 
     Offer(Address from, WriteAttempt attempt, Part part, Leader leader) {
       this.from = from;
       this.attempt = attempt.withoutParts();
       this.part = part;
+      this.leader = leader;
       stored = new StoredVersions(leader, part);
       workload = leader.workload;
       job = workload.begin(part, host.now());
@@ -393,11 +400,8 @@ public final class Admissions {
       endJob();
       boolean queued = obstacle == Obstacle.UNEVEN && part.bulk() && squeezedIn > squeezedInBefore;
       Runnable tell = () -> tellDeclined(queued ? Obstacle.QUEUED : obstacle);
-      if (placesAhead > 1) {
-        // Its router tries again at once, so it hears only when its turn at the id is nearer.
-        host.loop.schedule(
-            Duration.ofNanos(Math.min((placesAhead - 1) * LEAST_TURN, Timing.PLACE_KEPT / 3)),
-            tell);
+      if (pauseNanos > 0) {
+        host.loop.schedule(Duration.ofNanos(pauseNanos), tell);
       } else {
         tell.run();
       }

@@ -5,12 +5,13 @@ import io.evenkeel.store.ListingId;
 import java.util.LinkedHashMap;
 
 /**
- * Bars the attempts that were sent before an answer which left no stamps: a refusal that rests on
- * what one id holds, or the start of a write by query. A barrier is needed only until those
- * attempts have expired.
+ * Bars the attempts that a write, a refusal or the start of a write by query has <b>overtaken</b>:
+ * those that were sent before its part first came here. Their clients may have hung up and made
+ * that request, so their routers must first say that they still wait. A barrier is needed only
+ * until those attempts have expired.
  */
 final class Barriers {
-  /** Oldest first, on the group's clock. */
+  /** On the group's clock, in the order of raising. */
   private final LinkedHashMap<ListingId, Long> raisedAt = new LinkedHashMap<>();
 
   /** When this leader took over. */
@@ -24,12 +25,12 @@ final class Barriers {
     allRaisedAt = leadsSince;
   }
 
-  void raise(ListingId id, long now) {
-    raisedAt.putLast(id, now);
+  void raise(ListingId id, long cameAt) {
+    raisedAt.putLast(id, Math.max(cameAt, raisedAt.getOrDefault(id, cameAt)));
   }
 
-  void raiseAll(long now) {
-    allRaisedAt = now;
+  void raiseAll(long cameAt) {
+    allRaisedAt = Math.max(allRaisedAt, cameAt);
   }
 
   boolean bars(ListingId id, long sentAt) {

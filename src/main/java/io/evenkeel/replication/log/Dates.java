@@ -13,18 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sentAt the attempt was sent no earlier
  * @param now nor later
+ * @param cameAt when this leader first tried the part, in this attempt or an earlier one
  */
-record Dates(WriteAttempt attempt, long epoch, long sentAt, long now) {
+record Dates(WriteAttempt attempt, long epoch, long sentAt, long now, long cameAt) {
   /**
-   * Whether the id was written after the attempt was sent. The attempt's client may have hung up
-   * and made that write, so its router must first say that the client still waits.
-   */
-  boolean isOvertaken(Stamps stored) {
-    return stored.loggedAt() > sentAt;
-  }
-
-  /**
-   * Whether the id was written for a later request. That too may have come from this one's client,
+   * Whether the id was written for a later request. That may have come from this one's client,
    * while a cut or a proxy hides its close from the router.
    */
   boolean isLate(Arrival request, Stamps stored) {
@@ -34,7 +27,7 @@ record Dates(WriteAttempt attempt, long epoch, long sentAt, long now) {
 
   /** The best that a new reading of the clock could make of these dates. */
   Dates ifSentNow() {
-    return new Dates(attempt, epoch, now, now);
+    return new Dates(attempt, epoch, now, now, cameAt);
   }
 
   /** An id's stamps once it is written for the request. Its {@code askedAt} never goes back. */

@@ -231,12 +231,17 @@ public final class Leader implements Leading {
     flushSoon();
   }
 
-  Dates datesOf(WriteAttempt attempt) {
+  Dates datesOf(WriteAttempt attempt, long cameAt) {
     return new Dates(
-        attempt, member.group().epoch(), attempt.sentAfterNanos() + clockOffset, clockNanos());
+        attempt,
+        member.group().epoch(),
+        attempt.sentAfterNanos() + clockOffset,
+        clockNanos(),
+        cameAt);
   }
 
-  private long clockNanos() {
+  /** The group's clock. */
+  long clockNanos() {
     return Math.max(host.now() + clockOffset, log.lastMarks().clockNanos() + 1);
   }
 
@@ -329,6 +334,28 @@ public final class Leader implements Leading {
     }
   }
 
+  private void noteSlowCommit() {
+    Waiter oldest = waiters.peekFirst();
+    if (oldest != null) {
+      host.slowCommits.note(host.now() - oldest.sinceNanos, () -> awaitedFor(oldest));
+    }
+  }
+
+  private String awaitedFor(Waiter waiter) {
+    boolean committed = waiter.position <= log.committed();
+    Replica last =
+        needed.stream()
+            .filter(
+                link ->
+                    (committed ? link.released : link.durable) < waiter.position
+                        || link.answeredCall < waiter.rollCall)
+            .map(link -> link.replica)
+            .findFirst()
+            .orElse(host.self);
+    return "group %d waited for %s to %s it"
+        .formatted(member.id, host.name(last.server()), committed ? "index" : "sync");
+  }
+
   /** Adds joiners and hands over, when no peer is being evicted. */
   public void tendSet() {
     joins.tick(links.values(), needed);
@@ -340,10 +367,11 @@ public final class Leader implements Leading {
   }
 
   public void tick() {
-    retries.forgetOld(host.now());
+    retries.forgetOld(clockNanos());
     barriers.forgetOld(clockNanos());
     if (established()) {
       reassure();
+      noteSlowCommit();
       moves.tick();
       upkeep.tick();
     }

@@ -4,6 +4,7 @@ import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.store.ListingId;
+import io.evenkeel.store.RequestId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -11,20 +12,23 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Gives a slow router its turn at a busy id. A part that is declined because of a newer write takes
- * a place here, and later parts with any of its ids wait behind it. A router has one write to an id
- * under way, so its next part takes over the place of one that it gave up. Only progress depends on
- * the queue.
+ * Gives each router its turn at a busy id. A part that is declined because of a newer write takes a
+ * place here. Until it is back, it holds up the parts with any of its ids that came after its
+ * router was told, since only those would overtake it again. So all that wait together are logged
+ * within one round trip, in any order.
+ *
+ * <p>A router has one write to an id under way, so its next part takes over the place of one that
+ * it gave up. Times are on the group's clock.
  */
 final class RetryQueue {
   /** With no ids, it wants them all. */
-  private record Place(long router, Set<ListingId> ids, long askedNanos) {
+  private record Place(RequestId request, Set<ListingId> ids, long cameAt, long toldAt) {
     boolean overlaps(Part part) {
       return ids.isEmpty() || part.settlesAll() || idsOf(part).anyMatch(ids::contains);
     }
 
     boolean isOf(Part part) {
-      return router == part.request().router()
+      return request.router() == part.request().router()
           && ids.isEmpty() == part.settlesAll()
           && overlaps(part);
     }
@@ -32,29 +36,38 @@ final class RetryQueue {
 
   private final List<Place> places = new ArrayList<>();
 
-  /** How many parts it must wait for. */
-  long placesAhead(Part part) {
-    return ahead(part).filter(place -> place.overlaps(part)).count();
+  /** When an earlier attempt at this very part was first tried, or else {@code now}. */
+  long cameAt(Part part, long now) {
+    for (Place place : places) {
+      if (place.request.equals(part.request())) {
+        return place.cameAt;
+      }
+    }
+    return now;
   }
 
-  /** Keeps the part's place, or gives it the last. */
-  void keep(Part part, long nowNanos) {
-    int ahead = (int) ahead(part).count();
+  /** Whether logging a part that came then could overtake one that is being sent again. */
+  boolean holdsUp(Part part, long cameAt) {
+    for (Place place : places) {
+      if (place.toldAt < cameAt && !place.isOf(part) && place.overlaps(part)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Keeps a place for a part whose router is told to send it again no sooner than that. */
+  void keep(Part part, long cameAt, long toldAt) {
     remove(part);
-    Set<ListingId> ids = idsOf(part).collect(Collectors.toSet());
-    places.add(ahead, new Place(part.request().router(), ids, nowNanos));
+    places.add(new Place(part.request(), idsOf(part).collect(Collectors.toSet()), cameAt, toldAt));
   }
 
   void remove(Part part) {
     places.removeIf(place -> place.isOf(part));
   }
 
-  void forgetOld(long nowNanos) {
-    places.removeIf(place -> nowNanos - place.askedNanos > Timing.PLACE_KEPT);
-  }
-
-  private Stream<Place> ahead(Part part) {
-    return places.stream().takeWhile(place -> !place.isOf(part));
+  void forgetOld(long now) {
+    places.removeIf(place -> now - place.toldAt > Timing.PLACE_KEPT);
   }
 
   private static Stream<ListingId> idsOf(Part part) {

@@ -33,6 +33,22 @@ final class Sequencer {
 
   private static final int MOST_PREVIEWED = 512;
 
+  /**
+   * Edits of one listing that follow each other in a part. An entry is applied whole, so only the
+   * last that is allowed is placed, stored and indexed. All get their versions.
+   *
+   * @param rewrites how many are allowed after the first
+   * @param following the part's writes after these
+   */
+  private record Run(WriteOp last, int rewrites, List<WriteOp> following) {
+    boolean goesOn() {
+      return !following.isEmpty()
+          && following.getFirst().id().equals(last.id())
+          && following.getFirst().source() != null
+          && last.source() != null;
+    }
+  }
+
   private final Member member;
   private final Leader leader;
   private final int[] candidates;
@@ -53,6 +69,7 @@ final class Sequencer {
   private Obstacle obstacle = Obstacle.UNEVEN;
   private boolean noTurn;
   private long replacedBytes;
+  private int rewritesLeft;
   private Marks marks;
 
   Sequencer(
@@ -95,7 +112,7 @@ final class Sequencer {
         break;
       }
       items.add(item);
-      if (replacedBytes >= MOST_REPLACED_BYTES) {
+      if (replacedBytes >= MOST_REPLACED_BYTES && rewritesLeft == 0) {
         break;
       }
     }
@@ -129,9 +146,8 @@ final class Sequencer {
   private void touch(String id) {
     long hash = Hashes.of(id);
     Listing stored = member.log().listingAt(Long.MAX_VALUE, part.indexId(), hash, id);
-    if (stored == null) {
-      leader.barriers.raise(new ListingId(part.indexId(), id), dates.now());
-    } else {
+    leader.barriers.raise(new ListingId(part.indexId(), id), dates.cameAt());
+    if (stored != null) {
       edits.add(
           new Edit.Touch(part.indexId(), hash, id, dates.touched(part.settler(), stored.stamps())));
     }
@@ -145,12 +161,12 @@ final class Sequencer {
     long hash = Hashes.of(op.id());
     Listing before = stored(op, hash);
     var id = new ListingId(op.indexId(), op.id());
-    if (decided.add(op.id()) && isOvertaken(id, before)) {
+    if (decided.add(op.id()) && isOvertaken(id)) {
       obstacle = Obstacle.OVERTAKEN;
       return null;
     }
     if (!Versions.allow(op, before)) {
-      leader.barriers.raise(id, dates.now());
+      leader.barriers.raise(id, dates.cameAt());
       return Versions.conflict(before);
     }
     if (isLate(op, before, dates)) {
@@ -165,31 +181,74 @@ final class Sequencer {
       refused.add(op.chain());
       return Receipt.Item.DISK_FULL;
     }
-    byte[] replaced = before == null ? null : before.source();
-    replacedBytes += replaced == null ? 0 : replaced.length;
-    Owner owner = owner(op, hash, before, following);
-    if (owner == null) {
-      return passedOver.contains(op.id()) ? Receipt.Item.DEFERRED : null;
+    Owner owner;
+    boolean first = before == null;
+    if (rewritesLeft > 0) {
+      rewritesLeft--;
+      var superseded = (Edit.Write) edits.removeLast();
+      analyses.removeLast();
+      owner = superseded.listing().owner();
+      first = superseded.first();
+    } else {
+      byte[] replaced = before == null ? null : before.source();
+      replacedBytes += replaced == null ? 0 : replaced.length;
+      Run run = runFrom(op, hash, before, following);
+      owner = owner(run, hash, before);
+      if (owner == null) {
+        return passedOver.contains(op.id()) ? Receipt.Item.DEFERRED : null;
+      }
+      rewritesLeft = run.rewrites;
     }
-    var after =
-        new Listing(
-            op.indexId(),
-            hash,
-            op.id(),
-            op.source(),
-            Versions.next(op, before),
-            op.condition() instanceof Condition.External || (before != null && before.external()),
-            marks.nextSeqNo(op.indexId()),
-            member.group().epoch(),
-            op.mappingVersion(),
-            owner,
-            dates.written(op.arrival(), before == null ? null : before.stamps()));
+    Listing after = versionAfter(before, op, hash, marks.nextSeqNo(op.indexId()), owner);
     marks = marks.withNextSeqNo(op.indexId(), after.seqNo() + 1);
     written.put(op.id(), after);
-    edits.add(new Edit.Write(after, before == null));
+    edits.add(new Edit.Write(after, first));
     analyses.add(op.analysis());
+    leader.barriers.raise(id, dates.cameAt());
     return new Receipt.Item(
         Versions.fate(op, before), after.version(), after.seqNo(), after.term());
+  }
+
+  private Listing versionAfter(
+      @Nullable Listing before, WriteOp op, long hash, long seqNo, Owner owner) {
+    return new Listing(
+        op.indexId(),
+        hash,
+        op.id(),
+        op.source(),
+        Versions.next(op, before),
+        op.condition() instanceof Condition.External || (before != null && before.external()),
+        seqNo,
+        member.group().epoch(),
+        op.mappingVersion(),
+        owner,
+        dates.written(op.arrival(), before == null ? null : before.stamps()));
+  }
+
+  /** Foresees how {@link #decide} will judge the writes to that id which follow an allowed one. */
+  private Run runFrom(WriteOp op, long hash, @Nullable Listing before, List<WriteOp> following) {
+    var run = new Run(op, 0, following);
+    Listing replaced = before;
+    // An edit is searchable when it is acknowledged, so it must not be logged as a new listing.
+    while (before != null && !before.deleted() && run.goesOn()) {
+      WriteOp next = run.following.getFirst();
+      long seqNo = marks.nextSeqNo(op.indexId()) + run.rewrites;
+      Listing latest = versionAfter(replaced, run.last, hash, seqNo, Owner.of(Owner.NOBODY));
+      if (refused.contains(next.chain()) || isLate(next, latest, dates)) {
+        break;
+      }
+      if (Versions.allow(next, latest)) {
+        replaced = latest;
+        run = new Run(next, run.rewrites + 1, rest(run.following));
+      } else {
+        run = new Run(run.last, run.rewrites, rest(run.following));
+      }
+    }
+    return run;
+  }
+
+  private static List<WriteOp> rest(List<WriteOp> ops) {
+    return ops.subList(1, ops.size());
   }
 
   private @Nullable Listing stored(WriteOp op, long hash) {
@@ -197,9 +256,8 @@ final class Sequencer {
     return listing != null ? listing : versions.latest(leader, hash, op.id());
   }
 
-  private boolean isOvertaken(ListingId id, @Nullable Listing before) {
-    return leader.barriers.bars(id, dates.sentAt())
-        || (before != null && dates.isOvertaken(before.stamps()));
+  private boolean isOvertaken(ListingId id) {
+    return leader.barriers.bars(id, dates.sentAt());
   }
 
   private static boolean isLate(WriteOp op, @Nullable Listing before, Dates by) {
@@ -219,7 +277,9 @@ final class Sequencer {
     var steps = new ArrayList<Placer.Step>();
     var ids = new HashSet<>(List.of(first.id()));
     long bytes = 0;
-    for (WriteOp op : following) {
+    for (List<WriteOp> left = following; !left.isEmpty(); ) {
+      WriteOp op = left.getFirst();
+      left = rest(left);
       if (steps.size() >= MOST_PREVIEWED
           || passedOver.contains(op.id())
           || refused.contains(op.chain())
@@ -229,12 +289,14 @@ final class Sequencer {
       }
       long hash = Hashes.of(op.id());
       Listing before = stored(op, hash);
-      if (!decided.contains(op.id()) && isOvertaken(new ListingId(op.indexId(), op.id()), before)) {
+      if (!decided.contains(op.id()) && isOvertaken(new ListingId(op.indexId(), op.id()))) {
         break;
       }
       bytes += before == null || before.source() == null ? 0 : before.source().length;
       if (Versions.allow(op, before) && !isLate(op, before, dates) && !isWordless(op, before)) {
-        steps.add(stepOf(op, hash, before));
+        Run run = runFrom(op, hash, before, left);
+        steps.add(stepOf(run.last, hash, before));
+        left = run.following;
       }
     }
     return steps;
@@ -247,8 +309,8 @@ final class Sequencer {
   }
 
   /** Returns null if the write is not to be logged yet. */
-  private @Nullable Owner owner(
-      WriteOp op, long hash, @Nullable Listing before, List<WriteOp> following) {
+  private @Nullable Owner owner(Run run, long hash, @Nullable Listing before) {
+    WriteOp op = run.last;
     Placer placer = isWordless(op, before) ? Placer.BY_HASH : member.host.parts.placer();
     Placer.Step step = stepOf(op, hash, before);
     long position = member.log().last().position() + 1;
@@ -257,11 +319,11 @@ final class Sequencer {
             new Placer.Write(
                 member.id,
                 position,
-                marks.nextSeqNo(op.indexId()),
+                marks.nextSeqNo(op.indexId()) + run.rewrites,
                 candidates,
                 step,
-                following,
-                () -> preview(op, following),
+                run.following,
+                () -> preview(op, run.following),
                 waiter));
     if (server == Placer.PASS_OVER) {
       passedOver.add(op.id());

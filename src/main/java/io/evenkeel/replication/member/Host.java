@@ -4,6 +4,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.ReplicationParts;
+import io.evenkeel.replication.SlowWrites;
 import io.evenkeel.replication.leases.Neighbours;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Message;
@@ -29,6 +30,7 @@ public final class Host {
   public final Neighbours neighbours;
 
   public final IndexWaits indexWaits;
+  public final SlowWrites slowCommits;
   final Rivals rivals = new Rivals(this);
 
   /** The map that this server acts on, which can trail the newest that it has. */
@@ -40,6 +42,7 @@ public final class Host {
     this.loop = loop;
     store = parts.store();
     index = parts.index();
+    slowCommits = new SlowWrites("commit", loop);
     indexWaits = new IndexWaits(loop);
     neighbours = new Neighbours(self, loop, parts.network(), parts.headroom(), store::space);
   }

@@ -30,7 +30,7 @@ class PendingPartTest {
               new RequestId(1, 1)),
           0,
           Permit.ALWAYS,
-          new PendingPart.History(true, 0, Timing.BALANCE_DEADLINE),
+          new PendingPart.History(true, 0, Timing.BALANCE_DEADLINE, 0),
           0);
 
   @Test

@@ -1,0 +1,79 @@
+package io.evenkeel.replication;
+
+import static io.evenkeel.replication.Rig.written;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.runtime.MemoryBudget;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One id that many routers write at once, or one request many times. */
+class BusyIdTest {
+  private final Rig rig = new Rig();
+
+  @Test
+  void routersThatWaitTogetherDoNotTakeARoundTripEach() {
+    List<DocumentClient> routers =
+        IntStream.range(0, 100)
+            .mapToObj(n -> rig.router("more-" + n, MemoryBudget.ofHeap()))
+            .toList();
+    rig.run(1);
+    routers.forEach(router -> rig.await(router.write(List.of(rig.op("a", "alone")))));
+    var attempts = new AtomicInteger();
+    rig.world.filter(
+        (_, _, message) -> {
+          attempts.addAndGet(message instanceof ClientMessage.WriteAttempt ? 1 : 0);
+          return false;
+        });
+
+    var edits = routers.stream().map(each -> each.write(List.of(rig.op("a", "edit")))).toList();
+
+    assertThat(edits.stream().map(edit -> written(rig.await(edit).getFirst()).version()))
+        .doesNotHaveDuplicates();
+    assertThat(attempts.get()).isBetween(100, 400);
+  }
+
+  @Test
+  void aRequestsWritesToOneIdAreJudgedInTheirOrder() {
+    written(rig.write(versioned(1)));
+    List<WriteResult> results =
+        rig.await(
+            rig.router.write(
+                List.of(
+                    versioned(5), rig.op("b", "other"), versioned(3), versioned(8), versioned(7))));
+
+    assertThat(results.stream().map(Rig::status)).containsExactly(200, 200, 409, 200, 409);
+    assertThat(written(results.get(0)).version()).isEqualTo(5);
+    assertThat(written(results.get(3)).seqNo()).isGreaterThan(written(results.get(0)).seqNo());
+    rig.restartAll(1);
+    assertThat(rig.get("a")).isEqualTo("v8");
+  }
+
+  @Test
+  void onlyTheLastOfThemIsReplicated() {
+    written(rig.write(versioned(0)));
+    var mostEdits = new AtomicInteger();
+    rig.world.filter(
+        (_, _, message) -> {
+          if (message instanceof PeerMessage.Append append) {
+            append
+                .entries()
+                .forEach(
+                    live -> mostEdits.accumulateAndGet(live.entry().edits().size(), Math::max));
+          }
+          return false;
+        });
+
+    rig.await(
+        rig.router.write(List.of(versioned(1), rig.op("b", "other"), versioned(2), versioned(3))));
+
+    assertThat(mostEdits).hasValue(2);
+    assertThat(rig.get("a")).isEqualTo("v3");
+  }
+
+  private WriteOp versioned(long version) {
+    return rig.op("a", "v" + version, new Condition.External(version, false));
+  }
+}
