@@ -13,6 +13,7 @@ import io.evenkeel.map.Replica;
 import io.evenkeel.net.NettyNetwork;
 import io.evenkeel.replication.ReplicationParts;
 import io.evenkeel.replication.server.Replication;
+import io.evenkeel.rescue.Rescue;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Futures;
@@ -65,7 +66,7 @@ public final class ServerNode implements AutoCloseable {
       throws IOException {
     this.cluster = cluster;
     this.node = node;
-    store = RecordStore.open(records(node), cluster.clusterId());
+    store = Rescue.openStore(records(node), cluster.clusterId());
     closers.push(store::close);
     store.failure().thenAccept(failure::complete);
     try {

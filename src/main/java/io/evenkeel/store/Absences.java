@@ -9,9 +9,9 @@ import java.util.function.Predicate;
  * @param slot where the copy had its rows
  * @param lacks given a listing's key in that slot. It is false for one that may have been lost
  */
-record Absences(GroupState state, int slot, Predicate<byte[]> lacks) {
+public record Absences(GroupState state, int slot, Predicate<byte[]> lacks) {
   /** The listing, or a tombstone in its place if it was written before that state and is absent. */
-  Listing correct(Listing found) {
+  public Listing correct(Listing found) {
     boolean deleted =
         !found.deleted()
             && found.term() <= state.applied().epoch()

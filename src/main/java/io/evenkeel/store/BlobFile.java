@@ -22,7 +22,7 @@ import org.rocksdb.RocksDBException;
  * <p>A file is a header, records and a footer. A record starts with the lengths of its key and
  * value, a time, a checksum of those three, and a checksum of the key and value that follow.
  */
-final class BlobFile {
+public final class BlobFile {
   private static final int HEADER_BYTES = 30;
   private static final int RECORD_HEAD_BYTES = 32;
   private static final int FOOTER_BYTES = 32;
@@ -57,7 +57,7 @@ final class BlobFile {
   }
 
   /** Gives the records that pass their checksums. */
-  static void soundRows(ByteBuffer file, Consumer<Disk.Row> rows) {
+  public static void soundRows(ByteBuffer file, Consumer<Disk.Row> rows) {
     for (int at = HEADER_BYTES; at + RECORD_HEAD_BYTES <= file.limit(); ) {
       long keyBytes = file.getLong(at);
       long valueBytes = file.getLong(at + 8);
@@ -72,7 +72,7 @@ final class BlobFile {
       int length = (int) (keyBytes + valueBytes);
       if (RocksChecksum.of(file, body, body + length) == file.getInt(at + 28)) {
         ByteBuffer record = file.slice(body, length);
-        rows.accept(new Disk.Row(RocksScraps.take(record, (int) keyBytes), unpack(record)));
+        rows.accept(new Disk.Row(RocksBytes.take(record, (int) keyBytes), unpack(record)));
       }
       at = body + length;
     }
@@ -80,8 +80,8 @@ final class BlobFile {
 
   /** A value is its whole length, and one block of LZ4. */
   private static byte[] unpack(ByteBuffer packed) {
-    byte[] value = new byte[RocksScraps.length(packed)];
-    var block = new ByteArrayDataInput(RocksScraps.take(packed, packed.remaining()));
+    byte[] value = new byte[RocksBytes.length(packed)];
+    var block = new ByteArrayDataInput(RocksBytes.take(packed, packed.remaining()));
     try {
       LZ4.decompress(block, value.length, value, 0);
       return value;

@@ -115,7 +115,7 @@ public final class GroupRepair {
   }
 
   /** The listing's own row, and a tombstone's place in the list of those. */
-  static List<Disk.Step> rowsOf(int slot, Listing listing) {
+  public static List<Disk.Step> rowsOf(int slot, Listing listing) {
     byte[] key = Keys.listing(slot, listing);
     Disk.Step own = RecordStore.put(key, RecordStore.LISTING.encode(listing));
     return listing.isOwnedTombstone()

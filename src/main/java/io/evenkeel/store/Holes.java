@@ -7,18 +7,18 @@ import java.util.List;
  * Where a rescue could not read a copy's keys. Anywhere else, an id that the copy has no row or
  * mark for was absent in that state, whatever a member that is behind has of it.
  */
-record Holes(GroupState state, List<Span> spans) {
+public record Holes(GroupState state, List<Span> spans) {
   static final RowCodec<Holes> CODEC = new RowCodec<>(Holes.class);
 
   /** The keys from one to another, both included. */
-  record Span(byte[] from, byte[] to) {
+  public record Span(byte[] from, byte[] to) {
     boolean has(byte[] key) {
       return Arrays.compareUnsigned(from, key) <= 0 && Arrays.compareUnsigned(key, to) <= 0;
     }
   }
 
   /** The empty row that stands for a listing whose key is all that could be read. */
-  static byte[] markOf(byte[] listingKey) {
+  public static byte[] markOf(byte[] listingKey) {
     return Keys.asKind(Keys.HOLES, listingKey);
   }
 
@@ -32,7 +32,7 @@ record Holes(GroupState state, List<Span> spans) {
                 && spans.stream().noneMatch(span -> span.has(key)));
   }
 
-  Disk.Step storeIn(int slot) {
+  public Disk.Step storeIn(int slot) {
     return RecordStore.put(Keys.of(slot, Keys.HOLES), CODEC.encode(this));
   }
 }

@@ -13,16 +13,16 @@ import org.jspecify.annotations.Nullable;
  * needs.
  */
 public final class KeptMap {
-  record Kept(String server, ClusterMap map) {
-    boolean suits(String name) {
+  public record Kept(String server, ClusterMap map) {
+    public boolean suits(String name) {
       return equals(LOST) || server.equals(name);
     }
   }
 
-  static final Codec<Kept> CODEC = Codec.of(Kept.class);
+  public static final Codec<Kept> CODEC = Codec.of(Kept.class);
 
   /** What a rescue leaves when it cannot read the map. It suits any server and founding. */
-  static final Kept LOST = new Kept("", ClusterMap.LOST);
+  public static final Kept LOST = new Kept("", ClusterMap.LOST);
 
   /** The formats of {@code map.log} whose maps earlier stores have, the newest first. */
   private static final List<Integer> EARLIER_FORMATS = List.of(8, 6);
@@ -38,7 +38,7 @@ public final class KeptMap {
    * Reads the rows of earlier formats too, which stay in the files after an upgrade. Each lacks the
    * last numbers of the next, so no row fits two layouts.
    */
-  static Kept decode(byte[] row) {
+  public static Kept decode(byte[] row) {
     try {
       return CODEC.decode(row);
     } catch (MalformedException e) {
@@ -60,7 +60,7 @@ public final class KeptMap {
    * @throws StoreException if the store is another server's
    */
   public ClusterMap read(String server) {
-    byte[] row = store.disk().get(Disk.Table.RECORDS, Keys.KEPT_MAP);
+    byte[] row = store.disk().get(Disk.Table.RECORDS, Keys.keptMap());
     Kept kept = row == null ? null : store.decodeWith(KeptMap::decode, row);
     if (kept != null && !kept.suits(server)) {
       throw StoreException.refusal(
@@ -101,6 +101,6 @@ public final class KeptMap {
 
   private List<Disk.Step> batch() {
     Kept kept = unwritten.getAndSet(null);
-    return kept == null ? List.of() : List.of(RecordStore.put(Keys.KEPT_MAP, CODEC.encode(kept)));
+    return kept == null ? List.of() : List.of(RecordStore.put(Keys.keptMap(), CODEC.encode(kept)));
   }
 }

@@ -10,17 +10,17 @@ import java.util.Arrays;
  * has two, so that a new copy can be made beside the one that it replaces: the group's own number,
  * and that with one more bit set. Numbers are big-endian, so byte order is their unsigned order.
  */
-final class Keys {
-  static final byte STATE = 0;
+public final class Keys {
+  public static final byte STATE = 0;
   static final byte LOG_START = 1;
-  static final byte LISTING = 2;
+  public static final byte LISTING = 2;
   static final byte TOMBSTONE = 3;
   static final byte LASTING_TOMBSTONE = 4;
-  static final byte RECEIPT = 5;
-  static final byte FLAW = 6;
-  static final byte SPARE = 7;
-  static final byte HOLES = 8;
-  static final byte UNCONFIRMED = 9;
+  public static final byte RECEIPT = 5;
+  public static final byte FLAW = 6;
+  public static final byte SPARE = 7;
+  public static final byte HOLES = 8;
+  public static final byte UNCONFIRMED = 9;
 
   private static final int SECOND_SLOT = 1 << 30;
 
@@ -33,33 +33,37 @@ final class Keys {
   private static final int BYTES_BEFORE_ID = of(0, LISTING, 0, 0).length;
 
   /** After every group. */
-  static final byte[] STAMP = {(byte) 0xFF};
+  public static byte[] stamp() {
+    return new byte[] {(byte) 0xFF};
+  }
 
-  static final byte[] KEPT_MAP = {(byte) 0xFF, 1};
+  public static byte[] keptMap() {
+    return new byte[] {(byte) 0xFF, 1};
+  }
 
   /** Present once the files have no row that a release which forgot tombstones had deleted. */
   static final byte[] PURGED = {(byte) 0xFF, 2};
 
   private Keys() {}
 
-  static byte[] slot(int slot) {
+  public static byte[] slot(int slot) {
     return ByteBuffer.allocate(4).putInt(slot).array();
   }
 
-  static int slotOf(byte[] key) {
+  public static int slotOf(byte[] key) {
     return ByteBuffer.wrap(key).getInt();
   }
 
-  static int groupIn(int slot) {
+  public static int groupIn(int slot) {
     return slot & ~SECOND_SLOT;
   }
 
   /** The other slot of the same group. */
-  static int besides(int slot) {
+  public static int besides(int slot) {
     return slot ^ SECOND_SLOT;
   }
 
-  static byte[] movedTo(int slot, byte[] key) {
+  public static byte[] movedTo(int slot, byte[] key) {
     return ByteBuffer.wrap(key.clone()).putInt(slot).array();
   }
 
@@ -72,26 +76,26 @@ final class Keys {
   }
 
   /** For a key of either table. */
-  static boolean isEntry(byte[] key) {
+  public static boolean isEntry(byte[] key) {
     return key.length == ENTRY_BYTES;
   }
 
   /** For a key of either table. A header's is of no kind, though it lies among the listings'. */
-  static boolean isOfKind(byte[] key, int kind) {
+  public static boolean isOfKind(byte[] key, int kind) {
     return key.length > Integer.BYTES && !isEntry(key) && kindOf(key) == kind && !isHeader(key);
   }
 
-  static boolean isHeader(byte[] key) {
+  public static boolean isHeader(byte[] key) {
     return key.length > BYTES_BEFORE_ID
         && kindOf(key) == LISTING
         && key[key.length - 1] == HEADER_END;
   }
 
-  static byte[] headerOf(byte[] listingKey) {
+  public static byte[] headerOf(byte[] listingKey) {
     return ByteBuffer.allocate(listingKey.length + 1).put(listingKey).put(HEADER_END).array();
   }
 
-  static byte[] listingOf(byte[] headerKey) {
+  public static byte[] listingOf(byte[] headerKey) {
     return Arrays.copyOf(headerKey, headerKey.length - 1);
   }
 
@@ -99,15 +103,15 @@ final class Keys {
     return ByteBuffer.allocate(prefix.length + Long.BYTES).put(prefix).putLong(number).array();
   }
 
-  static byte[] of(int slot, int kind, long... numbers) {
+  public static byte[] of(int slot, int kind, long... numbers) {
     return start(slot, kind, 0, numbers).array();
   }
 
-  static byte[] listing(int slot, long indexId, long hash, String id) {
+  public static byte[] listing(int slot, long indexId, long hash, String id) {
     return withId(slot, LISTING, indexId, hash, id);
   }
 
-  static byte[] listing(int slot, Listing listing) {
+  public static byte[] listing(int slot, Listing listing) {
     return listing(slot, listing.indexId(), listing.hash(), listing.id());
   }
 
@@ -129,11 +133,11 @@ final class Keys {
   }
 
   /** The number at that place after the kind. */
-  static long number(byte[] key, int place) {
+  public static long number(byte[] key, int place) {
     return ByteBuffer.wrap(key).getLong(5 + 8 * place);
   }
 
-  static byte[] entry(int slot, long position) {
+  public static byte[] entry(int slot, long position) {
     return ByteBuffer.allocate(ENTRY_BYTES).putInt(slot).putLong(position).array();
   }
 

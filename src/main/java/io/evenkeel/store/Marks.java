@@ -25,7 +25,7 @@ public record Marks(
     long generation,
     long oldestMapVersion,
     @Since(5) Long clockNanos) {
-  static final Marks NONE = new Marks(0, List.of(), 0, 0);
+  public static final Marks NONE = new Marks(0, List.of(), 0, 0);
 
   /** Sequence numbers count from 0 in each index. */
   public record Counter(long indexId, long nextSeqNo) {}

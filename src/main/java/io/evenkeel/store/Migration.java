@@ -14,11 +14,11 @@ import org.slf4j.LoggerFactory;
  * gain the id of that index, and the listings stay as they are. Each batch notes in the stamp how
  * far the work has come, so after a crash it goes on from there.
  */
-final class Migration {
+public final class Migration {
   static final int FROM = 1;
 
   /** Their rows are {@linkplain RowCodec read as they are}, so they need only a new stamp. */
-  static final List<Integer> COMPATIBLE = List.of(2, 3, 4, 5, 6);
+  public static final List<Integer> COMPATIBLE = List.of(2, 3, 4, 5, 6);
 
   /** The format in the stamp of a store that is half rewritten, which no earlier release opens. */
   static final int UNDER_WAY = -2;
@@ -92,17 +92,17 @@ final class Migration {
   }
 
   /** Whether a store with that format in its stamp has rows that must be rewritten. */
-  static boolean isDue(int format) {
+  public static boolean isDue(int format) {
     return format == FROM || format == UNDER_WAY;
   }
 
   /** Reads a state of such a store, whether or not it has been rewritten. */
-  static GroupState stateIn(byte[] row) {
+  public static GroupState stateIn(byte[] row) {
     return eitherFormat(row, old -> OLD_STATE.decode(old).migrated(), RecordStore.STATE);
   }
 
   /** The same for an entry. */
-  static Entry entryIn(byte[] row) {
+  public static Entry entryIn(byte[] row) {
     return eitherFormat(row, old -> OLD_ENTRY.decode(old).migrated(), RecordStore.ENTRY);
   }
 

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -29,13 +30,13 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   /** Raised with any change to the keys or to the layout of a stored record. */
   public static final int FORMAT = 7;
 
-  static final RowCodec<Listing> LISTING = new RowCodec<>(Listing.class);
-  static final RowCodec<Entry> ENTRY = new RowCodec<>(Entry.class);
-  static final RowCodec<GroupState> STATE = new RowCodec<>(GroupState.class);
+  public static final RowCodec<Listing> LISTING = new RowCodec<>(Listing.class);
+  public static final RowCodec<Entry> ENTRY = new RowCodec<>(Entry.class);
+  public static final RowCodec<GroupState> STATE = new RowCodec<>(GroupState.class);
   static final Codec<Receipt> RECEIPT = Codec.of(Receipt.class);
   static final Codec<LogPoint> POINT = Codec.of(LogPoint.class);
 
-  static final Codec<Flaw> FLAW = Codec.of(Flaw.class);
+  public static final Codec<Flaw> FLAW = Codec.of(Flaw.class);
 
   private final Disk disk;
 
@@ -51,7 +52,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   /** Takes over the disk. It refuses one of another format or another cluster. */
   public RecordStore(Disk disk, String clusterId) {
     this.disk = disk;
-    byte[] stamp = disk.get(Disk.Table.RECORDS, Keys.STAMP);
+    byte[] stamp = disk.get(Disk.Table.RECORDS, Keys.stamp());
     if (stamp == null) {
       disk.writeAndSync(List.of(stamp(FORMAT, clusterId, new byte[0])), () -> {});
     } else {
@@ -66,25 +67,28 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     }
   }
 
-  /** Opens or creates a real store in the folder. Of a damaged one it keeps what can be read. */
-  public static RecordStore open(Path folder, String clusterId) {
-    try {
-      return open(folder, clusterId, RocksDisk::purge);
-    } catch (StoreException e) {
-      Rescue.discardUnfinished(new RocksFolder(folder));
-      throw e;
-    }
+  /**
+   * Opens or creates a real store in the folder. A damaged one is moved aside, and a new one made.
+   *
+   * @param fill is given the disk before anything else uses it, to copy in what a damaged one held
+   */
+  public static RecordStore open(Path folder, String clusterId, Consumer<RocksDisk> fill) {
+    return open(folder, clusterId, fill, RocksDisk::purge);
   }
 
   /**
    * A store of an earlier release is purged first, since a rescue can take an old row for a listing
    * if its tombstone has been forgotten. One with no room for that is of more use unpurged.
    */
-  static RecordStore open(Path folder, String clusterId, @Nullable Predicate<RocksDisk> purge) {
+  static RecordStore open(
+      Path folder,
+      String clusterId,
+      Consumer<RocksDisk> fill,
+      @Nullable Predicate<RocksDisk> purge) {
     RocksDisk disk = RocksDisk.open(folder);
     try {
-      boolean isNew = disk.get(Disk.Table.RECORDS, Keys.STAMP) == null;
-      Rescue.into(disk, folder, clusterId);
+      boolean isNew = disk.get(Disk.Table.RECORDS, Keys.stamp()) == null;
+      fill.accept(disk);
       var store = new RecordStore(disk, clusterId);
       if (purge == null || disk.get(Disk.Table.RECORDS, Keys.PURGED) != null) {
         return store;
@@ -98,7 +102,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
       throw e;
     }
     disk.close();
-    return open(folder, clusterId, null);
+    return open(folder, clusterId, fill, null);
   }
 
   private void check(ByteReader stamp, String clusterId) {
@@ -123,8 +127,8 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   /**
    * The row that says whose store this is and in which format, and how far a migration has come.
    */
-  static Disk.Step stamp(int format, String clusterId, byte[] migratedBelow) {
-    return put(Keys.STAMP, stampOf(format, clusterId, migratedBelow));
+  public static Disk.Step stamp(int format, String clusterId, byte[] migratedBelow) {
+    return put(Keys.stamp(), stampOf(format, clusterId, migratedBelow));
   }
 
   static byte[] stampOf(int format, String clusterId, byte[] migratedBelow) {
@@ -220,7 +224,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   private List<Integer> usedSlots() {
     var used = new ArrayList<Integer>();
-    try (Disk.Cursor cursor = cursor(Keys.slot(0), Keys.STAMP)) {
+    try (Disk.Cursor cursor = cursor(Keys.slot(0), Keys.stamp())) {
       for (Disk.Row row; (row = cursor.next()) != null; ) {
         used.add(Keys.slotOf(row.key()));
         cursor.seek(Keys.slot(used.getLast() + 1));
@@ -250,7 +254,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return Objects.requireNonNullElse(read(Keys.of(slot, Keys.FLAW), FLAW), Flaw.NONE);
   }
 
-  static Disk.Step mark(int slot, Flaw flaw) {
+  public static Disk.Step mark(int slot, Flaw flaw) {
     byte[] key = Keys.of(slot, Keys.FLAW);
     return flaw == Flaw.NONE ? delete(key) : put(key, FLAW.encode(flaw));
   }
@@ -320,12 +324,12 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   }
 
   /** Encodes into a buffer that starts large enough, which saves copying as it grows. */
-  static Disk.Step put(byte[] key, byte[] value) {
+  public static Disk.Step put(byte[] key, byte[] value) {
     return new Disk.Step.Put(Disk.Table.RECORDS, key, value);
   }
 
   /** Blocks until the batch is durable, and throws if the disk fails first. */
-  static void writeNow(Disk disk, List<Disk.Step> batch) {
+  public static void writeNow(Disk disk, List<Disk.Step> batch) {
     var durable = new CompletableFuture<Void>();
     disk.writeAndSync(batch, () -> durable.complete(null));
     if (CompletableFuture.anyOf(durable, disk.failure()).join() instanceof StoreException failure) {
@@ -337,7 +341,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return new Disk.Step.Delete(Disk.Table.RECORDS, key);
   }
 
-  static List<Disk.Step> wipe(int slot) {
+  public static List<Disk.Step> wipe(int slot) {
     return Stream.of(Disk.Table.values())
         .<Disk.Step>map(
             table -> new Disk.Step.DeleteRange(table, Keys.slot(slot), Keys.slot(slot + 1)))
@@ -354,12 +358,12 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return new Disk.Step.DeleteRange(Disk.Table.RECORDS, from, to);
   }
 
-  static Disk.Step dropLog(int slot) {
+  public static Disk.Step dropLog(int slot) {
     return new Disk.Step.DeleteRange(Disk.Table.LOG, Keys.slot(slot), Keys.slot(slot + 1));
   }
 
   /** The steps that make a group's listings count as being in that state, with an empty log. */
-  static List<Disk.Step> begin(int slot, GroupState state) {
+  public static List<Disk.Step> begin(int slot, GroupState state) {
     return List.of(
         put(Keys.of(slot, Keys.STATE), STATE.encode(state)),
         put(Keys.of(slot, Keys.LOG_START), POINT.encode(state.applied())));

@@ -85,7 +85,7 @@ public final class RocksDisk implements Disk {
 
   /**
    * Opens or creates the store. A damaged one is moved to a folder beside it, and an empty one
-   * takes its place, for a {@link Rescue} to fill.
+   * takes its place, for a rescue to fill.
    */
   public static RocksDisk open(Path path) {
     var folder = new RocksFolder(path);
@@ -220,7 +220,7 @@ public final class RocksDisk implements Disk {
   }
 
   /** Blocks until nothing is in the write-ahead log alone. */
-  void flush() {
+  public void flush() {
     try {
       janitor.flush();
     } catch (RocksDBException e) {

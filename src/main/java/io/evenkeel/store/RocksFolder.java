@@ -32,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Tells whether the store in a folder is damaged, and moves one that is out of the way. */
-record RocksFolder(Path path) {
+public record RocksFolder(Path path) {
   private static final Comparator<Path> BY_NUMBER =
       Comparator.comparingInt((Path each) -> each.toString().length())
           .thenComparing(Comparator.naturalOrder());
@@ -75,7 +75,7 @@ record RocksFolder(Path path) {
     Files.deleteIfExists(path.resolve(FAILED_READ_MARK));
   }
 
-  List<Path> files() throws IOException {
+  public List<Path> files() throws IOException {
     try (Stream<Path> all = Files.list(path)) {
       return all.filter(file -> Files.isRegularFile(file) && !Reserves.include(file)).toList();
     }
@@ -106,7 +106,7 @@ record RocksFolder(Path path) {
   }
 
   /** Throws unless it is safe to let RocksDB read the manifest and the logs. */
-  void checkFiles(SyncMark mark) throws IOException, RocksDBException {
+  public void checkFiles(SyncMark mark) throws IOException, RocksDBException {
     boolean marked = mark.read().isPresent();
     if (marked && Files.notExists(path.resolve(CURRENT))) {
       throw damage(CURRENT + " is missing");
@@ -137,7 +137,7 @@ record RocksFolder(Path path) {
         manifestNumber(), db.getLiveFiles(/* flushMemtable= */ false).manifestFileSize);
   }
 
-  boolean hasSoundManifest() throws IOException {
+  public boolean hasSoundManifest() throws IOException {
     try (var mark = new SyncMark(path)) {
       checkManifest(mark);
       return Files.exists(path.resolve(CURRENT));
@@ -190,7 +190,7 @@ record RocksFolder(Path path) {
     Files.writeString(path.resolve(DAMAGE_MARK), why + "\n");
   }
 
-  boolean isCondemned() {
+  public boolean isCondemned() {
     return Files.exists(path.resolve(CONDEMNED_MARK));
   }
 
@@ -250,12 +250,12 @@ record RocksFolder(Path path) {
   }
 
   /** Takes each page of a file in turn. */
-  interface Pages {
+  public interface Pages {
     void take(ByteBuffer page) throws IOException;
   }
 
   /** A page that the disk cannot read is given as zeros, which fail their checksum. */
-  static void copyReadable(SeekableByteChannel file, Pages out) throws IOException {
+  public static void copyReadable(SeekableByteChannel file, Pages out) throws IOException {
     long size = file.size();
     for (long at = 0; at < size; at += PAGE_BYTES) {
       ByteBuffer page = ByteBuffer.allocate((int) Math.min(PAGE_BYTES, size - at));
@@ -268,11 +268,11 @@ record RocksFolder(Path path) {
     }
   }
 
-  boolean isUnrescued() {
+  public boolean isUnrescued() {
     return Files.exists(path.resolve(UNRESCUED_MARK));
   }
 
-  long bytes() throws IOException {
+  public long bytes() throws IOException {
     return files().stream().mapToLong(file -> file.toFile().length()).sum();
   }
 
@@ -295,7 +295,7 @@ record RocksFolder(Path path) {
   }
 
   /** The stores that were set aside, oldest first. */
-  List<RocksFolder> asides() throws IOException {
+  public List<RocksFolder> asides() throws IOException {
     try (Stream<Path> beside = Files.list(requireNonNull(path.toAbsolutePath().getParent()))) {
       return beside
           .filter(each -> each.getFileName().toString().startsWith(asidePrefix()))
@@ -306,19 +306,19 @@ record RocksFolder(Path path) {
     }
   }
 
-  void markRescued() throws IOException {
+  public void markRescued() throws IOException {
     Files.delete(path.resolve(UNRESCUED_MARK));
     IOUtils.fsync(path, /* isDir= */ true);
   }
 
   /** The mark goes first, so that no part of the store is taken for the whole. */
-  void delete() throws IOException {
+  public void delete() throws IOException {
     IOUtils.rm(path.resolve(UNRESCUED_MARK));
     IOUtils.rm(path);
   }
 
   /** Deletes the files but not the folder, which may be a link or a mount point. */
-  void empty() throws IOException {
+  public void empty() throws IOException {
     try (var _ = new SyncMark(path)) {
       for (Path file : files()) {
         if (!file.endsWith(SyncMark.NAME)) {

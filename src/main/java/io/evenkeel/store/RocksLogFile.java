@@ -24,7 +24,7 @@ import org.rocksdb.RocksDBException;
  * types make it loop for ever, zeros make it skip the rest of the block without a word, and too
  * great a length passes for the file's end. No option changes that.
  */
-record RocksLogFile(Path path) {
+public record RocksLogFile(Path path) {
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int LENGTH_AT = 4;
   private static final int TYPE_AT = 6;
@@ -51,7 +51,7 @@ record RocksLogFile(Path path) {
    *
    * @param syncedBytes how much of the file cannot be a torn tail
    */
-  void check(long syncedBytes) throws IOException, RocksDBException {
+  public void check(long syncedBytes) throws IOException, RocksDBException {
     if (Files.size(path) < syncedBytes) {
       throw RocksFolder.damage(path.getFileName() + " has lost its end");
     }
@@ -77,7 +77,7 @@ record RocksLogFile(Path path) {
   }
 
   /** Gives each write whose first piece is sound, up to its first piece that is not. */
-  static void soundWrites(ByteBuffer file, Consumer<ByteBuffer> writes) {
+  public static void soundWrites(ByteBuffer file, Consumer<ByteBuffer> writes) {
     var pieces = new ByteArrayOutputStream();
     Runnable end =
         () -> {
@@ -102,7 +102,7 @@ record RocksLogFile(Path path) {
         }
         if (starts || (type <= LAST && pieces.size() > 0)) {
           int length = endOf(block, at) - at - HEAD_BYTES;
-          pieces.writeBytes(RocksScraps.take(block.slice(at + HEAD_BYTES, length), length));
+          pieces.writeBytes(RocksBytes.take(block.slice(at + HEAD_BYTES, length), length));
         }
         at = endOf(block, at);
       }

@@ -29,7 +29,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.WALRecoveryMode;
 
 /** RocksDB's native library and options, sized so that an idle server stays small. */
-final class RocksSettings implements AutoCloseable {
+public final class RocksSettings implements AutoCloseable {
   private static final long MIB = 1 << 20;
   static final long WRITE_BUFFER_BYTES = 16 * MIB;
   private static boolean loaded;
@@ -50,7 +50,7 @@ final class RocksSettings implements AutoCloseable {
    * @param marked whether a {@link SyncMark} tells a torn tail from damage. Without one, only a
    *     record that the file's end cuts short counts as torn
    */
-  RocksSettings(boolean marked) {
+  public RocksSettings(boolean marked) {
     // Each log file then names the one before it, so that a missing one is noticed.
     var tracking = new Properties();
     tracking.setProperty("track_and_verify_wals", "true");
@@ -120,12 +120,12 @@ final class RocksSettings implements AutoCloseable {
     }
   }
 
-  DBOptions database() {
+  public DBOptions database() {
     return database;
   }
 
   /** In the order of {@link RocksTables}. */
-  List<ColumnFamilyDescriptor> tables() {
+  public List<ColumnFamilyDescriptor> tables() {
     return List.of(
         new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, records),
         new ColumnFamilyDescriptor("log".getBytes(UTF_8), log));

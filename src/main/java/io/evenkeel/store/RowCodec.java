@@ -10,7 +10,7 @@ import io.evenkeel.wire.MalformedException;
  * <p>That byte is odd. Rows of format 4 and before lack it, and start with an epoch or an index id,
  * whose first byte is even because it is not negative.
  */
-final class RowCodec<T> {
+public final class RowCodec<T> {
   private static final int LAST_UNTAGGED = 4;
 
   private final Codec<T> codec;
@@ -23,11 +23,11 @@ final class RowCodec<T> {
     return row.length > 0 && (row[0] & 1) == 1;
   }
 
-  byte[] encode(T value) {
+  public byte[] encode(T value) {
     return codec.encodeAfter(new byte[] {2 * RecordStore.FORMAT + 1}, value);
   }
 
-  T decode(byte[] row) {
+  public T decode(byte[] row) {
     if (!isTagged(row)) {
       return codec.decode(row, LAST_UNTAGGED);
     }

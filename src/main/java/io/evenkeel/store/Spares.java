@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * without its key, or comes from an <em>outdated</em> copy: one that fell behind under that
  * release. It counts only if something else shows that its id was live.
  */
-record Spares(Disk disk, int slot) {
-  static final Codec<Marks> MARKS = Codec.of(Marks.class);
+public record Spares(Disk disk, int slot) {
+  public static final Codec<Marks> MARKS = Codec.of(Marks.class);
 
   private static final Comparator<Listing> BY_AGE =
       Comparator.comparingLong(Listing::term)
@@ -42,7 +42,7 @@ record Spares(Disk disk, int slot) {
   }
 
   /** Stores those that are newer than what the copy has, or that confirm it. */
-  List<Disk.Step> keep(List<Listing> listings, boolean confirmed) {
+  public List<Disk.Step> keep(List<Listing> listings, boolean confirmed) {
     boolean outdated = isOutdated();
     var steps = new ArrayList<Disk.Step>();
     for (Listing each : newest(listings)) {
@@ -61,17 +61,17 @@ record Spares(Disk disk, int slot) {
     return disk.get(Disk.Table.RECORDS, outdatedKey(slot)) != null;
   }
 
-  static byte[] outdatedKey(int slot) {
+  public static byte[] outdatedKey(int slot) {
     return Keys.of(slot, Keys.UNCONFIRMED);
   }
 
   /** The row has the marks, which tell a later rescue whether it was about that store's copy. */
-  Disk.Step markOutdated(Marks marks) {
+  public Disk.Step markOutdated(Marks marks) {
     return RecordStore.put(outdatedKey(slot), MARKS.encode(marks));
   }
 
   /** Whether an unconfirmed version may count. */
-  boolean confirms(Listing listing) {
+  public boolean confirms(Listing listing) {
     return listing.deleted()
         || isLive(Keys.SPARE, listing)
         || hadKeyOf(listing)
@@ -101,7 +101,7 @@ record Spares(Disk disk, int slot) {
   }
 
   /** The versions that the copy has under a listing's key and that the header changes, changed. */
-  List<Listing> changedBy(Header header, byte[] listingKey) {
+  public List<Listing> changedBy(Header header, byte[] listingKey) {
     var changed = new ArrayList<Listing>();
     for (int kind : List.of(Keys.LISTING, Keys.SPARE, Keys.UNCONFIRMED)) {
       Listing stored = stored(Keys.asKind(kind, Keys.movedTo(slot, listingKey)));

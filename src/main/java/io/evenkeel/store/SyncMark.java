@@ -23,7 +23,7 @@ import java.util.OptionalLong;
  * into files that only the manifest names, and the new log names no log before it, so nothing else
  * would show that this end was lost. Thread-safe.
  */
-final class SyncMark implements AutoCloseable {
+public final class SyncMark implements AutoCloseable {
   static final String NAME = "SYNCED";
 
   /** A number, and then its complement as a check. */
@@ -38,7 +38,7 @@ final class SyncMark implements AutoCloseable {
   private volatile boolean unforced;
 
   /** Opens or creates the file, and locks out any other process that would use the folder. */
-  SyncMark(Path folder) throws IOException {
+  public SyncMark(Path folder) throws IOException {
     file = FileChannel.open(folder.resolve(NAME), CREATE, READ, WRITE);
     if (!locks()) {
       file.close();
@@ -56,7 +56,7 @@ final class SyncMark implements AutoCloseable {
   }
 
   /** Empty in a new store, in one from release 0.1.0, and if the file itself is damaged. */
-  OptionalLong read() throws IOException {
+  public OptionalLong read() throws IOException {
     return readAt(SEQUENCE_AT);
   }
 

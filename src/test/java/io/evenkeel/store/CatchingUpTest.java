@@ -2,6 +2,7 @@ package io.evenkeel.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.rescue.Rescue;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.testing.SmallHeap;
 import io.evenkeel.wire.Hashes;
@@ -30,7 +31,7 @@ class CatchingUpTest {
     private Purge() {}
 
     public static void main(String[] args) {
-      try (var store = RecordStore.open(Path.of(args[0]), "cluster");
+      try (var store = Rescue.openStore(Path.of(args[0]), "cluster");
           var loop = new ThreadLoop("replication")) {
         List<Member> members =
             CompletableFuture.supplyAsync(

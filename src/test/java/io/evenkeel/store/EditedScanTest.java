@@ -2,6 +2,7 @@ package io.evenkeel.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.rescue.Rescue;
 import io.evenkeel.wire.Hashes;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ class EditedScanTest {
 
   @BeforeEach
   void fill() {
-    store = RecordStore.open(folder, "cluster");
+    store = Rescue.openStore(folder, "cluster");
     List<Entry> entries = new ArrayList<>();
     for (int position = 1; position <= 6; position++) {
       entries.add(entry(position));

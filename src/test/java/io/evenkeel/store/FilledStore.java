@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.rescue.Rescue;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.wire.Hashes;
@@ -58,7 +59,7 @@ abstract class FilledStore {
   }
 
   RecordStore open() {
-    return RecordStore.open(folder, "ours");
+    return Rescue.openStore(folder, "ours");
   }
 
   Path file(String suffix) throws IOException {

@@ -274,7 +274,8 @@ class ForgottenDeletionsTest extends FilledStore {
   void aStoreThatCannotBeRewrittenIsUsedAsItIs() throws IOException {
     forgetADeletion();
     for (int start = 0; start < 3; start++) {
-      try (RecordStore store = RecordStore.open(folder, "ours", this::purgeWithNoNewBlobFile)) {
+      try (RecordStore store =
+          RecordStore.open(folder, "ours", _ -> {}, this::purgeWithNoNewBlobFile)) {
         assertThat(ids(store, 0)).hasSize(LISTINGS - 1);
         assertThat(store.disk().get(Disk.Table.RECORDS, Keys.PURGED)).isNull();
         RecordStore.writeNow(store.disk(), List.of(RecordStore.mark(0, Flaw.NONE)));

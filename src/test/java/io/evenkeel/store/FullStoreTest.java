@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.rescue.Rescue;
 import io.evenkeel.runtime.DiskSpace;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,7 +55,7 @@ class FullStoreTest {
       Path dir = Path.of(args[0]);
       Path records = dir.resolve("records");
       Path spare = Files.write(dir.resolve("spare"), new byte[50 << 20]);
-      try (RecordStore store = RecordStore.open(records, "cluster")) {
+      try (RecordStore store = Rescue.openStore(records, "cluster")) {
         var disk = (RocksDisk) store.disk();
         writeUntilItFails(disk, dir);
 

@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.rescue.Rescue;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,7 +78,7 @@ class HeadersTest extends FilledStore {
   @Test
   void aCopyHasThem() {
     try (RecordStore store = open();
-        RecordStore other = RecordStore.open(parent.resolve("other"), "ours")) {
+        RecordStore other = Rescue.openStore(parent.resolve("other"), "ours")) {
       apply(store, MOVE, TOUCH);
       var copied = new CompletableFuture<Void>();
       try (var image = new GroupImage(store, 0)) {

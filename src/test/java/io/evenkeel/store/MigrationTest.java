@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.rescue.Rescue;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Codec;
 import java.io.IOException;
@@ -50,7 +51,7 @@ class MigrationTest {
           .hasMessage("crash");
     }
 
-    try (var store = RecordStore.open(folder, "c")) {
+    try (var store = Rescue.openStore(folder, "c")) {
       assertIsMigrated(store);
       for (int group : GROUPS) {
         assertThat(store.tombstones(group, 7, false, 0, 9)).isEqualTo(Map.of(7L, "brief"));
@@ -82,7 +83,7 @@ class MigrationTest {
     }
     new RocksFolder(records).markDamaged("a bad byte", false);
 
-    try (var store = RecordStore.open(records, "c")) {
+    try (var store = Rescue.openStore(records, "c")) {
       assertIsMigrated(store);
       for (int group : GROUPS) {
         assertThat(ids).allMatch(id -> store.get(group, 7, 1, id) != null);
@@ -105,12 +106,12 @@ class MigrationTest {
               RecordStore.put(Keys.of(0, Keys.LOG_START), HexFormat.of().parseHex("0a10")),
               RecordStore.put(key, OLD_LISTING)));
       assertThatThrownBy(() -> new RecordStore(crashing(disk, 0), "c")).hasMessage("crash");
-      assertThat(disk.get(Disk.Table.RECORDS, Keys.STAMP))
+      assertThat(disk.get(Disk.Table.RECORDS, Keys.stamp()))
           .isEqualTo(RecordStore.stampOf(format, "c", new byte[0]));
 
       var store = new RecordStore(crashing(disk, 1), "c");
 
-      assertThat(disk.get(Disk.Table.RECORDS, Keys.STAMP))
+      assertThat(disk.get(Disk.Table.RECORDS, Keys.stamp()))
           .isEqualTo(RecordStore.stampOf(RecordStore.FORMAT, "c", new byte[0]));
       assertThat(disk.get(Disk.Table.RECORDS, key)).isEqualTo(OLD_LISTING);
       assertThat(FilledStore.logOf(store, 0).lastMarks()).isEqualTo(FormatTest.ENTRY.marks());
@@ -137,7 +138,7 @@ class MigrationTest {
     var stamp = new ByteWriter();
     stamp.writeInt(1);
     stamp.writeString("c");
-    var steps = new ArrayList<>(List.of(RecordStore.put(Keys.STAMP, stamp.toByteArray())));
+    var steps = new ArrayList<>(List.of(RecordStore.put(Keys.stamp(), stamp.toByteArray())));
     var marks = new Migration.OldMarks(1, 7, 5, 9, 0);
     var state = new Migration.OldState(LogPoint.ORIGIN, marks, 4, Map.of(1, 2L));
     var large =

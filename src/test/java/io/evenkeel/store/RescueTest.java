@@ -9,6 +9,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapMerger;
+import io.evenkeel.rescue.DamagedStore;
 import io.evenkeel.wire.Hashes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -184,7 +185,7 @@ class RescueTest extends FilledStore {
       RecordStore.writeNow(
           store.disk(),
           List.of(
-              RecordStore.put(Keys.KEPT_MAP, Arrays.copyOf(row, row.length - laterBytes)),
+              RecordStore.put(Keys.keptMap(), Arrays.copyOf(row, row.length - laterBytes)),
               RecordStore.stamp(3, "ours", new byte[0])));
     }
     if (damaged) {
@@ -197,7 +198,7 @@ class RescueTest extends FilledStore {
     try (RecordStore store = open()) {
       assertThat(new KeptMap(store).read("server-0")).isEqualTo(map);
       assertThat(ids(store, 1)).hasSize(LISTINGS);
-      assertThat(store.disk().get(Disk.Table.RECORDS, Keys.STAMP))
+      assertThat(store.disk().get(Disk.Table.RECORDS, Keys.stamp()))
           .isEqualTo(RecordStore.stampOf(RecordStore.FORMAT, "ours", new byte[0]));
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.evenkeel.rescue.Rescue;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Niceness;
 import io.evenkeel.sim.SimWorld;
@@ -400,7 +401,7 @@ class RocksDiskTest {
 
   @Test
   void aGroupWhoseLogHasAGapFailsTheStore() {
-    try (RecordStore store = RecordStore.open(folder(), "ours")) {
+    try (RecordStore store = Rescue.openStore(folder(), "ours")) {
       var second = new Entry(new LogPoint(1, 2), Marks.NONE, List.of(), null);
       sync(store.disk(), RecordStore.begin(0, GroupState.EMPTY));
       sync(
@@ -426,14 +427,14 @@ class RocksDiskTest {
 
   @Test
   void aStoreOfAnotherClusterOrFormatIsRefused() {
-    RecordStore.open(folder(), "ours").close();
-    assertThatThrownBy(() -> RecordStore.open(folder(), "theirs"))
+    Rescue.openStore(folder(), "ours").close();
+    assertThatThrownBy(() -> Rescue.openStore(folder(), "theirs"))
         .hasMessage("the record store belongs to cluster ours, not to theirs");
 
     try (Disk disk = RocksDisk.open(folder())) {
-      sync(disk, List.of(RecordStore.put(Keys.STAMP, new byte[] {0, 0, 0, 99})));
+      sync(disk, List.of(RecordStore.put(Keys.stamp(), new byte[] {0, 0, 0, 99})));
     }
-    assertThatThrownBy(() -> RecordStore.open(folder(), "ours"))
+    assertThatThrownBy(() -> Rescue.openStore(folder(), "ours"))
         .hasMessage("the record store has format 99, and this release reads only formats 1 to 7");
   }
 

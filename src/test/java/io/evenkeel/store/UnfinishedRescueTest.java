@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.rescue.Rescue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +44,7 @@ class UnfinishedRescueTest {
   }
 
   private RecordStore open() {
-    return RecordStore.open(folder.path(), "cluster");
+    return Rescue.openStore(folder.path(), "cluster");
   }
 
   private void failWhileLocking(RocksFolder locked) throws IOException {

@@ -1,7 +1,9 @@
-package io.evenkeel.store;
+package io.evenkeel.rescue;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.evenkeel.store.Disk;
+import io.evenkeel.store.RocksBytes;
 import io.evenkeel.wire.Hashes;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -100,15 +102,15 @@ final class TableFile {
     var rows = new ArrayList<Disk.Row>();
     byte[] key = {};
     while (in.remaining() >= Integer.BYTES && in.getInt(in.position()) != 0) {
-      int shared = RocksScraps.length(in);
-      int own = RocksScraps.length(in);
-      int valueBytes = RocksScraps.length(in);
+      int shared = RocksBytes.length(in);
+      int own = RocksBytes.length(in);
+      int valueBytes = RocksBytes.length(in);
       if (shared > key.length || own > MOST_KEY_BYTES || shared + own <= KEY_SUFFIX_BYTES) {
         return null;
       }
       key = Arrays.copyOf(key, shared + own);
       in.get(key, shared, own);
-      byte[] value = RocksScraps.take(in, valueBytes);
+      byte[] value = RocksBytes.take(in, valueBytes);
       rows.add(new Disk.Row(key, value));
     }
     return rows;

@@ -1,6 +1,9 @@
-package io.evenkeel.store;
+package io.evenkeel.rescue;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.store.GroupState;
+import io.evenkeel.store.KeptMap;
+import io.evenkeel.store.RocksFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

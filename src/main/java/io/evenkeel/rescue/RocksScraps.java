@@ -1,7 +1,12 @@
-package io.evenkeel.store;
+package io.evenkeel.rescue;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.evenkeel.store.BlobFile;
+import io.evenkeel.store.Disk;
+import io.evenkeel.store.RocksBytes;
+import io.evenkeel.store.RocksFolder;
+import io.evenkeel.store.RocksLogFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.BufferUnderflowException;
@@ -66,42 +71,20 @@ final class RocksScraps {
       for (; batch.hasRemaining(); sequence++) {
         int tag = batch.get();
         if (tag == 4 || tag == 5 || tag == 14) {
-          var _ = length(batch);
+          var _ = RocksBytes.length(batch);
         }
-        byte[] key = take(batch, length(batch));
+        byte[] key = RocksBytes.take(batch, RocksBytes.length(batch));
         if (tag == 0 || tag == 1) {
           steps.step(key, sequence, tag == 1);
         }
         if (tag == 1 || tag == 5) {
-          rows.accept(new Disk.Row(key, take(batch, length(batch))));
+          rows.accept(new Disk.Row(key, RocksBytes.take(batch, RocksBytes.length(batch))));
         } else if (tag == 14 || tag == 15) {
-          var _ = take(batch, length(batch));
+          var _ = RocksBytes.take(batch, RocksBytes.length(batch));
         }
       }
     } catch (BufferUnderflowException _) {
       // The rest of the batch was in a bad record.
     }
-  }
-
-  /** Reads a number of seven bits a byte. One that is no length counts as running past the end. */
-  static int length(ByteBuffer bytes) {
-    long value = 0;
-    for (int shift = 0; shift < Integer.SIZE; shift += 7) {
-      byte next = bytes.get();
-      value |= (next & 0x7FL) << shift;
-      if (next >= 0 && value <= Integer.MAX_VALUE) {
-        return (int) value;
-      }
-    }
-    throw new BufferUnderflowException();
-  }
-
-  static byte[] take(ByteBuffer bytes, int length) {
-    if (length > bytes.remaining()) {
-      throw new BufferUnderflowException();
-    }
-    byte[] taken = new byte[length];
-    bytes.get(taken);
-    return taken;
   }
 }

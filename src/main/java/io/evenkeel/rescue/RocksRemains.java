@@ -1,5 +1,12 @@
-package io.evenkeel.store;
+package io.evenkeel.rescue;
 
+import io.evenkeel.store.Disk;
+import io.evenkeel.store.Holes;
+import io.evenkeel.store.Keys;
+import io.evenkeel.store.RocksFolder;
+import io.evenkeel.store.RocksSettings;
+import io.evenkeel.store.RocksTables;
+import io.evenkeel.store.SyncMark;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;

@@ -1,5 +1,20 @@
-package io.evenkeel.store;
+package io.evenkeel.rescue;
 
+import io.evenkeel.store.Absences;
+import io.evenkeel.store.Disk;
+import io.evenkeel.store.Flaw;
+import io.evenkeel.store.GroupRepair;
+import io.evenkeel.store.GroupState;
+import io.evenkeel.store.Header;
+import io.evenkeel.store.Holes;
+import io.evenkeel.store.KeptMap;
+import io.evenkeel.store.Keys;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.RecordStore;
+import io.evenkeel.store.RocksDisk;
+import io.evenkeel.store.RocksFolder;
+import io.evenkeel.store.Spares;
+import io.evenkeel.store.StoreException;
 import io.evenkeel.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * as {@link Spares} whatever else the files have of it. The stamp is written last, so after a crash
  * the work starts again.
  */
-final class Rescue {
+public final class Rescue {
   private static final Logger LOG = LoggerFactory.getLogger(Rescue.class);
   private static final int BATCH_BYTES = 8 << 20;
 
@@ -43,11 +58,21 @@ final class Rescue {
     this.disk = disk;
   }
 
+  /** Opens or creates a real store in the folder. Of a damaged one it keeps what can be read. */
+  public static RecordStore openStore(Path folder, String clusterId) {
+    try {
+      return RecordStore.open(folder, clusterId, disk -> into(disk, folder, clusterId));
+    } catch (StoreException e) {
+      discardUnfinished(new RocksFolder(folder));
+      throw e;
+    }
+  }
+
   /** Does whatever is left to do for the store that is open in that folder. */
-  static void into(RocksDisk disk, Path folder, String clusterId) {
+  private static void into(RocksDisk disk, Path folder, String clusterId) {
     try {
       for (RocksFolder aside : sourcesOf(new RocksFolder(folder))) {
-        if (disk.get(Disk.Table.RECORDS, Keys.STAMP) == null) {
+        if (disk.get(Disk.Table.RECORDS, Keys.stamp()) == null) {
           from(aside, disk, clusterId);
           disk.flush(); // A bad byte in the write-ahead log would cost the rest of a large batch.
         }
@@ -62,7 +87,7 @@ final class Rescue {
    * Empties a closed store that a rescue had begun to fill, since all its rows are in the source.
    * Deleting only the rows would free no room until a compaction, which a full disk cannot make.
    */
-  static void discardUnfinished(RocksFolder folder) {
+  private static void discardUnfinished(RocksFolder folder) {
     try {
       if (!sourcesOf(folder).isEmpty() && lacksStamp(folder)) {
         folder.empty();
@@ -78,7 +103,7 @@ final class Rescue {
 
   private static boolean lacksStamp(RocksFolder folder) throws IOException, RocksDBException {
     try (var store = new RocksRemains(folder)) {
-      return !store.untrusted() && store.lacks(Keys.STAMP);
+      return !store.untrusted() && store.lacks(Keys.stamp());
     }
   }
 
@@ -104,7 +129,7 @@ final class Rescue {
       return;
     }
     KeptMap.Kept kept = Objects.requireNonNullElse(gleaning.kept(), KeptMap.LOST);
-    batch.add(RecordStore.put(Keys.KEPT_MAP, KeptMap.CODEC.encode(kept)));
+    batch.add(RecordStore.put(Keys.keptMap(), KeptMap.CODEC.encode(kept)));
     // States are asked for by key, which no damage nearby can hide.
     int groups = kept.map().laidOut() ? kept.map().groups().size() : MOST_GROUPS;
     // The newest map that can be read may be from before a split.

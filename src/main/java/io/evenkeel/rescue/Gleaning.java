@@ -1,5 +1,20 @@
-package io.evenkeel.store;
+package io.evenkeel.rescue;
 
+import io.evenkeel.store.Absences;
+import io.evenkeel.store.Disk;
+import io.evenkeel.store.Edit;
+import io.evenkeel.store.Entry;
+import io.evenkeel.store.GroupState;
+import io.evenkeel.store.Header;
+import io.evenkeel.store.KeptMap;
+import io.evenkeel.store.Keys;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.LogPoint;
+import io.evenkeel.store.Marks;
+import io.evenkeel.store.Migration;
+import io.evenkeel.store.RecordStore;
+import io.evenkeel.store.RocksFolder;
+import io.evenkeel.store.Spares;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.MalformedException;
 import java.io.IOException;
@@ -165,10 +180,10 @@ final class Gleaning {
 
   private void survey(Disk.Row row) {
     byte[] key = row.key();
-    if (Arrays.equals(key, Keys.STAMP)) {
+    if (Arrays.equals(key, Keys.stamp())) {
       var stamp = new ByteReader(row.value());
       stamps.add(new Stamp(stamp.readInt(), stamp.readString()));
-    } else if (Arrays.equals(key, Keys.KEPT_MAP)) {
+    } else if (Arrays.equals(key, Keys.keptMap())) {
       KeptMap.Kept each = KeptMap.decode(row.value());
       kept = kept == null || each.map().version() > kept.map().version() ? each : kept;
     } else if (Keys.isEntry(key)) {

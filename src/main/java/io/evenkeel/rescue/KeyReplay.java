@@ -1,7 +1,12 @@
-package io.evenkeel.store;
+package io.evenkeel.rescue;
 
 import com.carrotsearch.hppc.LongLongHashMap;
 import com.carrotsearch.hppc.cursors.LongLongCursor;
+import io.evenkeel.store.Absences;
+import io.evenkeel.store.GroupState;
+import io.evenkeel.store.Keys;
+import io.evenkeel.store.RocksFolder;
+import io.evenkeel.store.RocksLogFile;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.nio.file.Path;
