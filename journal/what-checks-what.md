@@ -6,7 +6,7 @@
 |---|---|
 | **Stored data** | |
 | A store with a missing or damaged log vouches for nothing, and is copied again | `DamagedStoresIT`, `RocksDiskTest`, `verify` |
-| The [scrub](../docs/replication.md#the-scrub) finds and replaces a copy that differs | `ScrubTest`, `RocksDiskTest` |
+| The [scrub](../docs/storage.md#the-scrub) finds and replaces a copy that differs | `ScrubTest`, `RocksDiskTest` |
 | A damaged, unfinished or outdated search index is rebuilt, and one that keeps failing takes its server out | `DamagedIndexTest`, `ReconciliationTest`, `WritesTest`, `verify` |
 | A server frees the disk space of groups that it has handed over | `RocksDiskTest` |
 | A folder of an earlier release opens whole, and an unknown [format](../docs/formats.md) is refused untouched | `EarlierReleasesIT`, `RocksDiskTest`, `FormatVersionsTest` |
