@@ -12,6 +12,6 @@ Kind: wrong answer
 **Fix.** Later tries find ever more spare groups, which fill the gaps. If a hit then turns out to have changed, the router takes in the furthest of them, to get ahead of the feed.
 If no group follows them, none can be skipped, so one that fell behind may stay. After 20 tries the search is a 503.
 
-**Tests.** `RunningSearchTest.aCollapsedPageIsFullThoughAGroupFallsBehindBeforeEverySearch` and `aCollapsedPageGetsAheadOfAFeedThatDeletesWhateverComesFirst`.
+**Tests.** `CollapsedPagesTest.aCollapsedPageIsFullThoughAGroupFallsBehindBeforeEverySearch` and `aCollapsedPageGetsAheadOfAFeedThatDeletesWhateverComesFirst`.
 
 **Cost.** Each later try takes two searches and not one, with up to 1,000 spare hits, or a page of spare groups if that is more.

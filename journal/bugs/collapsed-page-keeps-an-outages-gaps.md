@@ -11,6 +11,6 @@ Kind: wrong answer
 
 **Fix.** It settles only if the last search names every server that the earlier one did. Otherwise it looks for the groups again (`ExtraHits`).
 
-**Test.** `RunningSearchTest.aCollapsedPageKeepsNoGapsOfAnOutageThatHasEnded`.
+**Test.** `CollapsedPagesTest.aCollapsedPageKeepsNoGapsOfAnOutageThatHasEnded`.
 
 **Cost.** One more try as an outage ends.

@@ -13,6 +13,6 @@ If no server fetched them, a router whose version was above the restored map's k
 **Fix.** A router in doubt gives out no map. If a node answers it with a lower version, it names its own to the coordinators, and a leader that lacks it skips ahead.
 The leader first asks the router for its map, and took no command for 10 s, since a router could not read that request. A router now refuses it at once. Only separate processes show that wait.
 
-**Test.** `LostMapTest.aRouterThatWasCutOffWithLaterVersionsGivesThemToNoServerAndIsOvertaken`, and the tester's two scripts.
+**Test.** `ForkedMapTest.aRouterThatWasCutOffWithLaterVersionsGivesThemToNoServerAndIsOvertaken`, and the tester's two scripts.
 
 **Cost.** A router that has been out of touch, and has a version that no running server has, cannot pass it on while the coordinators are down. Its requests wait for them.

@@ -16,6 +16,6 @@ Afterwards it gave a 404 for a listing in a new index, listed pins that no other
 
 **Fixed separately.** [Servers that were paused too](paused-server-forks-its-map.md), and [a router that is ahead of the restored map](paused-router-feeds-lost-steps.md).
 
-**Test.** `LostMapTest.aRouterThatWasCutOffWhileAnOlderMapReachedItsVersionTakesThatMap`.
+**Test.** `ForkedMapTest.aRouterThatWasCutOffWhileAnOlderMapReachedItsVersionTakesThatMap`.
 
 **Cost.** After a pause or a cut, a router fetches the whole map, and catches up one round trip later.

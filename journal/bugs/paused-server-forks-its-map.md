@@ -15,6 +15,6 @@ If its map differs, the leader merges it and skips ahead, so every node takes a 
 
 **Rejected.** Having servers ask for a whole map after a silence, as routers do. Servers feed each other, so two that were paused together would confirm each other's map. A checksum in every step would need a new format.
 
-**Test.** `LostMapTest.aServerThatWasCutOffWhileAnOlderMapPassedItsVersionEndsWithTheLeadersMap`. On a cluster, servers that were paused through a restore that lost only generations are now merged, and were not before. Without the restore nothing is merged.
+**Test.** `ForkedMapTest.aServerThatWasCutOffWhileAnOlderMapPassedItsVersionEndsWithTheLeadersMap`. On a cluster, servers that were paused through a restore that lost only generations are now merged, and were not before. Without the restore nothing is merged.
 
 **Cost.** After a restart of most coordinators at once, each server encodes its map once more, and a running one vouches only when it has caught up.

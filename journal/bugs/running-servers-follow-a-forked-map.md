@@ -12,6 +12,6 @@ Kind: lost data
 **Fix.** A new leader compares its map with those of a group's members, and merges what they know beyond it (`Vouchers`). Until then it defines no index, so its steps can harm only groups, and a server refuses a step that lowers an epoch.
 The erasure had a cause of its own: a group's leader dropped any index that its map lacked. It drops only one whose deletion the map records.
 
-**Test.** `LostMapTest.aRunningServerLosesNothingToTheStepsOfAnOlderMap` and `MarksTest`. The tester's script and its control hold.
+**Test.** `ForkedMapTest.aRunningServerLosesNothingToTheStepsOfAnOlderMap` and `MarksTest`. The tester's script and its control hold.
 
 **Cost.** A comparison for each group that a step changes.

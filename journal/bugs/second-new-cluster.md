@@ -12,6 +12,6 @@ Kind: lost data
 **Fix.** The first leader draws a founding before it lays the groups out. A server [takes no map](old-map-erases-index.md) of another founding, and a coordinator neither joins nor elects beside a store of one. Both wait, and say why.
 The founding has an entry of its own, ahead of the layout. In one entry, a leader that crashed before the commit would have refused the others for ever.
 
-**Test.** `LostMapTest.aServerOfAnotherFoundingNeitherJoinsNorTakesOver` and `storesOfTheFirstFoundingOutlastARollingReturnToThem`. Both cases failed on d0e3946.
+**Test.** `OtherFoundingTest.aServerOfAnotherFoundingNeitherJoinsNorTakesOver` and `storesOfTheFirstFoundingOutlastARollingReturnToThem`. Both cases failed on d0e3946.
 
 **Cost.** One more version of the map at the first start. All clusters that earlier releases founded have the founding 0, so two of those are not told apart.

@@ -14,6 +14,6 @@ its number of listings, and nothing bounded the changes that waited to be counte
 Changes that wait to be counted have a twelfth of the heap. Past that, their group is counted again from the search index, so the counts stay exact.
 Each index could also have 48 MiB of changes waiting, with no bound on the sum. They share three times that.
 
-**Tests.** `CatchingUpTest` runs out of heap without the fix. `PlannerTest.aBatchHasFewLargeListingsAndAlwaysOne` and `ShareCounterTest.changesThatComeFasterThanTheyAreCountedAreNotKeptAndTheCountsEndExact` cover two more bounds, and `BacklogTest` the last.
+**Tests.** `CatchingUpTest` runs out of heap without the fix. `PlannerTest.aBatchHasFewLargeListingsAndAlwaysOne` and `SlowAnalysisTest.changesThatComeFasterThanTheyAreCountedAreNotKeptAndTheCountsEndExact` cover two more bounds, and `BacklogTest` the last.
 
 **Cost.** A group moves at most about 2 MiB a second in a drain, a fill or a repair. That slows listings of over 3.5 kB.

@@ -40,6 +40,6 @@ Someone who wrote none of this checked the argument, and found that it holds. On
 A server could enter its groups in the same map that publishes the moves to it. But it would then be running and reachable, and yet count as unhealthy, until the words were level. That is the second way out, and its groups would have two copies for longer.
 
 The argument bounds no ratio, since deleting all that the others serve leaves the returning server the whole word. It does not explain an excess that grows, once the writes that were logged unchecked have landed.
-So the first row now ends if the ratio passes the peak of its first second. `CheckerTest.aReturnExplainsNoExcessThatGrowsAfterItsFirstSecond` has that rule.
+So the first row now ends if the ratio passes the peak of its first second. `BalanceHistoryTest.aReturnExplainsNoExcessThatGrowsAfterItsFirstSecond` has that rule.
 
 Not all of the excess is forced. One run had 3.27x in a single look, where an absent server alone gives 1.33x. Probably an index was being copied: its words were not steered yet and claimed no room, so its listings went to the emptiest server.

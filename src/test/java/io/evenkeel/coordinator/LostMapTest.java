@@ -7,77 +7,18 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Coordinators whose map is older than the servers', is lost, or is another cluster's. */
-class LostMapTest {
-  private static final Duration LONG = Duration.ofSeconds(20);
-  private static final List<Integer> THREE = List.of(0, 1, 2);
-  private static final byte[] EMPTY = new byte[0];
-
-  private final Rig rig = new Rig(1, 3);
-  private List<Rig.Follower> servers = THREE.stream().map(rig::server).toList();
-  private Rig.Follower client = rig.client;
-  private long requests;
-
-  @BeforeEach
-  void layOut() {
-    rig.await("the layout", () -> rig.coordinators.map().laidOut());
-    create("first");
-  }
-
-  private void apply(Command command) {
-    assertThat(rig.await(client.coordinators().submit(command)))
-        .isInstanceOf(Outcome.Applied.class);
-    rig.world.runFor(Duration.ofSeconds(1));
-  }
-
-  private void create(String name) {
-    apply(creation(name));
-  }
-
-  private Command creation(String name) {
-    var expected = IndexInfo.mappingVersions(rig.leadersMap().indexes());
-    var index = new Command.ChangeIndexes.NewIndex(name, "{}", ++requests);
-    return new Command.ChangeIndexes(requests, expected, index, Map.of(), List.of());
-  }
-
-  private List<byte[]> stores() {
-    return THREE.stream().map(i -> rig.coordinators.disk(i).read()).toList();
-  }
-
-  private void restart(int coordinator, byte[] store) {
-    rig.coordinators.kill(coordinator);
-    rig.coordinators.disk(coordinator).replace(store);
-    rig.coordinators.start(coordinator);
-  }
-
-  /** Stops every node, starts the coordinators on those stores, and returns the servers' map. */
-  private ClusterMap restore(List<byte[]> stores) {
-    ClusterMap kept = servers.getFirst().maps().current();
-    servers.forEach(server -> server.node().crash(false));
-    THREE.forEach(i -> restart(i, stores.get(i)));
-    client = rig.follower(new Address("router-0", 1), List.of());
-    return kept;
-  }
-
-  private void climbPast(ClusterMap kept) {
-    for (int i = 0; rig.leadersMap().version() <= kept.version() + 3; i++) {
-      apply(new Command.PinWords(List.of("word-" + i), List.of()));
-    }
-  }
-
+/** Coordinators whose map is older than the servers', or is lost. */
+class LostMapTest extends RestorableCluster {
   /** Only servers that have forgotten a change let an older map define an index. */
   private void createWithEmptyServers(String name) {
     List<Rig.Follower> empty = THREE.stream().map(rig::server).toList();
@@ -346,52 +287,6 @@ class LostMapTest {
   }
 
   @Test
-  void aRunningServerThatWasCutOffWhileAnOlderMapClimbedKeepsItsIndex() {
-    List<byte[]> backup = stores();
-    create("later");
-    ClusterMap kept = servers.getFirst().maps().current();
-    servers.forEach(server -> rig.world.isolate(server.node().self()));
-    THREE.forEach(i -> restart(i, backup.get(i)));
-    client = rig.follower(new Address("router-0", 1), List.of());
-    climbPast(kept);
-    rig.world.runFor(Duration.ofSeconds(40));
-    rig.world.heal();
-    rig.world.invariant(
-        () ->
-            assertThat(servers).allMatch(server -> server.maps().current().indexes().size() == 2));
-
-    rig.await("the merger", () -> rig.leadersMap().indexes().size() == 2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aRunningServerLosesNothingToTheStepsOfAnOlderMap(boolean lostAnIndex) {
-    List<byte[]> backup = stores();
-    Group group = rig.leadersMap().group(0);
-    if (lostAnIndex) {
-      create("later");
-    } else {
-      apply(new Command.ChangeGroup(0, group.epoch(), group.leader(), group.inSync(), false));
-    }
-    ClusterMap kept = servers.getFirst().maps().current();
-    servers.forEach(server -> rig.world.isolate(server.node().self()));
-    client.node().crash(false);
-    THREE.forEach(i -> restart(i, backup.get(i)));
-    client = rig.follower(new Address("router-0", 1), List.of());
-    climbPast(kept);
-    apply(new Command.SetMembers(0, group.members(), group.members().reversed()));
-    rig.world.heal();
-    rig.world.invariant(
-        () ->
-            assertThat(servers)
-                .allMatch(each -> each.maps().current().group(0).epoch() == kept.group(0).epoch()));
-    rig.world.runFor(LONG);
-
-    assertThat(MapMerger.covers(rig.leadersMap(), kept)).isTrue();
-    assertThat(servers).allMatch(server -> server.maps().current().equals(rig.leadersMap()));
-  }
-
-  @Test
   void aDeclarationThatNoCoordinatorHearsFails() {
     THREE.forEach(rig.coordinators::kill);
 
@@ -418,127 +313,5 @@ class LostMapTest {
     assertServersGoOnWith(kept, "first");
     assertThat(rig.leadersMap().groups()).hasSameSizeAs(kept.groups());
     assertThat(rig.coordinators.allWork()).isTrue();
-  }
-
-  private ClusterMap foundAgain(boolean withServers) {
-    ClusterMap kept = restore(List.of(EMPTY, EMPTY, EMPTY));
-    for (int i : THREE) {
-      Coordinator.create(rig.cluster, i, rig.coordinators.disk(i));
-      rig.coordinators.start(i);
-    }
-    rig.await("all to work", rig.coordinators::allWork);
-    if (withServers) {
-      servers = THREE.stream().map(rig::server).toList();
-      rig.await("the layout", () -> rig.coordinators.map().laidOut());
-    }
-    return kept;
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aServerOfAnotherFoundingNeitherJoinsNorTakesOver(boolean laidOut) {
-    Rig.Follower leftover = rig.restart(0, foundAgain(laidOut));
-    rig.world.runFor(LONG);
-
-    assertThat(leftover.maps().current()).isEqualTo(ClusterMap.EMPTY);
-    assertThat(rig.leadersMap().indexes()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void storesOfTheFirstFoundingOutlastARollingReturnToThem(boolean laidOut) {
-    List<byte[]> real = stores();
-    foundAgain(laidOut);
-    IntStream.range(0, 20).forEach(i -> apply(new Command.PinWords(List.of("w" + i), List.of())));
-    servers.forEach(server -> server.node().crash(false));
-    client.node().crash(false);
-    for (int i : THREE) {
-      restart(i, real.get(i));
-      rig.world.runFor(LONG);
-    }
-
-    assertThat(rig.leadersMap().indexes()).extracting(IndexInfo::name).containsExactly("first");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 3})
-  void aRouterThatWasCutOffWhileAnOlderMapReachedItsVersionTakesThatMap(int further) {
-    List<byte[]> backup = stores();
-    servers.forEach(server -> server.node().crash(false));
-    IntStream.range(0, 20).forEach(i -> apply(new Command.PinWords(List.of("w" + i), List.of())));
-    Rig.Follower router = client;
-    rig.world.isolate(router.node().self());
-    long lost = router.maps().current().version();
-    THREE.forEach(i -> restart(i, backup.get(i)));
-    client = rig.follower(new Address("router-1", 1), List.of());
-    servers = THREE.stream().map(rig::server).toList();
-    rig.world.runFor(LONG);
-    create("fresh");
-    for (int i = 0; rig.leadersMap().version() < lost + further; i++) {
-      apply(new Command.ChangePins(List.of("word-" + i), List.of()));
-    }
-    assertThat(rig.leadersMap().version()).isEqualTo(lost + further);
-
-    rig.world.heal();
-    rig.world.runFor(LONG);
-
-    assertThat(router.maps().current()).isEqualTo(rig.leadersMap());
-  }
-
-  @Test
-  void aServerThatWasCutOffWhileAnOlderMapPassedItsVersionEndsWithTheLeadersMap() {
-    List<byte[]> backup = stores();
-    Group group = rig.leadersMap().group(1);
-    apply(new Command.PublishGeneration(1, group.epoch(), group.generation() + 1));
-    rig.world.runFor(Duration.ofSeconds(3));
-    ClusterMap kept = servers.getFirst().maps().current();
-    servers.forEach(server -> rig.world.isolate(server.node().self()));
-    client.node().crash(false);
-    THREE.forEach(i -> restart(i, backup.get(i)));
-    client = rig.follower(new Address("router-0", 1), List.of());
-    climbPast(kept);
-
-    rig.world.heal();
-    rig.world.runFor(LONG);
-
-    assertThat(servers).allMatch(server -> server.maps().current().equals(rig.leadersMap()));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aRouterThatWasCutOffWithLaterVersionsGivesThemToNoServerAndIsOvertaken(boolean asked) {
-    List<byte[]> backup = stores();
-    List<Long> first = List.of(rig.leadersMap().indexes().getFirst().id());
-    Rig.Follower router = client;
-    Address address = router.node().self();
-    IntStream.range(0, 10).forEach(i -> apply(new Command.PinWords(List.of("w" + i), List.of())));
-    apply(new Command.DeleteIndex(first.getFirst()));
-    rig.world.isolate(address);
-    THREE.forEach(i -> restart(i, backup.get(i)));
-    servers = THREE.stream().map(rig::server).toList();
-    rig.world.runFor(Duration.ofSeconds(8));
-    long lost = router.maps().current().version();
-    assertThat(rig.leadersMap().version()).isLessThan(lost);
-
-    rig.world.heal();
-    if (asked) {
-      servers.forEach(each -> each.node().execute(() -> each.maps().heard(address, lost)));
-    }
-    rig.world.runFor(LONG);
-
-    assertThat(rig.leadersMap().indexes()).extracting(IndexInfo::id).isEqualTo(first);
-    assertThat(router.maps().current()).isEqualTo(rig.leadersMap());
-  }
-
-  @Test
-  void aRouterThatAloneHasALostVersionIsOvertaken() {
-    List<byte[]> backup = stores();
-    servers.forEach(server -> server.node().crash(false));
-    create("never-written");
-    IntStream.range(0, 20).forEach(i -> apply(new Command.PinWords(List.of("w" + i), List.of())));
-    THREE.forEach(i -> restart(i, backup.get(i)));
-    rig.world.runFor(LONG.multipliedBy(2));
-
-    assertThat(client.maps().current()).isEqualTo(rig.leadersMap());
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
@@ -21,9 +20,6 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -32,41 +28,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Scrolls, writes by query and their tasks. Requests take turns between two routers. */
+/** Scrolls, writes by query and their tasks. They share a class so as to share a cluster. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class LongOperationsIT {
-  private static final int LISTINGS = 60;
-  private static final String SLOWLY =
-      "?wait_for_completion=false&scroll_size=5&requests_per_second=";
-  private static TestCluster cluster;
-
-  @BeforeAll
-  static void start() {
-    cluster = TestCluster.start(3, 2);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
-
-  @BeforeEach
-  void load() {
-    cluster.deleteIndex();
-    send(
-        "PUT",
-        "/jobs",
-        "{'mappings': {'dynamic': false, 'properties': {'n': {'type': 'long'}, 'title': {'type': 'text'}}}}");
-    String bulk =
-        IntStream.range(0, LISTINGS)
-            .mapToObj(
-                i ->
-                    "{'index': {'_id': '%d'}}\n{'n': %d, 'city': 'Oslo', 'title': 'night%s'}\n"
-                        .formatted(i, i % 3, " nurse".repeat(1 + i % 4)))
-            .collect(Collectors.joining());
-    cluster.client().send(Request.ndjson("/jobs/_bulk?refresh", bulk.replace('\'', '"'))).orThrow();
-  }
-
+class LongOperationsIT extends SixtyListings {
   @Test
   void aTaskWritesListingsThatHaveManyWordsForTheirSize() {
     send(
@@ -173,12 +137,6 @@ class LongOperationsIT {
     assertEndedWholeOrSaidWhy(ended, "created", LISTINGS);
   }
 
-  private static void assertEndedWholeOrSaidWhy(JsonNode task, String count, int all) {
-    if (!task.toString().contains("given a field")) {
-      assertThat(task.at("/response/" + count).asInt()).isEqualTo(all);
-    }
-  }
-
   @Test
   void aScrollEndsAtANewFieldOnlyIfThatChangesItsSearch() {
     List<String> ids =
@@ -251,16 +209,6 @@ class LongOperationsIT {
     assertThat(restOfScroll(id)).hasSize(LISTINGS - 10).doesNotHaveDuplicates();
   }
 
-  private static List<String> restOfScroll(String id) {
-    var found = new ArrayList<String>();
-    JsonNode page = send("GET", "/_search/scroll/" + id, "");
-    while (!page.at("/hits/hits").isEmpty()) {
-      found.addAll(page.findValuesAsText("_id"));
-      page = send("GET", "/_search/scroll/" + page.get("_scroll_id").asText(), "");
-    }
-    return found;
-  }
-
   @Test
   void anAliasInAQueryKeepsItsMeaningFromPageToPage() {
     send("PUT", "/jobs/_alias/open", "");
@@ -312,14 +260,6 @@ class LongOperationsIT {
     }
 
     assertThat(Wait.until(Duration.ofSeconds(60), () -> !listsATask())).isTrue();
-  }
-
-  private static boolean listsATask() {
-    return !send("GET", "/_tasks?nodes=_all", "").findValues("action").isEmpty();
-  }
-
-  private static double bestScore(String search) {
-    return send("POST", "/jobs/_search", search).at("/hits/max_score").asDouble();
   }
 
   @Test
@@ -474,35 +414,5 @@ class LongOperationsIT {
     assertThat(finished(ended).at("/response/deleted").asInt()).isEqualTo(LISTINGS / 3);
     send("POST", "/_tasks/_cancel?actions=*byquery&wait_for_completion", "");
     assertThat(finished(running).get("response").toString()).contains("by user request");
-  }
-
-  /** What a hit is sorted by first. */
-  private static String rank(JsonNode hit) {
-    return hit.path("sort").size()
-        + " "
-        + hit.at("/sort/0")
-        + (hit.has("sort") ? "" : hit.get("_score"));
-  }
-
-  private static void awaitDeleted(String task, int deleted) {
-    assertThat(
-            Wait.until(
-                Duration.ofSeconds(30),
-                () ->
-                    send("GET", "/_tasks/" + task, "").at("/task/status/deleted").asInt()
-                        == deleted))
-        .isTrue();
-  }
-
-  private static JsonNode finished(String task) {
-    return send("GET", "/_tasks/" + task + "?wait_for_completion=true", "");
-  }
-
-  private static long count(String query) {
-    return send("GET", "/jobs/_count?q=" + Request.escape(query), "").get("count").asLong();
-  }
-
-  private static JsonNode send(String method, String path, String body) {
-    return cluster.send(method, path, body.replace('\'', '"')).orThrow().json();
   }
 }

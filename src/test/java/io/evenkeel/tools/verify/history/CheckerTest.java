@@ -7,33 +7,25 @@ import static io.evenkeel.tools.verify.history.WriteIntent.Condition.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.tools.verify.history.Event.Admin;
-import io.evenkeel.tools.verify.history.Event.Call;
 import io.evenkeel.tools.verify.history.Event.Census;
 import io.evenkeel.tools.verify.history.Event.Count;
 import io.evenkeel.tools.verify.history.Event.Coverage;
 import io.evenkeel.tools.verify.history.Event.Drop;
 import io.evenkeel.tools.verify.history.Event.Export;
 import io.evenkeel.tools.verify.history.Event.Get;
-import io.evenkeel.tools.verify.history.Event.Health;
 import io.evenkeel.tools.verify.history.Event.Receipt;
 import io.evenkeel.tools.verify.history.Event.Refresh;
 import io.evenkeel.tools.verify.history.Event.Search;
-import io.evenkeel.tools.verify.history.Event.Shown;
 import io.evenkeel.tools.verify.history.Event.Survey;
 import io.evenkeel.tools.verify.history.Event.Sweep;
 import io.evenkeel.tools.verify.history.Event.Write;
 import io.evenkeel.tools.verify.history.WriteIntent.Verb;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Made-up histories of one listing. Times are in milliseconds, and each request takes ten. */
-class CheckerTest {
-  private static final String ID = "b-0";
-  private static final Write FIRST = put(100, 1, 201);
-  private static final Write DELETED = write(200, WriteIntent.delete(ID, 2, NONE), 200, 2);
-
+/** How the checker judges writes, reads and searches. */
+class CheckerTest extends MadeUpHistories {
   @Test
   void aLostWriteIsCaught() {
     assertThat(broken(FIRST, get(200))).containsExactly(Promise.DURABLE);
@@ -281,74 +273,6 @@ class CheckerTest {
   }
 
   @Test
-  void balanceIsJudgedWheneverTheClusterIsHealthy() {
-    assertThat(broken(green(0, 1.3), away(1))).isEmpty();
-    assertThat(broken(green(0, 1.31))).containsExactly(Promise.BALANCED);
-    assertThat(broken(new Health(0, true, "a", 1.1, 1.31, 0, false, false)))
-        .containsExactly(Promise.BALANCED);
-  }
-
-  @Test
-  void anExcessThatAServerFindsOnItsReturnIsAViolationOfItsOwn() {
-    var lacksItsCounts = new Health(3_000_000, true, "a", 1.1, 0, 0, true, true);
-
-    assertThat(broken(away(0), filling(1, 2), filling(2, 1.4))).containsExactly(Promise.RETURNED);
-    assertThat(broken(away(0), filling(1, 2), filling(3_000_001, 1.4)))
-        .containsExactly(Promise.RETURNED);
-    assertThat(broken(away(0), lacksItsCounts, filling(3_000_001, 2)))
-        .containsExactly(Promise.RETURNED);
-  }
-
-  @Test
-  void aReturnExplainsNoExcessOnceTheWordsWereLevelOrTheFillingHasEnded() {
-    assertThat(broken(away(0), filling(1, 2), filling(2, 1.3), filling(3, 1.31)))
-        .containsExactly(Promise.RETURNED, Promise.BALANCED);
-    assertThat(broken(away(0), filling(1, 1.2), filling(2, 1.4))).containsExactly(Promise.BALANCED);
-    assertThat(broken(away(0), filling(1, 1.3), green(2, 1.31))).containsExactly(Promise.BALANCED);
-    assertThat(broken(away(0), green(1, 1.31))).containsExactly(Promise.BALANCED);
-  }
-
-  @Test
-  void aReturnExplainsNoExcessThatGrowsAfterItsFirstSecond() {
-    assertThat(broken(away(0), filling(1, 1.4), filling(1_000_001, 2), filling(2_000_000, 2)))
-        .containsExactly(Promise.RETURNED);
-    assertThat(broken(away(0), filling(1, 1.4), filling(1_000_002, 1.41)))
-        .containsExactly(Promise.RETURNED, Promise.BALANCED);
-  }
-
-  @Test
-  void aReturnExplainsNoExcessAfterThreeSeconds() {
-    var lacksCounts = new Health(2, true, "a", 1.1, 0, 0, true, true);
-
-    assertThat(broken(away(0), filling(1, 2), filling(3_000_002, 1.4)))
-        .containsExactly(Promise.RETURNED, Promise.BALANCED);
-    assertThat(broken(away(0), filling(1, 2), lacksCounts, filling(3_000_002, 1.4)))
-        .containsExactly(Promise.RETURNED, Promise.BALANCED);
-  }
-
-  @Test
-  void anExcessThatOutlastsFifteenHealthySecondsIsCaught() {
-    Health late = green(15_000_001, 1.4);
-
-    assertThat(broken(green(0, 1.4), late)).containsExactly(Promise.BALANCED, Promise.LEVELLED);
-    assertThat(broken(green(0, 1.4), green(1, 1.2), late)).containsExactly(Promise.BALANCED);
-    assertThat(broken(away(0), filling(1, 1.4), filling(15_000_002, 1.4)))
-        .containsExactly(Promise.RETURNED, Promise.BALANCED, Promise.LEVELLED);
-  }
-
-  private static Health green(long time, double ratio) {
-    return new Health(time, true, "a", ratio, 0, 0, false, false);
-  }
-
-  private static Health filling(long time, double ratio) {
-    return new Health(time, true, "a", ratio, 0, 0, true, false);
-  }
-
-  private static Health away(long time) {
-    return new Health(time, false, "a", 2, 0, 0, false, true);
-  }
-
-  @Test
   void aListingWithAGeneratedIdIsStoredOnceOrNotAtAll() {
     String block = BlockKind.POSTED.block("b");
     Write posted = create(100, block, 1, 201);
@@ -424,55 +348,13 @@ class CheckerTest {
     return new Get(call(millis, 200), List.of(), List.of(WriteIntent.id(block, 0)));
   }
 
-  private static Search search(long millis, String block, long counted, long... revisions) {
-    String id = WriteIntent.id(block, 0);
-    return search(
-        millis,
-        id,
-        counted,
-        LongStream.of(revisions).mapToObj(each -> new Shown(id, each, 1)).toList());
-  }
-
   private static Sweep sweep(long millis, int shade, int status, long deleted) {
     return new Sweep(call(millis, status), "b", shade, 9, deleted, false);
-  }
-
-  private static List<Promise> broken(Event... history) {
-    var findings = new Findings();
-    Checker.check(List.of(history), findings);
-    return findings.violations().stream().map(Findings.Violation::promise).distinct().toList();
-  }
-
-  private static Call call(long millis, int status) {
-    return new Call(0, millis * 1000, (millis + 10) * 1000, status);
-  }
-
-  private static Write write(long millis, WriteIntent change, int status, long version) {
-    return new Write(call(millis, status), change, new Receipt(version, 0, 0, 3, false));
-  }
-
-  private static Write put(long millis, long revision, int status) {
-    return write(millis, WriteIntent.put(ID, revision, NONE), status, status < 300 ? revision : 0);
-  }
-
-  private static List<Shown> shown(long... revisions) {
-    return LongStream.of(revisions).mapToObj(each -> new Shown(ID, each, each)).toList();
   }
 
   private static Get get(long millis, long... revision) {
     return new Get(
         call(millis, 200), shown(revision), revision.length == 0 ? List.of(ID) : List.of());
-  }
-
-  private static Search search(long millis, long counted, long... hits) {
-    return search(millis, ID, counted, shown(hits));
-  }
-
-  private static Search search(long millis, String id, long counted, List<Shown> hits) {
-    Map<String, Long> facet = counted == 0 ? Map.of() : Map.of(id, counted);
-    var coverage = new Coverage(counted, true, List.of());
-    return new Search(
-        call(millis, 200), WriteIntent.blockOf(id), WriteIntent.ANY_SHADE, coverage, hits, facet);
   }
 
   /** A search for the first revision's shade has no hits, but its facet still has the listing. */
