@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the commands that reach a leader into log entries, one entry at a time. Every entry is a
- * version that every node receives, so entries are spaced, and publications and splits wait for
- * their beat. {@link Command#NOTHING} needs no entry, and is answered by a linearizable read.
+ * version that every node receives, so entries are spaced, and commands that can wait share
+ * one in each {@link Publications#gap}. {@link Command#NOTHING} needs no entry, and is answered by a linearizable read.
  */
 final class CommandBatcher {
-  private static final long URGENT_GAP_NANOS = Duration.ofMillis(20).toNanos();
+  private static final Duration READ_GAP = Duration.ofMillis(20);
 
   /** The gap for each server that has registered, while the layout waits for the rest anyway. */
   private static final long FOUNDER_GAP_NANOS = 150_000;
@@ -43,20 +43,22 @@ final class CommandBatcher {
     this.servers = servers;
     this.runner = runner;
     this.loop = loop;
-    reads = new SpacedCall<>(loop, () -> Duration.ofNanos(URGENT_GAP_NANOS), this::read);
+    reads = new SpacedCall<>(loop, () -> READ_GAP, this::read);
     lastEntryNanos = loop.nowNanos() - Publications.gap(Integer.MAX_VALUE).toNanos();
   }
 
   CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands) {
+    return submit(commands, false);
+  }
+
+  CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands, boolean canWait) {
     if (commands.stream().allMatch(Command.NOTHING::equals)) {
       return reads.get();
     }
     var next = new Waiting(commands, new CompletableFuture<>());
     waiting.add(next);
     boolean wasUrgent = urgent;
-    if (!commands.stream()
-        .allMatch(
-            each -> each instanceof Command.PublishGeneration || each instanceof Command.Split)) {
+    if (!canWait) {
       urgent = true;
       lastUrgent = next.reply();
     }
@@ -98,7 +100,7 @@ final class CommandBatcher {
       return Publications.gap(servers.getAsInt()).toNanos();
     }
     ClusterMap map = runner.map();
-    return Math.max(URGENT_GAP_NANOS, map.laidOut() ? 0 : FOUNDER_GAP_NANOS * map.servers().size());
+    return Math.max(Publications.urgentGap(servers.getAsInt()).toNanos(), map.laidOut() ? 0 : FOUNDER_GAP_NANOS * map.servers().size());
   }
 
   private void flush() {

@@ -260,7 +260,7 @@ public final class Coordinator {
     Leadership duties = leadership();
     CoordinatorCalls.Ticket ticket = request.ticket();
     return duties != null && (ticket == null || ticket.isGoodAt(ticket()))
-        ? duties.submit(request.commands())
+        ? duties.submit(request.commands(), request.canWait())
         : completedFuture(askTheLeader());
   }
 

@@ -63,11 +63,11 @@ final class Leadership {
             from -> consider(from, true));
   }
 
-  CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands) {
+  CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands, boolean canWait) {
     return mayBeBehindServers()
             || (!vouchers.areEnough() && commands.stream().anyMatch(this::couldFork))
         ? completedFuture(new CoordinatorCalls.NotLeader(-1))
-        : sequencer.submit(commands);
+        : sequencer.submit(commands, canWait);
   }
 
   Vouchers vouchers() {
@@ -98,7 +98,7 @@ final class Leadership {
   }
 
   void submitOwn(Command command) {
-    var _ = submit(List.of(command));
+    var _ = submit(List.of(command), false);
   }
 
   /** Until the servers have been asked, a new version could contradict one that they hold. */

@@ -9,8 +9,12 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorCalls {
   private CoordinatorCalls() {}
 
-  /** Commands for the leader. Without a ticket they are taken however late they come. */
-  public record Submit(List<Command> commands, @Nullable Ticket ticket)
+  /**
+   * Commands for the leader. Without a ticket they are taken however late they come.
+   *
+   * @param canWait whether the sender allows for a whole {@link Publications#gap}
+   */
+  public record Submit(List<Command> commands, @Nullable Ticket ticket, boolean canWait)
       implements Bypass.Passable<Reply> {}
 
   /** Asks the leader for a {@link Ticket}. */

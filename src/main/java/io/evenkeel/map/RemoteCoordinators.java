@@ -30,6 +30,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
       CompletableFuture<Outcome> outcome,
       long sinceNanos,
       boolean relayed,
+      boolean canWait,
       Permit permit) {}
 
   private final List<Address> coordinators;
@@ -38,7 +39,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
   private final Calls calls;
   private final Bypass bypass;
   private final List<Waiting> urgent = new ArrayList<>();
-  private final List<Waiting> publications = new ArrayList<>();
+  private final List<Waiting> unhurried = new ArrayList<>();
   private int leader;
 
   public RemoteCoordinators(ClusterConfig cluster, MapSource maps, Loop loop, Calls calls) {
@@ -74,18 +75,18 @@ public final class RemoteCoordinators implements CoordinatorClient {
   }
 
   private CompletableFuture<Outcome> enqueue(Command command, boolean relayed, Permit permit) {
-    var waiting = new Waiting(command, new CompletableFuture<>(), loop.nowNanos(), relayed, permit);
+    boolean canWait = relayed || Publications.canWait(command, maps.current());
+    var waiting = new Waiting(command, new CompletableFuture<>(), loop.nowNanos(), relayed, canWait, permit);
     if (!permit.equals(Permit.ALWAYS)) {
       loop.execute(() -> send(List.of(waiting), 0)); // Its permit is its own, so it goes alone.
       return waiting.outcome();
     }
-    boolean canWait = command instanceof Command.PublishGeneration;
-    List<Waiting> queue = canWait ? publications : urgent;
+    List<Waiting> queue = canWait ? unhurried : urgent;
     loop.execute(
         () -> {
           queue.add(waiting);
           if (queue.size() == 1) {
-            // Publications wait for their beat anyway, so a server's leaders send theirs together.
+            // They wait for their beat anyway, so a server's leaders send theirs together.
             Duration beat = Publications.gap(maps.current().servers().size());
             loop.schedule(canWait ? beat.dividedBy(5) : Duration.ZERO, () -> flush(queue));
           }
@@ -189,7 +190,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
 
   private static CoordinatorCalls.Submit requestFor(
       List<Waiting> batch, CoordinatorCalls.@Nullable Ticket ticket) {
-    return new CoordinatorCalls.Submit(batch.stream().map(Waiting::command).toList(), ticket);
+    return new CoordinatorCalls.Submit(batch.stream().map(Waiting::command).toList(), ticket, batch.getFirst().canWait());
   }
 
   private void send(List<Waiting> batch, int attempt) {
@@ -200,7 +201,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
     }
     int asked = leader;
     // A dead leader must not hold up an eviction. One that is only slow is soon asked again.
-    boolean canWait = batch.getFirst().command() instanceof Command.PublishGeneration;
+    boolean canWait = batch.getFirst().canWait();
     Duration timeout = FIRST_TIMEOUT.multipliedBy(1L << (canWait ? 3 : Math.min(attempt / 2, 3)));
     var _ =
         call(coordinators.get(asked), batch, timeout)

@@ -155,7 +155,7 @@ class MapReadTest {
         .calls()
         .call(
             rig.coordinators.address(leader),
-            new CoordinatorCalls.Submit(List.of(command), null),
+            new CoordinatorCalls.Submit(List.of(command), null, false),
             Duration.ofSeconds(30));
   }
 }
