@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the commands that reach a leader into log entries, one entry at a time. Every entry is a
- * version that every node receives, so entries are spaced, and commands that can wait share
- * one in each {@link Publications#gap}. {@link Command#NOTHING} needs no entry, and is answered by a linearizable read.
+ * version that every node receives, so entries are spaced, and commands that can wait share one in
+ * each {@link Publications#gap}. {@link Command#NOTHING} needs no entry, and is answered by a
+ * linearizable read.
  */
 final class CommandBatcher {
   private static final Duration READ_GAP = Duration.ofMillis(20);

@@ -7,14 +7,17 @@ public final class Publications {
   private Publications() {}
 
   /**
-   * The least time between two versions that have only commands that {@link #canWait}. Writes may be waiting for
-   * moves among them, but every node handles every version, so the gap grows with the cluster.
+   * The least time between two versions that have only commands that {@link #canWait}. Writes may
+   * be waiting for moves among them, but every node handles every version, so the gap grows with
+   * the cluster.
    */
   public static Duration gap(int servers) {
     return Duration.ofMillis(Math.clamp(2L * servers, 10, 500));
   }
 
-  /** The same for other commands. An eviction can spare it, since writes wait for a lease anyway. */
+  /**
+   * The same for other commands. An eviction can spare it, since writes wait for a lease anyway.
+   */
   public static Duration urgentGap(int servers) {
     return Duration.ofMillis(Math.max(20, gap(servers).toMillis() / 5));
   }

@@ -76,7 +76,8 @@ public final class RemoteCoordinators implements CoordinatorClient {
 
   private CompletableFuture<Outcome> enqueue(Command command, boolean relayed, Permit permit) {
     boolean canWait = relayed || Publications.canWait(command, maps.current());
-    var waiting = new Waiting(command, new CompletableFuture<>(), loop.nowNanos(), relayed, canWait, permit);
+    var waiting =
+        new Waiting(command, new CompletableFuture<>(), loop.nowNanos(), relayed, canWait, permit);
     if (!permit.equals(Permit.ALWAYS)) {
       loop.execute(() -> send(List.of(waiting), 0)); // Its permit is its own, so it goes alone.
       return waiting.outcome();
@@ -190,7 +191,8 @@ public final class RemoteCoordinators implements CoordinatorClient {
 
   private static CoordinatorCalls.Submit requestFor(
       List<Waiting> batch, CoordinatorCalls.@Nullable Ticket ticket) {
-    return new CoordinatorCalls.Submit(batch.stream().map(Waiting::command).toList(), ticket, batch.getFirst().canWait());
+    return new CoordinatorCalls.Submit(
+        batch.stream().map(Waiting::command).toList(), ticket, batch.getFirst().canWait());
   }
 
   private void send(List<Waiting> batch, int attempt) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.config.ClusterConfig.Placement;
 import io.evenkeel.map.Ranges;
+import io.evenkeel.testing.ServerCounts;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.Wait;
@@ -82,7 +83,8 @@ class LeavingServersIT {
 
   /**
    * The word is in one group, so two servers have all of it until the replacement can be given
-   * some. Nothing is written after that, so it only gets more level once health has been read.
+   * some. Nothing is written after that, so it only gets more level once health has been read. It
+   * is green from 1.3x, and moves go on until the servers hold about as many listings.
    */
   @Test
   void afterALossHealthIsGreenOnlyOnceAWordThatCameMeanwhileIsLevelOrNamed() {
@@ -115,17 +117,14 @@ class LeavingServersIT {
                   }))
           .isTrue();
 
-      List<Integer> counts =
-          SERVERS.stream()
-              .filter(each -> !each.equals(lost))
-              .map(each -> count(cluster, each, LATE))
-              .toList();
-      assertThat(counts.stream().mapToInt(each -> each).sum())
-          .as("served by the living")
-          .isEqualTo(300);
+      var living = SERVERS.stream().filter(each -> !each.equals(lost)).toList();
+      var late = new ServerCounts(cluster, living, LATE);
+      assertThat(late.together()).as("served by the living").isEqualTo(300);
+      List<Integer> counts = late.inTurn();
       if (!health[0].path("unlevelable_words").toString().contains("tag=late")) {
         assertThat(counts).as("with a mean of 100, at %s", health[0]).allMatch(each -> each <= 130);
       }
+      assertThat(late.sumAtRest()).isEqualTo(300);
     }
   }
 

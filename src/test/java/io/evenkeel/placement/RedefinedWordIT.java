@@ -3,13 +3,14 @@ package io.evenkeel.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.testing.ServerCounts;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
 import io.evenkeel.tools.local.Wait;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -24,6 +25,11 @@ class RedefinedWordIT {
   private static final String TAGGED = "{\"tag\": \"late\"}";
 
   private final TestCluster cluster = TestCluster.shared();
+  private final ServerCounts tagged =
+      new ServerCounts(
+          cluster,
+          IntStream.range(0, SERVERS).mapToObj(number -> "server-" + number).toList(),
+          "{\"query\": {\"term\": {\"tag\": \"late\"}}}");
 
   /** Its listings can reach every server, since it is a member of every group. */
   private int serverOfAllGroups() {
@@ -108,9 +114,9 @@ class RedefinedWordIT {
 
     JsonNode health = awaitGreen();
 
-    IntSummaryStatistics counts = counts();
-    long best = Math.ceilDiv(counts.getSum(), 3);
-    assertThat((long) counts.getMax()).isLessThanOrEqualTo(best + 2 + best / 20);
+    int most = most();
+    int best = Math.ceilDiv(tagged.together(), 3);
+    assertThat(most).isLessThanOrEqualTo(best + 2 + best / 20);
     assertThat(health.path("unlevelable_words").toString()).contains("tag=late");
   }
 
@@ -142,15 +148,11 @@ class RedefinedWordIT {
   }
 
   private double ratio() {
-    IntSummaryStatistics counts = counts();
-    return counts.getMax() / counts.getAverage();
+    return (double) most() * SERVERS / tagged.together();
   }
 
-  private IntSummaryStatistics counts() {
-    String query = "{\"query\": {\"term\": {\"tag\": \"late\"}}}";
-    return IntStream.range(0, SERVERS)
-        .map(server -> on(server, "_count", query).path("count").asInt())
-        .summaryStatistics();
+  private int most() {
+    return Collections.max(tagged.inTurn());
   }
 
   private JsonNode on(int server, String endpoint, String body) {

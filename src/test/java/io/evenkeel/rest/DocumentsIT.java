@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.testing.ServerCounts;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -267,21 +267,8 @@ class DocumentsIT {
     load(6_000, "{\"n\":1}");
 
     assertThat(exportedIds()).hasSize(6_000).doesNotHaveDuplicates();
-    // Listings move after such a load. Two equal readings in a row are of one placement.
-    long[] before;
-    long[] counts = countOnEachServer();
-    do {
-      before = counts;
-      counts = countOnEachServer();
-    } while (!Arrays.equals(before, counts));
-    assertThat(Arrays.stream(counts).sum()).isEqualTo(6_000);
-  }
-
-  private long[] countOnEachServer() {
-    return IntStream.range(0, 4)
-        .mapToLong(
-            i -> get("/jobs/_count?preference=_only_nodes:server-" + i).get("count").asLong())
-        .toArray();
+    var servers = List.of("server-0", "server-1", "server-2", "server-3");
+    assertThat(new ServerCounts(cluster, servers, "{}").sumAtRest()).isEqualTo(6_000);
   }
 
   @Test

@@ -40,8 +40,12 @@ class BalanceIT {
       real.local().up();
 
       await(() -> cluster.audit().equals("audit agrees"));
-      assertThat(cluster.status().findValues("listings").stream().mapToInt(JsonNode::asInt).sum())
-          .isEqualTo(LISTINGS - 300);
+      // Each server counts at its own moment, so a listing on the move may be in two counts or
+      // none.
+      await(
+          () ->
+              cluster.status().findValues("listings").stream().mapToInt(JsonNode::asInt).sum()
+                  == LISTINGS - 300);
       JsonNode heat = cluster.get("/_evenkeel/balance/heatmap?words=5&rows=2");
       assertThat(heat.path("words")).hasSize(5);
       assertThat(heat.findValuesAsText("label")).hasSize(2);

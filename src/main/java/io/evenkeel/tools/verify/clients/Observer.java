@@ -104,11 +104,11 @@ public final class Observer {
   }
 
   private static String onlyOn(String server, String index, String endpoint) {
-    return "/"
-        + Request.escape(index)
-        + endpoint
-        + "?allow_partial_search_results=false&preference=_only_nodes:"
-        + Request.escape(server);
+    return whole(index, endpoint) + "&preference=_only_nodes:" + Request.escape(server);
+  }
+
+  private static String whole(String index, String endpoint) {
+    return "/" + Request.escape(index) + endpoint + "?allow_partial_search_results=false";
   }
 
   /** Run once writes have stopped. The reads that it makes are checked like any others. */
@@ -206,23 +206,33 @@ public final class Observer {
     return countedRatio(reported.path("index").asText(), reported.path("word").asText());
   }
 
-  /** Returns 0 if some server could not be counted, or the word is too rare for the promise. */
+  /**
+   * Returns 0 if some server could not be counted, or the word is too rare for the promise. A
+   * listing that moves between two servers' counts may be in neither, so the whole index is counted
+   * before and after, and the mean is of the highest total.
+   */
   private double countedRatio(String index, String word) {
+    List<String> servers = servers(routers);
+    String all = whole(index, "/_count");
+    long before = count(all, word);
     LongSummaryStatistics counts =
-        servers(routers).stream()
+        servers.stream()
             .gather(Gatherers.mapConcurrent(COUNTS_AT_ONCE, server -> count(server, index, word)))
             .mapToLong(count -> count)
             .summaryStatistics();
-    return counts.getMin() < 0 || counts.getAverage() < LEAST_MEAN
+    double total = Math.max(counts.getSum(), Math.max(before, count(all, word)));
+    return servers.isEmpty() || counts.getMin() < 0 || total / servers.size() < LEAST_MEAN
         ? 0
-        : counts.getMax() / counts.getAverage();
+        : counts.getMax() / (total / servers.size());
   }
 
   /** Returns -1 if the server's listings could not all be counted. */
   private long count(String server, String index, String word) {
-    var request =
-        Request.post(
-            onlyOn(server, index, "/_count"), "{\"query\": " + Listings.having(word) + "}");
+    return count(onlyOn(server, index, "/_count"), word);
+  }
+
+  private long count(String path, String word) {
+    var request = Request.post(path, "{\"query\": " + Listings.having(word) + "}");
     return routers.send(request).body().path("count").asLong(-1);
   }
 
