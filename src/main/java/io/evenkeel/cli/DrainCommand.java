@@ -32,8 +32,9 @@ final class DrainCommand implements Runnable {
   @Override
   public void run() {
     try (ClusterClient client = cluster.connect()) {
-      JsonNode reply =
-          client.send(Request.post("/_evenkeel/drain/" + Request.escape(server))).orThrow().json();
+      // The reply waits for words to be levelled, which goes on while it makes progress.
+      Request drain = Request.post("/_evenkeel/drain/" + Request.escape(server));
+      JsonNode reply = client.send(drain.withTimeout(Duration.ofHours(1))).orThrow().json();
       System.out.println(server + " is draining. Keep it running until it leaves 'status'.");
       if (await) {
         awaitGone(client, reply.required("map_version").asLong());

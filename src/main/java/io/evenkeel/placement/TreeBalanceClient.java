@@ -1,5 +1,6 @@
 package io.evenkeel.placement;
 
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
@@ -42,9 +43,6 @@ public final class TreeBalanceClient implements BalanceClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_HEAT_WORDS = 100;
   private static final Duration ASKED_AGAIN = Duration.ofMillis(200);
-
-  /** A word that cannot be levelled is named well within this time. */
-  private static final Duration LONGEST_LEVELLING = Duration.ofSeconds(20);
 
   /**
    * Words as counted just now, and which of them are tracked, worst first.
@@ -153,17 +151,16 @@ public final class TreeBalanceClient implements BalanceClient {
         .thenApply(each -> each.answer() == null ? Map.of() : byName(answerOf(each)));
   }
 
-  /** Completes once the server's drain would put no word above its limit unnamed, or after 20 s. */
-  public CompletableFuture<Void> levelWithout(int server) {
-    return levelWithout(server, Platform.nanoTime() + LONGEST_LEVELLING.toNanos());
-  }
-
-  private CompletableFuture<Void> levelWithout(int server, long untilNanos) {
+  /**
+   * Completes once the server's drain would put no word above its limit unnamed, or levelling has
+   * stopped making progress, or the permit has ended.
+   */
+  public CompletableFuture<Void> levelWithout(int server, Permit permit) {
     return tree.askRoot(new LevelWithout(server), TIMEOUT)
         .thenCompose(
             root ->
-                Boolean.FALSE.equals(root.answer()) && Platform.nanoTime() - untilNanos < 0
-                    ? Platform.after(ASKED_AGAIN).thenCompose(_ -> levelWithout(server, untilNanos))
+                Boolean.FALSE.equals(root.answer()) && permit.state() != Permit.State.ENDED
+                    ? Platform.after(ASKED_AGAIN).thenCompose(_ -> levelWithout(server, permit))
                     : CompletableFuture.completedFuture(null));
   }
 

@@ -244,9 +244,9 @@ public final class Coordination {
         () -> new TreeBalanceClient(tree, maps).unlevelable(patience));
   }
 
-  /** Blocks until the words would be level without that server, or are named, but not for long. */
-  public void levelWithout(int server) {
-    new TreeBalanceClient(tree, maps).levelWithout(server).join();
+  /** Blocks until the words would be level without that server, are named, or get no better. */
+  public void levelWithout(int server, Permit permit) {
+    new TreeBalanceClient(tree, maps).levelWithout(server, permit).join();
   }
 
   /** Says whether this router is still getting ready for a full load, and so is not green. */

@@ -1,5 +1,6 @@
 package io.evenkeel.placement.steward;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.ClusterMap;
@@ -26,16 +27,38 @@ final class Drains {
   /** A router that still wants a drain has asked again within this time. */
   private static final long WANTED_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A word that moves bring no nearer to its limit is named well within this time. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
+
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  /** One drain's wait, which lasts for as long as the words' excess keeps reaching new lows. */
+  private final class Wait {
+    long askedAtNanos = loop.nowNanos();
+    private long gainedAtNanos = askedAtNanos;
+    private long excess = UNKNOWN;
+    private long leastExcess = UNKNOWN;
+
+    void see(long newExcess) {
+      excess = newExcess;
+      if (excess < leastExcess) {
+        leastExcess = excess;
+        gainedAtNanos = loop.nowNanos();
+      }
+    }
+
+    boolean isOver() {
+      return excess == 0 || loop.nowNanos() - gainedAtNanos >= PATIENCE_NANOS;
+    }
+  }
+
   private final Tree tree;
   private final Loop loop;
   private final Duration timeout;
   private final StuckWords stuck;
 
-  /** When each server's drain was last asked about. */
-  private final Map<Integer, Long> wanted = new TreeMap<>();
-
-  /** The servers without which the last review found every word level or named. */
-  private List<Integer> ready = List.of();
+  /** By the server that is to be drained. */
+  private final Map<Integer, Wait> wanted = new TreeMap<>();
 
   Drains(Tree tree, Loop loop, Duration timeout, StuckWords stuck) {
     this.tree = tree;
@@ -44,17 +67,22 @@ final class Drains {
     this.stuck = stuck;
   }
 
-  /** Whether the server's drain may start. If not, the next reviews work towards that. */
-  boolean mayStart(int server, State state) {
-    ClusterMap map = state.map();
+  /**
+   * Whether the server's drain may start. If not, the next reviews work towards that.
+   *
+   * @param state null while the bank has no figures
+   */
+  boolean mayStart(int server, ClusterMap map, @Nullable State state) {
+    forgetUnwanted();
     boolean promised = Health.of(map, 0).withFilling(map).status() == Health.Status.GREEN;
     if (!promised
         || !isUp(server, map)
-        || (!wanted.containsKey(server) && sparesAnyServer(state))) {
+        || (!wanted.containsKey(server) && state != null && sparesAnyServer(state))) {
       return true;
     }
-    wanted.put(server, loop.nowNanos());
-    return ready.contains(server);
+    Wait wait = wanted.computeIfAbsent(server, _ -> new Wait());
+    wait.askedAtNanos = loop.nowNanos();
+    return wait.isOver();
   }
 
   /** Whether each word would be within its limit without the server that has the most of it. */
@@ -71,10 +99,10 @@ final class Drains {
 
   /** Reviews the stuck words, without the servers that are about to be drained. It never fails. */
   CompletableFuture<Void> review(State state) {
-    wanted.values().removeIf(asked -> loop.nowNanos() - asked > WANTED_NANOS);
+    forgetUnwanted();
     List<Integer> leaving = List.copyOf(wanted.keySet());
+    List<Wait> waits = List.copyOf(wanted.values());
     if (leaving.isEmpty()) {
-      ready = leaving;
       return stuck.review(state);
     }
     return tree.gather(new Count(state.counted().hashes(), state.map().version(), leaving), timeout)
@@ -89,9 +117,13 @@ final class Drains {
               State without = state.with(counted.tally());
               return stuck
                   .review(without)
-                  .thenRun(() -> ready = stuck.areLevelOrNamed(without) ? leaving : List.of());
+                  .thenRun(() -> waits.forEach(each -> each.see(stuck.excess(without))));
             },
             loop);
+  }
+
+  private void forgetUnwanted() {
+    wanted.values().removeIf(each -> loop.nowNanos() - each.askedAtNanos > WANTED_NANOS);
   }
 
   private static boolean isUp(int server, ClusterMap map) {

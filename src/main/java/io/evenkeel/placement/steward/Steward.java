@@ -153,8 +153,8 @@ public final class Steward {
 
   private boolean mayDrain(int server) {
     Survey survey = bank == null ? null : bank.survey();
-    boolean may =
-        !steers || (survey != null && drains.mayStart(server, stateOf(survey, maps.current())));
+    ClusterMap map = maps.current();
+    boolean may = !steers || drains.mayStart(server, map, survey == null ? null : stateOf(survey, map));
     if (!may) {
       reviews.after(5 * QUICK_NANOS);
     }

@@ -119,10 +119,6 @@ final class StuckWord {
     return named && held;
   }
 
-  boolean isWithinItsCap() {
-    return most <= cap();
-  }
-
   boolean isNamed() {
     return named;
   }
@@ -150,7 +146,7 @@ final class StuckWord {
     return most >= full() && !isOver();
   }
 
-  private int cap() {
+  int cap() {
     return bound() > 0 ? Math.max(limit, bound() + 2 + bound() / ROOM_ONE_IN) : limit;
   }
 }

@@ -260,11 +260,18 @@ final class StuckWords {
   }
 
   /**
-   * Whether every word that is over its limit is named, and as near to that as moves can take it.
+   * By how many listings the words' busiest servers are over their caps, in all. It is 0 only if
+   * every word is level, or is named and as near to level as moves can take it.
    */
-  boolean areLevelOrNamed(State state) {
+  long excess(State state) {
     return state.overTheirLimits().stream()
-        .allMatch(word -> names.containsKey(word) && listed(word).isWithinItsCap());
+        .mapToLong(
+            word -> {
+              int slot = state.counted().slotOf(word);
+              int cap = names.containsKey(word) ? listed(word).cap() : state.limit(slot);
+              return Math.max(0, state.tally().max()[slot] - cap);
+            })
+        .sum();
   }
 
   /** A word that holds no write has time while servers fill, since that goes at a measured pace. */

@@ -56,7 +56,7 @@ public final class Operations {
 
   private RestResponse drain(RestRequest request) {
     int server = serverId(request.params().require("server"));
-    coordination.levelWithout(server);
+    coordination.levelWithout(server, request.permit());
     coordination.apply(new Command.Drain(server), request.permit());
     return RestResponse.ok(
         Json.object().put("acknowledged", true).put("map_version", coordination.map().version()));

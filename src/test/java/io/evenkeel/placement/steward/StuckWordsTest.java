@@ -55,20 +55,52 @@ class StuckWordsTest {
   @Test
   void aDrainStartsAtOnceIfAnyServerCouldLeave() {
     counts = new int[] {115, 100, 100, 100, 85};
-    assertThat(drains.mayStart(1, state())).isTrue();
+    assertThat(mayDrain()).isTrue();
   }
 
   @Test
   void aDrainWaitsForTheMovesThatKeepAWordLevelWithoutItsServer() {
     counts = new int[] {126, 126, 83, 83, 82};
-    assertThat(drains.mayStart(1, state())).isFalse();
+    assertThat(mayDrain()).isFalse();
     review();
-    assertThat(drains.mayStart(1, state())).isFalse();
+    assertThat(mayDrain()).isFalse();
     assertThat(stuck.aims().get(WORD).full()).isEqualTo(120);
 
     counts = new int[] {119, 119, 88, 87, 87};
     review();
-    assertThat(drains.mayStart(1, state())).isTrue();
+    assertThat(mayDrain()).isTrue();
+  }
+
+  @Test
+  void aDrainWaitsForAsLongAsTheWordGetsMoreLevel() {
+    for (int most = 1_260; most > 1_240; most--) {
+      counts = new int[] {most, 1_260, 2_090 - most, 830, 820};
+      assertThat(secondsWaitedOf(5)).as("at %d", most).isEqualTo(5);
+    }
+
+    counts = new int[] {1_190, 1_260, 900, 830, 820};
+    assertThat(secondsWaitedOf(5)).isEqualTo(1);
+  }
+
+  @Test
+  void aDrainGoesAheadAfterTwentySecondsWithoutProgress() {
+    counts = new int[] {126, 126, 83, 83, 82};
+    nodes.getLast().pause();
+
+    assertThat(secondsWaitedOf(60)).isEqualTo(20);
+  }
+
+  private int secondsWaitedOf(int most) {
+    int seconds = 0;
+    for (; seconds < most && !mayDrain(); seconds++) {
+      var _ = drains.review(state());
+      world.runFor(Duration.ofMillis(1_020));
+    }
+    return seconds;
+  }
+
+  private boolean mayDrain() {
+    return drains.mayStart(1, maps.current(), state());
   }
 
   private void review() {
