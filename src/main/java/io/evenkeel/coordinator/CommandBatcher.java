@@ -101,7 +101,9 @@ final class CommandBatcher {
       return Publications.gap(servers.getAsInt()).toNanos();
     }
     ClusterMap map = runner.map();
-    return Math.max(Publications.urgentGap(servers.getAsInt()).toNanos(), map.laidOut() ? 0 : FOUNDER_GAP_NANOS * map.servers().size());
+    return Math.max(
+        Publications.urgentGap(servers.getAsInt()).toNanos(),
+        map.laidOut() ? 0 : FOUNDER_GAP_NANOS * map.servers().size());
   }
 
   private void flush() {

@@ -1,6 +1,5 @@
 package io.evenkeel.placement;
 
-import io.evenkeel.runtime.Permit;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
@@ -20,6 +19,7 @@ import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.placement.steward.Steward;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.WordKeys;

@@ -6,6 +6,7 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Publications;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.runtime.Platform;
@@ -94,13 +95,17 @@ public final class UncheckedWords {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     long waitNanos = nanosUntilLanded();
+    // The count is as of the newest map, whose moves searches do not see yet.
+    Duration naming = Publications.namedWithin(green.servers().size());
     CompletableFuture<Optional<String>> verdict =
         Platform.after(Duration.ofNanos(waitNanos))
             .thenCompose(_ -> reports.get())
+            .thenCompose(report -> Platform.after(naming).thenApply(_ -> report))
             .thenApply(report -> judge(green, report))
             .exceptionally(_ -> Optional.of(UNCOUNTED));
     // A count that comes too late for this caller still serves the next.
-    return Platform.orElse(verdict, Optional.of(UNCOUNTED), PATIENCE.plusNanos(waitNanos));
+    return Platform.orElse(
+        verdict, Optional.of(UNCOUNTED), PATIENCE.plus(naming).plusNanos(waitNanos));
   }
 
   /** A handover is no cause for a count, because claims go on. */

@@ -10,6 +10,7 @@ import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Outcome;
+import io.evenkeel.map.Publications;
 import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.schema.Schema;
@@ -117,6 +118,19 @@ class UncheckedWordsTest {
     assertThat(new UncheckedWords(counts, maps).problem(maps.current()).join()).isPresent();
   }
 
+  @Test
+  void aCountHoldsOnlyOnceSearchesNameItsMap() {
+    var large =
+        new LocalCoordinator(
+            FirstAssignment.example(250, 1, 3, 1), new SimWorld(1).boot(new Address("a", 1)));
+    large.apply(new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 0, 1));
+
+    assertThat(new UncheckedWords(counts, large).problem(large.current()).join()).isEmpty();
+
+    assertThat(System.nanoTime() - counts.takenAtNanos)
+        .isGreaterThanOrEqualTo(Publications.namedAfter(250).toNanos());
+  }
+
   private Optional<String> problem() {
     return words.problem(maps.current()).join();
   }
@@ -129,11 +143,13 @@ class UncheckedWordsTest {
   private static final class Counts implements Supplier<CompletableFuture<Balance>> {
     volatile int most = 100;
     volatile List<String> missing = List.of();
+    volatile long takenAtNanos;
     int taken;
 
     @Override
     public synchronized CompletableFuture<Balance> get() {
       taken++;
+      takenAtNanos = System.nanoTime();
       var word = new Balance.Word("jobs", "nurse", 100, most, "any", false);
       return completedFuture(new Balance(1, 1, 0, 0, List.of(word), List.of(), missing, List.of()));
     }

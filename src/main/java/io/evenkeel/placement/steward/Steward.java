@@ -154,7 +154,8 @@ public final class Steward {
   private boolean mayDrain(int server) {
     Survey survey = bank == null ? null : bank.survey();
     ClusterMap map = maps.current();
-    boolean may = !steers || drains.mayStart(server, map, survey == null ? null : stateOf(survey, map));
+    boolean may =
+        !steers || drains.mayStart(server, map, survey == null ? null : stateOf(survey, map));
     if (!may) {
       reviews.after(5 * QUICK_NANOS);
     }
