@@ -108,6 +108,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [A router's CPU, and its first seconds](router-cpu.md)
 - [Finding the slow server and the slow search](vitals.md)
 - [Running tests side by side](tests-side-by-side.md)
+- [One meaning for each name](names.md)
 - [JVM options](jvm-options.md)
 - [A server's memory](server-memory.md)
 - [Restarting, and the first 30 seconds](restarting.md)
