@@ -21,7 +21,7 @@ A write by query cannot use them: after deleting the nearest ten, its next page 
 | Feature | Chosen | Instead of |
 |---|---|---|
 | `explain` | The router indexes the one listing and runs each part of the query on it. A frequency is worked back from the score at a weight of 1. | Explanations in each of the kernel's clauses, or a second scorer that could drift from the first |
-| `max_expansions` under 50 | The nearest terms in the published statistics, and always the word itself | Each server's own nearest, which depend on placement; or ignoring it |
+| `max_expansions` under 50 | The nearest terms of the whole index, from a preliminary search | Each server's own nearest depend on placement. The published statistics [lack rare and new words](bugs/expansions-came-from-statistics.md). |
 | `completion` | Each input is a nested object, with a keyword that sorts by weight. A facet finds the first. | A weighted automaton, which a delta cannot append to. It would be several times quicker. |
 | `percentiles` | Exact counts of values, dropping low bits past 8,192 of them | A t-digest, whose result depends on the order in which servers' parts are merged |
 | `terms` by a metric | Servers send every bucket, up to 10,000 | Each server's best by the metric, which can give wrong averages |
@@ -64,4 +64,4 @@ three cores of an overloaded machine. Warm-up was short and the rate low, so fix
 | geo_distance rings | 1.1 | 2.3 |
 | geo_polygon | 1.0 | 4.3 |
 
-All totals were equal, but for `knn`, where OpenSearch counts `k` for each shard, and 42 of 1,250 with `max_expansions: 2`, where it found more. Its shards each choose two terms, and may choose rare ones.
+All totals were equal, but for `knn`, where OpenSearch counts `k` for each shard, and 42 of 1,250 with `max_expansions: 2`, where it found more. Its shards each choose two terms, and with one shard [the totals are equal](bugs/expansions-came-from-statistics.md).

@@ -286,6 +286,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Groups were given to full servers, and a full server never got its room back](plan-ignores-disks.md) | Fixed |
 | [A round of splits can fill disks that are just under 85%](splits-fill-low-disks.md) | Open |
 | [Many moments cannot be restored after faults](moments-refused-after-faults.md) | Open |
+| [A low `max_expansions` chose the wrong terms](expansions-came-from-statistics.md) | Fixed |
 | [Once the reserve was spent, servers' own writes failed their stores](spent-reserve-ends-searches.md) | Fixed |
 | [A load just after an index's deletion gave one server too few listings](deleted-index-skews-the-next-load.md) | Fixed |
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.aggs.AggregationParser;
 import io.evenkeel.query.aggs.Aggregations;
 import io.evenkeel.query.parse.Circumstances;
+import io.evenkeel.query.parse.Expansions;
 import io.evenkeel.query.parse.Nesting;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.parse.SortField;
@@ -124,6 +125,10 @@ public record SearchParser(
         index, schema, statistics, nowMillis, beforeAutomaton, beside, aliases, given);
   }
 
+  public SearchParser withExpansions(List<Expansions.Known> known) {
+    return under(circumstances.withExpansions(known));
+  }
+
   /** Reads the body of {@code _search}, which may be empty. URL parameters override it. */
   public SearchRequest search(byte[] body, Map<String, String> parameters) {
     return Budget.run(Budget.For.QUERY, beforeAutomaton, () -> readSearch(body, parameters));
@@ -160,14 +165,7 @@ public record SearchParser(
 
   private ParseContext newContext() {
     return new ParseContext(
-        index,
-        schema,
-        statistics,
-        nowMillis,
-        beforeAutomaton,
-        beside,
-        aliases,
-        circumstances.findings());
+        index, schema, statistics, nowMillis, beforeAutomaton, beside, aliases, circumstances);
   }
 
   private SearchRequest search(

@@ -87,6 +87,11 @@ public record SearchRequest(
     return extras != null && extras.preliminary() != null;
   }
 
+  /** Whether that other search is for the terms that its words stand for. */
+  public boolean awaitsExpansions() {
+    return extras != null && extras.preliminary() != null && extras.preliminary().expands();
+  }
+
   /**
    * What to run now: this search, or else its preliminary, which still {@link #awaitsPreliminary}.
    */

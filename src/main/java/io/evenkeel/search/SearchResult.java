@@ -2,6 +2,7 @@ package io.evenkeel.search;
 
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.parse.Expansions;
 import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AggPartial;
@@ -50,6 +51,11 @@ public record SearchResult(
                     new Preliminaries.Source(
                         shown.hit.id(), Objects.requireNonNull(shown.listing.source())))
             .toList());
+  }
+
+  /** What it has found, if it is of the preliminary search for expansions. */
+  public List<Expansions.Known> expansions() {
+    return Expansions.foundBy(request.plan(), merged);
   }
 
   /** The same, also naming the servers that were missing from a search that it was planned by. */

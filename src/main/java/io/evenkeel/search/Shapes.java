@@ -108,6 +108,7 @@ final class Shapes {
               null,
               a.limit(),
               subs);
+      case AggPlan.Expand _ -> agg;
       case AggPlan.Global _ -> new AggPlan.Global(subs);
       // Each gives one bucket, and both lead to no object where a path is unmapped.
       case AggPlan.Nested _, AggPlan.Holders _ -> new AggPlan.Nested(List.of(), subs);

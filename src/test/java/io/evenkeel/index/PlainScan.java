@@ -210,6 +210,7 @@ final class PlainScan {
           AggPlan.Nested _,
           AggPlan.Holders _,
           AggPlan.Composite _,
+          AggPlan.Expand _,
           AggPlan.Spread _ ->
           throw new IllegalArgumentException("not a function of a bucket's values");
     };
@@ -259,7 +260,8 @@ final class PlainScan {
 
   private static Object comparable(AggPartial result) {
     return switch (result) {
-      case AggPartial.Spread _ -> throw new IllegalArgumentException("no scan gives one");
+      case AggPartial.Spread _, AggPartial.Expanded _ ->
+          throw new IllegalArgumentException("no scan gives one");
       case AggPartial.Stats _, AggPartial.TopHits _ -> result;
       case AggPartial.Distinct distinct -> distinct.count();
       case AggPartial.Buckets b ->

@@ -22,6 +22,7 @@ class JobBoardsIT {
   static Stream<Arguments> lines() {
     return Stream.of(
             "options",
+            "expansions",
             "analysis",
             "explain",
             "vectors",

@@ -35,11 +35,7 @@ final class FuzzyTermsQuery extends Query {
   }
 
   static Query matching(Node.Fuzzy node) {
-    return new NearTermsQuery(node.field(), near(node));
-  }
-
-  private static NearTerms near(Node.Fuzzy node) {
-    return new NearTerms(node.text(), node.maxEdits(), node.prefixLength(), node.transpositions());
+    return new NearTermsQuery(node.field(), NearTerms.of(node));
   }
 
   @Override
@@ -65,7 +61,7 @@ final class FuzzyTermsQuery extends Query {
 
   /** Keeps where each segment has each term, which spares looking for all of them in all. */
   private List<Query> expand(IndexReaderContext index) throws IOException {
-    NearTerms near = near(node);
+    NearTerms near = NearTerms.of(node);
     Map<BytesRef, TermStates> found = new TreeMap<>();
     for (LeafReaderContext leaf : index.leaves()) {
       Terms terms = leaf.reader().terms(node.field());
@@ -82,7 +78,7 @@ final class FuzzyTermsQuery extends Query {
             clauses.add(
                 new WeightedQuery(
                     new TermQuery(new Term(node.field(), term), states),
-                    node.weight() * near.similarity(term),
+                    node.weight() * Math.max(0, near.nearness(term)),
                     node.averageLength())));
     return clauses;
   }

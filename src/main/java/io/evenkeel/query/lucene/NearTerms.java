@@ -22,12 +22,16 @@ public record NearTerms(String text, int maxEdits, int prefixLength, boolean tra
                   FuzzyQuery.getFuzzyAutomaton(
                       near.text, near.maxEdits, near.prefixLength, near.transpositions));
 
+  public static NearTerms of(Node.Fuzzy node) {
+    return new NearTerms(node.text(), node.maxEdits(), node.prefixLength(), node.transpositions());
+  }
+
   public CompiledAutomaton automaton() {
     return AUTOMATA.get(this);
   }
 
-  /** How much a near term counts, from 0 to 1, as Lucene's fuzzy query has it. */
-  float similarity(BytesRef term) {
+  /** See {@link Node.Fuzzy#nearness}. */
+  public float nearness(BytesRef term) {
     if (term.equals(new BytesRef(text))) {
       return 1;
     }
@@ -35,6 +39,6 @@ public record NearTerms(String text, int maxEdits, int prefixLength, boolean tra
         new NearTerms(text, 1, prefixLength, transpositions).automaton().runAutomaton;
     int edits = oneEdit.run(term.bytes, term.offset, term.length) ? 1 : 2;
     int shorter = Math.min(UnicodeUtil.codePointCount(term), text.codePointCount(0, text.length()));
-    return Node.Fuzzy.similarity(edits, shorter);
+    return Node.Fuzzy.nearness(edits, shorter);
   }
 }

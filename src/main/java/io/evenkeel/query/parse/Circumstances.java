@@ -13,16 +13,26 @@ import org.jspecify.annotations.Nullable;
  * @param filter the query that the aliases which it came through narrow the index to
  * @param pipelines gives the stored search pipeline of a name, or throws
  * @param findings those of the {@link Preliminaries} that have run so far
+ * @param expansions those of its words that are known
  */
 public record Circumstances(
     @Nullable JsonNode filter,
     Function<String, JsonNode> pipelines,
-    List<Preliminaries.Finding> findings) {
+    List<Preliminaries.Finding> findings,
+    List<Expansions.Known> expansions) {
   public static final Circumstances NONE =
-      new Circumstances(null, _ -> StrictJson.newObject(), List.of());
+      new Circumstances(null, _ -> StrictJson.newObject(), List.of(), List.of());
 
   public Circumstances withEarlier(Preliminaries.Finding finding) {
     return new Circumstances(
-        filter, pipelines, Stream.concat(Stream.of(finding), findings.stream()).toList());
+        filter,
+        pipelines,
+        Stream.concat(Stream.of(finding), findings.stream()).toList(),
+        expansions);
+  }
+
+  public Circumstances withExpansions(List<Expansions.Known> more) {
+    return new Circumstances(
+        filter, pipelines, findings, Stream.concat(more.stream(), expansions.stream()).toList());
   }
 }

@@ -58,15 +58,16 @@ public final class ParseContext {
       Runnable beforeAutomaton,
       List<Schema> beside,
       Iterable<String> aliases,
-      List<Preliminaries.Finding> findings) {
-    this.preliminaries = new Preliminaries(findings);
+      Circumstances circumstances) {
+    var expansions = new Expansions(schema, circumstances.expansions());
+    this.preliminaries = new Preliminaries(circumstances.findings(), expansions);
     this.aliases = aliases;
     this.beside = beside;
     this.automata = new AutomatonBudget(beforeAutomaton);
     this.index = index;
     this.schema = schema;
     this.nesting = new Nesting(schema);
-    this.weights = new Weights(statistics, this::countAutomaton, automata);
+    this.weights = new Weights(statistics, this::countAutomaton, automata, expansions);
     this.nowMillis = nowMillis;
   }
 
@@ -125,7 +126,7 @@ public final class ParseContext {
   public Map<String, Float> nearTerms(String field, String text, int edits, int prefixLength) {
     countClause();
     countAutomaton();
-    return weights.similarities(field, text, edits, prefixLength, true);
+    return weights.similarities(field, text, edits, prefixLength);
   }
 
   public Node startingWith(String field, String prefix) {

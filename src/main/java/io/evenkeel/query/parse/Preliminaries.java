@@ -21,20 +21,22 @@ public final class Preliminaries {
   /** A listing's id and its whole source. */
   public record Source(String id, byte[] json) {}
 
-  /** The next one to run. */
-  public record Wanted(Plan plan, boolean fetches) {}
+  /** The next one to run. {@code expands} says that it is the one for {@link Expansions}. */
+  public record Wanted(Plan plan, boolean fetches, boolean expands) {}
 
   private static final int MOST = 128;
   private static final int MOST_HITS = 100_000;
   private static final Finding NOTHING = new Finding(Partial.EMPTY, List.of());
 
   private final List<Finding> known;
+  private final Expansions expansions;
   private Node scope = Node.ALL;
   private int asked;
   private long hits;
   private @Nullable Wanted next;
 
-  Preliminaries(List<Finding> known) {
+  Preliminaries(List<Finding> known, Expansions expansions) {
+    this.expansions = expansions;
     this.known = known;
   }
 
@@ -49,7 +51,9 @@ public final class Preliminaries {
 
   /** The first that has yet to run. If there is one, the plan that has been parsed is of no use. */
   public @Nullable Wanted next() {
-    return next;
+    // The others may be made of expanded words.
+    Wanted first = expansions.wanted();
+    return first != null ? first : next;
   }
 
   /** What a plan finds, or nothing if it has yet to run. */
@@ -83,7 +87,8 @@ public final class Preliminaries {
                   plan.topN(),
                   plan.scored(),
                   plan.aggs()),
-              fetches);
+              fetches,
+              false);
     }
     return NOTHING;
   }

@@ -137,7 +137,7 @@ class TextLeaves {
     if (kind == Match.Kind.PHRASE_PREFIX) {
       texts.forEach(ValueQueries::limitedPattern);
       List<String> limited = limitedCompletions(texts);
-      return limited.isEmpty()
+      return limited == null
           ? context.weights().completions(field, texts, boost)
           : Nodes.anyOf(limited.stream().map(text -> position(List.of(text))).toList());
     }
@@ -162,8 +162,10 @@ class TextLeaves {
     List<String> limited =
         limitedCompletions(
             words.stream().filter(word -> word.position() == last).map(Word::text).toList());
-    if (limited.isEmpty()) {
+    if (limited == null) {
       return context.weights().phrasePrefix(field, words, slop, boost);
+    } else if (limited.isEmpty()) {
+      return Node.NONE;
     }
     List<Word> finished =
         Stream.concat(
@@ -173,10 +175,12 @@ class TextLeaves {
     return context.weights().phrase(field, finished, slop, boost);
   }
 
-  private List<String> limitedCompletions(List<String> prefixes) {
+  private @Nullable List<String> limitedCompletions(List<String> prefixes) {
     List<String> terms =
         context.weights().limitedCompletions(field, prefixes, fuzziness.mostTerms());
-    terms.forEach(_ -> context.countClause());
+    if (terms != null) {
+      terms.forEach(_ -> context.countClause());
+    }
     return terms;
   }
 

@@ -8,7 +8,9 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Node.Phrase.Word;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.query.result.AggPartial.Expanded.Choice;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.schema.Schema;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,8 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the nodes that score by BM25, from the cluster's statistics. */
 final class Weights {
@@ -31,17 +32,23 @@ final class Weights {
   private final TermStatistics statistics;
   private final Runnable countAutomaton;
   private final AutomatonBudget automata;
+  private final Expansions expansions;
   private int phrasePrefixes;
   private boolean decideMatches;
   private Map<List<String>, Long> blendedFreqs = Map.of();
 
-  Weights(TermStatistics statistics, Runnable countAutomaton, AutomatonBudget automata) {
+  Weights(
+      TermStatistics statistics,
+      Runnable countAutomaton,
+      AutomatonBudget automata,
+      Expansions expansions) {
+    this.expansions = expansions;
     this.automata = automata;
     this.countAutomaton = countAutomaton;
     this.statistics = statistics;
   }
 
-  /** Whether the statistics decide which terms match, as under a low {@code max_expansions}. */
+  /** Whether the statistics decide which terms match, as in {@code more_like_this}. */
   boolean decideMatches() {
     return decideMatches;
   }
@@ -192,63 +199,42 @@ final class Weights {
       return term(field, text, boost);
     }
     countAutomaton.run();
-    decideMatches |= fuzziness.mostTerms() < Fuzziness.ALL_TERMS;
     int prefix = fuzziness.prefixLength();
-
-    List<String> near = new ArrayList<>(List.of(text));
-    near.addAll(published(field, new NearTerms(text, edits, prefix, fuzziness.transpositions())));
-    float weight = boost * idf(field, commonest(field, near));
-    if (fuzziness.mostTerms() < Fuzziness.ALL_TERMS && near.size() > fuzziness.mostTerms()) {
-      return nearest(field, text, fuzziness, boost);
+    boolean swaps = fuzziness.transpositions();
+    var word = new Node.Fuzzy(field, text, edits, prefix, swaps, 0, 1);
+    List<Choice> nearest = expansions.of(field, word, fuzziness.mostTerms());
+    if (nearest != null) {
+      long docFreq = commonest(field, Lists.map(nearest, Choice::text));
+      return Nodes.anyOf(
+          Lists.map(
+              nearest,
+              term -> term(field, term.text(), docFreq, boost * Math.max(0, term.nearness()))));
     }
-    return new Node.Fuzzy(
-        field, text, edits, prefix, fuzziness.transpositions(), weight, averageLength(field));
+    List<String> near = new ArrayList<>(List.of(text));
+    near.addAll(published(field, NearTerms.of(word)));
+    float weight = boost * idf(field, commonest(field, near));
+    return new Node.Fuzzy(field, text, edits, prefix, swaps, weight, averageLength(field));
   }
 
-  /**
-   * A fuzzy word that stands only for the nearest of some published terms. The word itself always
-   * matches, since it may be too rare or too new to be published.
-   */
-  private Node nearest(String field, String text, Fuzziness fuzziness, float boost) {
-    Map<String, Float> near =
-        similarities(
-            field,
-            text,
-            fuzziness.edits(text),
-            fuzziness.prefixLength(),
-            fuzziness.transpositions());
-    Function<String, Float> similarity = term -> near.getOrDefault(term, 1f);
-    List<String> kept =
-        near.keySet().stream()
-            .sorted(Comparator.comparing(similarity).reversed())
-            .limit(fuzziness.mostTerms())
-            .toList();
-    long docFreq = commonest(field, kept);
-    return Nodes.anyOf(
-        Stream.concat(Stream.of(text), kept.stream())
-            .distinct()
-            .map(term -> term(field, term, docFreq, boost * similarity.apply(term)))
-            .toList());
+  /** The terms that unfinished words stand for, or null if all their completions match. */
+  @Nullable List<String> limitedCompletions(String field, List<String> prefixes, int most) {
+    List<String> first = new ArrayList<>();
+    boolean limited = true;
+    for (String prefix : prefixes) {
+      List<Choice> own = expansions.of(field, new Node.Prefix(field, prefix), most);
+      if (own == null) {
+        limited = false;
+      } else {
+        own.forEach(term -> first.add(term.text()));
+      }
+    }
+    return limited ? first.stream().distinct().limit(most).toList() : null;
   }
 
-  /**
-   * The terms that unfinished words stand for under a low {@code max_expansions}: themselves, and
-   * their first published completions. It gives none if all completions match.
-   */
-  List<String> limitedCompletions(String field, List<String> prefixes, int most) {
-    decideMatches |= most < Fuzziness.ALL_TERMS;
-    List<String> first = most < Fuzziness.ALL_TERMS ? firstCompletions(field, prefixes) : List.of();
-    return first.size() < most
-        ? List.of()
-        : Stream.concat(prefixes.stream(), first.stream().limit(most)).distinct().toList();
-  }
-
-  Map<String, Float> similarities(
-      String field, String text, int edits, int prefix, boolean transpositions) {
-    Set<String> close =
-        Set.copyOf(published(field, new NearTerms(text, 1, prefix, transpositions)));
+  Map<String, Float> similarities(String field, String text, int edits, int prefix) {
+    Set<String> close = Set.copyOf(published(field, new NearTerms(text, 1, prefix, true)));
     Map<String, Float> near = new LinkedHashMap<>();
-    for (String term : published(field, new NearTerms(text, edits, prefix, transpositions))) {
+    for (String term : published(field, new NearTerms(text, edits, prefix, true))) {
       int shorter = (int) Math.min(term.codePoints().count(), text.codePoints().count());
       near.put(
           term,

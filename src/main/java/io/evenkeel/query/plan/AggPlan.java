@@ -32,7 +32,7 @@ public sealed interface AggPlan {
       case Ranges a -> new Ranges(a.field, a.ranges, subs);
       case Filters a -> new Filters(a.filters, subs);
       case Composite a -> new Composite(a.sources, a.after, a.limit, subs);
-      case Distinct _, TopHits _, Stats _, Spread _ -> this;
+      case Distinct _, TopHits _, Stats _, Spread _, Expand _ -> this;
     };
   }
 
@@ -121,6 +121,13 @@ public sealed interface AggPlan {
 
   /** Every value of a numeric field, answered by {@code AggPartial.Spread}. */
   record Spread(String field, boolean floating) implements AggPlan {}
+
+  /**
+   * The first terms that fit a word, answered by {@code AggPartial.Expanded}.
+   *
+   * @param word a {@link Node.Fuzzy} or a {@link Node.Prefix} on the field
+   */
+  record Expand(String field, Node word, int most) implements AggPlan {}
 
   /** A bucket per range, answered by {@code AggPartial.Buckets}. Ranges may overlap. */
   record Ranges(String field, List<Range> ranges, List<AggPlan> subs) implements AggPlan {}

@@ -72,7 +72,12 @@ public sealed interface Node {
      * points.
      */
     public static float similarity(int edits, int shorterLength) {
-      return edits == 0 ? 1 : Math.max(0, 1 - (float) edits / shorterLength);
+      return Math.max(0, nearness(edits, shorterLength));
+    }
+
+    /** The same, but it can be negative. Lucene chooses among near terms by this. */
+    public static float nearness(int edits, int shorterLength) {
+      return edits == 0 ? 1 : 1 - (float) edits / shorterLength;
     }
   }
 

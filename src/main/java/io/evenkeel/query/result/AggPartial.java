@@ -5,6 +5,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -147,6 +148,29 @@ public sealed interface AggPartial {
       return hashes.length < most
           ? hashes.length
           : Math.max(most, Math.round((most - 1) / ((double) hashes[most - 1] / 0x1p64 + 0.5)));
+    }
+  }
+
+  /** The first terms that a fuzzy or unfinished word stands for. */
+  record Expanded(List<Choice> terms, int most) implements Summary {
+    /** A term, and how near it is to the word. All completions are equally near. */
+    public record Choice(String text, float nearness) {
+      public static final Comparator<Choice> ORDER =
+          Comparator.comparingDouble(Choice::nearness)
+              .reversed()
+              .thenComparing(Choice::text, SortValue::compareText);
+
+      public Choice {
+        if (!(nearness <= 1)) {
+          throw new IllegalArgumentException("a nearness of " + nearness);
+        }
+      }
+    }
+
+    @Override
+    public Expanded plus(Summary other) {
+      Stream<Choice> both = Stream.concat(terms.stream(), ((Expanded) other).terms.stream());
+      return new Expanded(both.distinct().sorted(Choice.ORDER).limit(most).toList(), most);
     }
   }
 

@@ -195,7 +195,8 @@ public final class ByQuery implements TaskWork {
     return client.and(task.permit());
   }
 
-  private void writePages(MatchPages matches, Task task) {
+  private void writePages(MatchPages asked, Task task) {
+    MatchPages matches = search(asked::expanded, task);
     // The writes change the weights, and with them what a min_score lets through.
     Statistics weights = matches.weights();
     Page page = search(() -> page(matches, null, weights), task);
@@ -265,10 +266,10 @@ public final class ByQuery implements TaskWork {
     return Recheck.hit(page.index().schema(), page.plan(), stored) != null;
   }
 
-  private Page search(Supplier<Page> page, Task task) {
+  private <T> T search(Supplier<T> search, Task task) {
     for (Duration pause : BACK_OFF) {
       try {
-        return page.get();
+        return search.get();
       } catch (RuntimeException e) {
         ApiException error = Errors.explain(e);
         if (error.status() != 429) {
@@ -278,7 +279,7 @@ public final class ByQuery implements TaskWork {
         task.pause(pause, client);
       }
     }
-    return page.get();
+    return search.get();
   }
 
   private void writeBatch(Page page, List<Listing> batch, Task task) {

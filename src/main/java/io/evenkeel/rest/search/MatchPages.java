@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.parse.Expansions;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.TermStatistics;
@@ -19,8 +21,11 @@ import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param nowMillis what {@code now} stands for on every page
  * @param parameters the URL parameters that the search's parser reads
  * @param aliases what a query on {@code _index} takes for the index's on every page
+ * @param expansions what its words stand for on every page, once it is {@link #expanded}
  */
 record MatchPages(
     Searcher searcher,
@@ -37,8 +43,10 @@ record MatchPages(
     long nowMillis,
     ObjectNode body,
     Map<String, String> parameters,
-    Iterable<String> aliases) {
+    Iterable<String> aliases,
+    List<Expansions.Known> expansions) {
   private static final Codec<Plan> PLANS = Codec.of(Plan.class);
+  private static final byte[] NO_LISTING = "{\"query\":{\"match_none\":{}}}".getBytes(UTF_8);
 
   /** With the aliases that the index has at the first page. */
   MatchPages(
@@ -47,7 +55,37 @@ record MatchPages(
       long nowMillis,
       ObjectNode body,
       Map<String, String> parameters) {
-    this(searcher, index, nowMillis, body, parameters, index.schema().aliasNames());
+    this(searcher, index, nowMillis, body, parameters, index.schema().aliasNames(), List.of());
+  }
+
+  /**
+   * The same with its words' terms fixed. Otherwise a delete by query would go on to further terms,
+   * as it deleted the first. Blocks.
+   */
+  MatchPages expanded() {
+    if (!check().awaitsExpansions()) {
+      return this;
+    }
+    var found = new AtomicReference<>(expansions);
+    var _ =
+        searchWhole(
+            parser -> {
+              List<Expansions.Known> known = parser.circumstances().expansions();
+              found.set(known);
+              return known.isEmpty() ? parse(parser, body) : parser.count(NO_LISTING, Map.of());
+            },
+            null);
+    var fixed =
+        new MatchPages(
+            searcher,
+            index,
+            nowMillis,
+            body,
+            parameters,
+            aliases,
+            Objects.requireNonNull(found.get()));
+    var _ = fixed.check();
+    return fixed;
   }
 
   /** The aliases if the search asks for them, and otherwise none. */
@@ -58,7 +96,7 @@ record MatchPages(
           aliases.forEach(asked::add);
           return aliases.iterator();
         };
-    var _ = new MatchPages(searcher, index, nowMillis, body, parameters, noted).check();
+    var _ = new MatchPages(searcher, index, nowMillis, body, parameters, noted, expansions).check();
     return List.copyOf(asked);
   }
 
@@ -68,17 +106,20 @@ record MatchPages(
   }
 
   SearchRequest parse(TermStatistics statistics) {
-    SearchRequest search =
-        searcher
-            .parser(index, statistics, nowMillis)
-            .withAliases(aliases)
-            .search(Surrogates.escaped(body.toString()).getBytes(UTF_8), parameters);
-    if (search.awaitsPreliminary()) {
+    SearchRequest search = parse(searcher.parser(index, statistics, nowMillis), body);
+    if (search.awaitsPreliminary() && !search.awaitsExpansions()) {
       // Its matches would be chosen afresh for each page.
       throw ApiException.badRequest(
           "a scroll or a write by query does not support [knn] with [k], [hybrid], [rescore], [completion], or [more_like_this] with [_id]");
     }
     return search;
+  }
+
+  private SearchRequest parse(SearchParser parser, ObjectNode search) {
+    return parser
+        .withAliases(aliases)
+        .withExpansions(expansions)
+        .search(Surrogates.escaped(search.toString()).getBytes(UTF_8), parameters);
   }
 
   /**
@@ -88,7 +129,13 @@ record MatchPages(
   long meaningIn(OpenIndex mapped) {
     Plan plan =
         new MatchPages(
-                searcher, mapped.withFilter(index.filter()), nowMillis, body, parameters, aliases)
+                searcher,
+                mapped.withFilter(index.filter()),
+                nowMillis,
+                body,
+                parameters,
+                aliases,
+                expansions)
             .check()
             .plan();
     byte[] bytes =
@@ -113,17 +160,23 @@ record MatchPages(
    */
   SearchResult page(@Nullable JsonNode after, @Nullable Statistics fixed) {
     ObjectNode search = body.objectNode().setAll(body);
-    byte[] bytes =
-        Surrogates.escaped((after == null ? search : search.set("search_after", after)).toString())
-            .getBytes(UTF_8);
-    SearchResult result = searchLatest(bytes, fixed);
+    if (after != null) {
+      search.set("search_after", after);
+    }
+    return searchWhole(parser -> parse(parser, search), fixed);
+  }
+
+  private SearchResult searchWhole(
+      Function<SearchParser, SearchRequest> parse, @Nullable Statistics fixed) {
+    SearchResult result = searchLatest(parse, fixed);
     if (!result.missing().isEmpty()) {
       throw Searcher.incomplete(result);
     }
     return result;
   }
 
-  private SearchResult searchLatest(byte[] bytes, @Nullable Statistics fixed) {
+  private SearchResult searchLatest(
+      Function<SearchParser, SearchRequest> parse, @Nullable Statistics fixed) {
     long startNanos = searcher.service().nowNanos();
     Indexes indexes = searcher.indexes();
     return new Replanning(
@@ -133,24 +186,13 @@ record MatchPages(
         .run(
             used -> {
               CompletableFuture<SearchResult> found =
-                  search(used.getFirst(), bytes, fixed, startNanos);
+                  searcher.search(
+                      used.getFirst(), nowMillis, fixed, null, parse, startNanos, Runnable::run);
               found
                   .exceptionally(_ -> null)
                   .join(); // So the next try is parsed on this thread too.
               return found;
             })
         .join();
-  }
-
-  private CompletableFuture<SearchResult> search(
-      OpenIndex asKnown, byte[] bytes, @Nullable Statistics fixed, long startNanos) {
-    return searcher.search(
-        asKnown,
-        nowMillis,
-        fixed,
-        null,
-        parser -> parser.withAliases(aliases).search(bytes, parameters),
-        startNanos,
-        Runnable::run);
   }
 }

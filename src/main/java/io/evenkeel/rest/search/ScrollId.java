@@ -1,6 +1,7 @@
 package io.evenkeel.rest.search;
 
 import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.parse.Expansions;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.search.Pins;
 import io.evenkeel.statistics.Extract;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *     matters
  * @param body the search, with a sort that ends in the id
  * @param aliases the index's at the first page, if the search asks for them
+ * @param expansions what its words stood for at the first page
  * @param filter that of the alias that the first page came through
  * @param shownSorts how many of its sort fields the client asked for
  * @param total that of the first page
@@ -49,6 +51,7 @@ record ScrollId(
     String body,
     Map<String, String> parameters,
     List<String> aliases,
+    List<Expansions.Known> expansions,
     @Nullable String filter,
     int shownSorts,
     long total,
@@ -75,6 +78,7 @@ record ScrollId(
         body,
         parameters,
         aliases,
+        expansions,
         filter,
         shownSorts,
         newTotal,
@@ -83,7 +87,8 @@ record ScrollId(
 
   /** Only what {@link #next} changes. */
   ScrollId place() {
-    return new ScrollId("", 0, 0, 0, 0, 0, null, 0, "", Map.of(), List.of(), null, 0, total, after);
+    return new ScrollId(
+        "", 0, 0, 0, 0, 0, null, 0, "", Map.of(), List.of(), List.of(), null, 0, total, after);
   }
 
   @Nullable Statistics statistics() {

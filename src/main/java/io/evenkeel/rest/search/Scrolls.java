@@ -85,8 +85,8 @@ public record Scrolls(Searcher searcher) {
     parameters.keySet().retainAll(SearchParser.PARAMETERS);
     ObjectNode body = request.json();
     var matches =
-        new MatchPages(
-            searcher.paidBy(request), index, searcher.clock().millis(), body, parameters);
+        new MatchPages(searcher.paidBy(request), index, searcher.clock().millis(), body, parameters)
+            .expanded();
     List<SortField> sort = SearchEndpoints.reserved(request, check(matches)).sortFields();
     if (sort.stream().noneMatch(field -> field.key() instanceof SortKey.Id)) {
       breakTiesById(body, parameters, sort.isEmpty());
@@ -107,6 +107,7 @@ public record Scrolls(Searcher searcher) {
             later,
             parameters,
             matches.aliasesAskedFor(),
+            matches.expansions(),
             index.filter() == null ? null : index.filter().toString(),
             sort.size(),
             0,
@@ -186,7 +187,8 @@ public record Scrolls(Searcher searcher) {
             id.nowMillis(),
             parse(id.body()),
             id.parameters(),
-            id.aliases());
+            id.aliases(),
+            id.expansions());
     JsonNode after = id.after() == null ? null : parse(id.after()).get("sort");
     SearchEndpoints.reserved(request, matches.check());
     SearchResult page = matches.page(after, id.statistics());

@@ -214,6 +214,10 @@ public record Searcher(
   /** The same parsing with one more finding. The latest is given to the parser first. */
   private Function<SearchParser, SearchRequest> knowing(
       SearchResult preliminary, Function<SearchParser, SearchRequest> parse) {
+    if (preliminary.request().awaitsExpansions()) {
+      var found = preliminary.expansions();
+      return parser -> parse.apply(parser.withExpansions(found));
+    }
     Preliminaries.Finding finding = preliminary.finding();
     if (payer != null) {
       payer.add((long) SearchEndpoints.BYTES_PER_SKIPPED_HIT * finding.merged().hits().size());
@@ -230,7 +234,7 @@ public record Searcher(
     return new SearchParser(index.name(), index.schema(), statistics, nowMillis)
         .under(
             new Circumstances(
-                index.filter(), name -> Pipelines.find(coordination, name), List.of()));
+                index.filter(), name -> Pipelines.find(coordination, name), List.of(), List.of()));
   }
 
   /** There is nothing to find, but a search that could never work is still refused. */

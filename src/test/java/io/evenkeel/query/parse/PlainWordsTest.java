@@ -45,7 +45,14 @@ class PlainWordsTest {
       var kind = random.nextBoolean() ? Match.Kind.WORDS : Match.Kind.PHRASE;
       var context =
           new ParseContext(
-              "jobs", schema, new NoStatistics(), 0, () -> {}, List.of(), List.of(), List.of());
+              "jobs",
+              schema,
+              new NoStatistics(),
+              0,
+              () -> {},
+              List.of(),
+              List.of(),
+              Circumstances.NONE);
       var match = new Match(context, kind, ParseContext.options(json, "match"), false);
       var leaves =
           new TextLeaves(context, "title", Fuzziness.fixed(0, 0, true, Fuzziness.ALL_TERMS), 2);

@@ -187,6 +187,20 @@ class PagingIT {
   }
 
   @Test
+  void aScrollKeepsItsExpansionsWhileOtherSearchesFollowTheWrites() {
+    String query = "{'match_phrase_prefix': {'title': {'query': 'nur', 'max_expansions': 1}}}";
+    create("jobs");
+    JsonNode scrolled = scroll(query);
+
+    jobs.load("jobs", "new", 1, _ -> "{'title': 'nurd'}");
+    assertThat(next(scrolled).orThrow().json().at("/hits/hits")).hasSize(20);
+    assertThat(scroll(query).findValuesAsText("_id")).containsExactly("new0");
+
+    jobs.send("DELETE", "/jobs/_doc/new0", "");
+    assertThat(scroll(query).at("/hits/total/value").asInt()).isEqualTo(MATCHES);
+  }
+
+  @Test
   void aNewFieldEndsNoPaging() {
     create("jobs");
     JsonNode scrolled = scroll(NURSES);
