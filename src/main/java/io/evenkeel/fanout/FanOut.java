@@ -26,7 +26,9 @@ public final class FanOut {
   /** The longest that a search waits for servers that are alive. */
   public static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
-  private static final int LARGE_ANSWER_BYTES = 64 << 10;
+  /** A plan or an answer counts against the router's memory past this size. */
+  private static final int LARGE_BYTES = 64 << 10;
+
   private static final Duration CHECK_PERIOD = Duration.ofMillis(5);
 
   // A relay is behind if about that many of its last frames have waited this long.
@@ -110,14 +112,20 @@ public final class FanOut {
     return search(job, indexId, asOf, scope, deadlineNanos, _ -> {});
   }
 
-  /** The same. {@code pay} hears what a large answer will take once unpacked, and may refuse. */
+  /**
+   * The same. {@code pay} hears what a large plan takes, and then a large answer, and may refuse.
+   */
   public CompletableFuture<Answer> search(
       Job job, long indexId, ClusterMap asOf, Scope scope, long deadlineNanos, LongConsumer pay) {
+    PackedJob packed = PackedJob.of(job);
+    if (packed.heapBytes() > LARGE_BYTES) {
+      pay.accept(packed.heapBytes());
+    }
     var answer = new CompletableFuture<Answer>();
     submit(
         new JobQueue.Kind(scope, indexId, 0, List.of()),
         new JobQueue.Ticket(
-            List.of(PackedJob.of(job)),
+            List.of(packed),
             null,
             asOf,
             new Deadline(loop.nowNanos(), deadlineNanos),
@@ -132,8 +140,8 @@ public final class FanOut {
     int offset = merged.offsets()[place];
     long bytes = merged.offsets()[place + 1] - offset + packed.glossary().excessBytes();
     try {
-      if (bytes > LARGE_ANSWER_BYTES) {
-        pay.accept(2 * (bytes - LARGE_ANSWER_BYTES));
+      if (bytes > LARGE_BYTES) {
+        pay.accept(2 * (bytes - LARGE_BYTES));
       }
       Partial partial = packed.read(offset, job.plan());
       answer.complete(
@@ -187,8 +195,13 @@ public final class FanOut {
     }
   }
 
+  /** Large frames go one at a time, since connections and servers' queues would drop several. */
   private boolean hasRoom() {
-    return pace.hasRoom(loop.nowNanos(), lastTiers);
+    long unansweredBytes = 0;
+    for (Gather gather : out) {
+      unansweredBytes += gather.medianNanos() < 0 ? gather.frame.content().length() : 0;
+    }
+    return unansweredBytes < JobQueue.FULL_FRAME_BYTES && pace.hasRoom(loop.nowNanos(), lastTiers);
   }
 
   private long waitNanos() {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * frame that has left, whose answer could be too old. Thread-safe.
  */
 final class JobQueue {
+  /** A frame with this many bytes takes no more jobs, however few it has. */
+  static final int FULL_FRAME_BYTES = 8 << 20;
+
   /**
    * Jobs that stay together: one search, or at a relay one router's frame.
    *
@@ -184,7 +187,8 @@ final class JobQueue {
     Map.Entry<Kind, Deque<Ticket>> oldest = waiting.pollFirstEntry();
     Deque<Ticket> tickets = oldest.getValue();
     var batch = new Batch(oldest.getKey());
-    while (!tickets.isEmpty() && batch.size() < most) {
+    long bytesBefore = bytes;
+    while (!tickets.isEmpty() && batch.size() < most && bytesBefore - bytes < FULL_FRAME_BYTES) {
       jobs -= tickets.element().jobs.size();
       bytes -= tickets.element().bytes();
       batch.add(tickets.remove(), nowNanos);

@@ -1,0 +1,52 @@
+package io.evenkeel.fanout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.runtime.MemoryBudget;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LargePlansTest {
+  private final FanOutRig rig = new FanOutRig(1, 3, 0);
+
+  /** Together they could be more than a message, a connection or a server's queue holds. */
+  @Test
+  void largePlansTravelOneAtATimeAndAreAllAnswered() {
+    IntStream.range(0, 3).forEach(server -> rig.queueFrames(server, Duration.ofMillis(600)));
+    var answers = IntStream.range(0, 4).mapToObj(i -> rig.begin(jobOf((9 << 20) + i))).toList();
+
+    for (int frames = 1; frames <= answers.size(); frames++) {
+      rig.world.runFor(Duration.ofMillis(400));
+      assertThat(rig.framesQueued).isEqualTo(3 * frames);
+      assertThat(rig.world.runUntil(answers.get(frames - 1)::isDone, Duration.ofSeconds(1)))
+          .isTrue();
+      assertThat(rig.plansRun).isEqualTo(3 * frames);
+    }
+    answers.forEach(answer -> rig.assertComplete(answer.join()));
+  }
+
+  @Test
+  void thoseThatWaitCountAgainstTheRoutersMemory() {
+    var budget = new MemoryBudget(5 << 20);
+    var _ = begin(jobOf(2 << 20), budget);
+    var _ = begin(jobOf(2 << 20), budget);
+
+    assertThatThrownBy(() -> begin(jobOf(2 << 20), budget))
+        .hasMessage(MemoryBudget.full().getMessage());
+  }
+
+  private CompletableFuture<Answer> begin(Job job, MemoryBudget budget) {
+    long deadlineNanos = rig.router.nowNanos() + FanOut.LONGEST_WAIT.toNanos();
+    return rig.cheap.search(
+        job, rig.indexId, rig.map, Scope.ALL, deadlineNanos, budget.new Claim()::add);
+  }
+
+  private Job jobOf(int bytes) {
+    return Job.inFull(Plan.of(new Node.Exists("f".repeat(bytes)), rig.shares()));
+  }
+}
