@@ -67,7 +67,12 @@ record WordLists(Path folder) {
   private String read(String setting, String name, long roomBytes) {
     String problem = "is not a readable file in this router's folder of word lists";
     try {
-      Path file = folder.resolve(name).toRealPath();
+      Path given = folder.resolve(name);
+      if (Files.isSymbolicLink(given)
+          && given.resolveSibling(".").toRealPath().startsWith(folder.toRealPath())) {
+        problem += ", but a link that leads to none";
+      }
+      Path file = given.toRealPath();
       if (file.startsWith(folder.toRealPath()) && Files.isRegularFile(file)) {
         if (Files.size(file) <= roomBytes) {
           return Files.readString(file);

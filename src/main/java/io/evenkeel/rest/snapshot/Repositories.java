@@ -94,6 +94,7 @@ final class Repositories {
     boolean takesLog = Shipping.intervalOf(repository).isPresent();
     var _ = parts.storage().open(repository);
     if (request.params().flag("verify", true)) {
+      parts.storage().check(repository);
       var _ = verify(repository, request.permit());
     }
     replace(name, repository, request.permit());

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
@@ -20,6 +21,23 @@ import org.jspecify.annotations.Nullable;
 /** A folder that every server and router has mounted at the same path. */
 public record FolderBlobs(Path root) implements Blobs {
   private static final int WRITE_TRIES = 100;
+
+  /** Fails unless the root is a folder that can be used, or can be made in one. */
+  void check(boolean readOnly) {
+    Path path = root;
+    while (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+      path = requireNonNull(path.getParent());
+    }
+    if (!Files.exists(path)) {
+      throw Blobs.failure("[" + path + "] is a link that leads nowhere");
+    } else if (!Files.isDirectory(path)) {
+      throw Blobs.failure("[" + path + "] is not a folder");
+    } else if (!Files.isExecutable(path) || !(readOnly || Files.isWritable(path))) {
+      throw Blobs.failure(
+          "this node may not " + (readOnly ? "read" : "write") + " in [" + path + "]");
+    }
+    var _ = read("absent"); // The system names any other fault, such as too long a name.
+  }
 
   @Override
   public void write(String name, byte[] bytes) {

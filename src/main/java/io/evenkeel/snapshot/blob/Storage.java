@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.StrictJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +42,7 @@ public record Storage(@Nullable Path settings) {
     Path file = settings.resolve(FILE);
     try {
       JsonNode allowed =
-          Files.exists(file)
+          Files.exists(file, LinkOption.NOFOLLOW_LINKS)
               ? StrictJson.MAPPER.readTree(Files.readAllBytes(file))
               : StrictJson.newObject();
       return repository.type().equals("fs")
@@ -53,6 +55,20 @@ public record Storage(@Nullable Path settings) {
       throw repository.invalid("not a path: " + e.getReason());
     } catch (IOException e) {
       throw Blobs.failure("cannot open [" + repository.name() + "]: " + e);
+    }
+  }
+
+  /**
+   * Throws a 400 unless a repository that is being registered is allowed and can be used here. In
+   * one that is in use, a path that leads nowhere is a failure to outwait, as of a lost mount.
+   */
+  public void check(Repository repository) {
+    try {
+      if (open(repository) instanceof FolderBlobs folder) {
+        folder.check(repository.readOnly());
+      }
+    } catch (ApiException e) {
+      throw e.status() == 400 ? e : repository.invalid(e.reason());
     }
   }
 

@@ -31,6 +31,8 @@ class WordListsTest {
     Files.writeString(folder.resolve("large.txt"), "a\n".repeat(Limits.JSON_BODY_BYTES));
     Files.createSymbolicLink(
         folder.resolve("link.txt"), Files.writeString(home.resolve("outside.txt"), "private"));
+    Files.createSymbolicLink(folder.resolve("dangling.txt"), Path.of("absent.txt"));
+    Files.createSymbolicLink(folder.resolve("loop.txt"), Path.of("loop.txt"));
   }
 
   private JsonNode inlined(String settings) {
@@ -60,6 +62,10 @@ class WordListsTest {
     "../outside.txt, not a readable file",
     "HOME/outside.txt, not a readable file",
     "link.txt, not a readable file",
+    "dangling.txt, a link that leads to none",
+    "loop.txt, a link that leads to none",
+    "dangling.txt/a, not a readable file",
+    "latin.txt/a, not a readable file",
     "latin.txt, not in UTF-8",
     "large.txt, past"
   })

@@ -3,6 +3,7 @@ package io.evenkeel.snapshot.blob;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.snapshot.SideBySide;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BlobsTest {
   @TempDir Path dir;
@@ -63,6 +66,39 @@ class BlobsTest {
 
     Files.writeString(dir.resolve(Storage.FILE), "{\"folders\": [\"" + other + "\"]}");
     assertThat(folder(other + "/a")).isEqualTo(new FolderBlobs(other.resolve("a")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "dangling, is a link that leads nowhere",
+    "dangling/a, is a link that leads nowhere",
+    "outward, is a link that leads nowhere",
+    "loop, is a link that leads nowhere",
+    "plain, is not a folder",
+    "plain/a, is not a folder",
+    "LONG, cannot read"
+  })
+  void aLocationThatCannotBeAFolderIsA400ThatSaysWhy(String location, String why)
+      throws IOException {
+    Path allowed = Files.createDirectories(dir.resolve("snapshots"));
+    Files.createSymbolicLink(allowed.resolve("dangling"), Path.of("absent"));
+    Files.createSymbolicLink(allowed.resolve("outward"), dir.resolve("absent"));
+    Files.createSymbolicLink(allowed.resolve("loop"), Path.of("loop"));
+    Files.createFile(allowed.resolve("plain"));
+    assertRefused(location.replace("LONG", "a".repeat(300)), why);
+  }
+
+  @Test
+  void aDanglingLinkDoesNotPassForAbsentSettings() throws IOException {
+    Files.createSymbolicLink(dir.resolve(Storage.FILE), Path.of("absent"));
+    assertRefused("a", Storage.FILE);
+  }
+
+  private void assertRefused(String location, String why) {
+    assertThatThrownBy(
+            () -> new Storage(dir).check(new Repository("r", "fs", Map.of("location", location))))
+        .hasMessageContaining(why)
+        .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.status()).isEqualTo(400));
   }
 
   @Test
