@@ -26,7 +26,7 @@ final class FrameRun implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FrameRun.class);
 
   /** A thread takes as long to warm its caches as to run about 15 plans. */
-  static final int LEAST_PLANS_IN_PIECE = 100;
+  static final int LEAST_PLANS_IN_PIECE = 200;
 
   private final ShareIndex.Snapshot snapshot;
   private final Glossary glossary;

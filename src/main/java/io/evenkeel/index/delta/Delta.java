@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.evenkeel.index.base.GrowingTerms;
 import io.evenkeel.index.base.GrowingVectorField;
 import io.evenkeel.index.base.Region;
+import io.evenkeel.index.base.SlotContents;
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.Cohorts;
 import io.evenkeel.index.segment.Identity;
@@ -65,6 +66,10 @@ public final class Delta implements AutoCloseable {
   private static final int DIGEST = 4;
   private static final int ROW = 5;
 
+  /** What a slot holds besides its listing's values. */
+  record Label(
+      String id, Visibility role, long tieBreak, long seqNo, long primaryTerm, long stamp) {}
+
   private final Map<String, GrowingTerms> terms = new HashMap<>();
   private final Map<String, GrowingNumbers> numbers = new HashMap<>();
   private final Map<String, GrowingVectorField> vectors = new HashMap<>();
@@ -102,19 +107,49 @@ public final class Delta implements AutoCloseable {
   }
 
   /** Puts a listing, which must not be a tombstone, in the next slot. */
-  public synchronized void add(int group, Listing listing, AnalysedListing values) {
+  public void add(int group, Listing listing, AnalysedListing values) {
+    add(
+        new Label(
+            listing.id(),
+            new Visibility(group, listing.owner()),
+            Hashes.tieBreak(listing.hash()),
+            listing.seqNo(),
+            listing.term(),
+            Identity.stamp(listing)),
+        values);
+  }
+
+  /** Copies another segment's listing to the next slot. Returns false if it cannot be read back. */
+  public boolean copy(Segment from, int slot) {
+    AnalysedListing values = SlotContents.of(from, slot);
+    if (values == null) {
+      return false;
+    }
+    add(
+        new Label(
+            from.id(slot, new BytesRefBuilder()).utf8ToString(),
+            from.roles().get(from.role(slot)),
+            from.tieBreak(slot),
+            from.seqNo(slot),
+            from.primaryTerm(slot),
+            from.stamp(slot)),
+        values);
+    return true;
+  }
+
+  synchronized void add(Label label, AnalysedListing values) {
     int slot = size++;
     int rowsBefore = rows.length;
     rows = ArrayUtil.grow(rows, ROW * size);
     commons.takeHeap(8L * (rows.length - rowsBefore) + Integer.BYTES);
-    rows[ROW * slot + TIE_BREAK] = Hashes.tieBreak(listing.hash());
-    rows[ROW * slot + SEQ_NO] = listing.seqNo();
-    rows[ROW * slot + PRIMARY_TERM] = listing.term();
-    rows[ROW * slot + STAMP] = Identity.stamp(listing);
+    rows[ROW * slot + TIE_BREAK] = label.tieBreak;
+    rows[ROW * slot + SEQ_NO] = label.seqNo;
+    rows[ROW * slot + PRIMARY_TERM] = label.primaryTerm;
+    rows[ROW * slot + STAMP] = label.stamp;
     rows[ROW * slot + DIGEST] = Identity.digest(values);
     roleBySlot = ArrayUtil.grow(roleBySlot, size);
-    roleBySlot[slot] = placeOf(new Visibility(group, listing.owner()));
-    add(slot, FieldTokens.exact(LuceneLayout.ID, listing.id()));
+    roleBySlot[slot] = placeOf(label.role);
+    add(slot, FieldTokens.exact(LuceneLayout.ID, label.id));
     for (FieldTokens tokens : values.tokens()) {
       add(slot, tokens);
     }
@@ -131,7 +166,7 @@ public final class Delta implements AutoCloseable {
             (path, objects) ->
                 children
                     .computeIfAbsent(path, _ -> new GrowingChildren(commons))
-                    .add(slot, group, listing, objects));
+                    .add(slot, label, objects));
   }
 
   private void add(int slot, String name, float[] vector) {

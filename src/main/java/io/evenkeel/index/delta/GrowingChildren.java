@@ -3,7 +3,6 @@ package io.evenkeel.index.delta;
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.schema.AnalysedListing;
-import io.evenkeel.store.Listing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +11,6 @@ import org.apache.lucene.util.ArrayUtil;
 
 /** The nested objects of a delta under one path, in deltas of their own. */
 final class GrowingChildren {
-  private static final byte[] NO_SOURCE = {};
 
   private final List<Children> full = new ArrayList<>();
   private final Commons commons;
@@ -25,9 +23,7 @@ final class GrowingChildren {
   }
 
   /** Takes the objects of a slot that is above all earlier ones. */
-  void add(int parent, int group, Listing listing, List<AnalysedListing> children) {
-    // Each would otherwise have the whole source hashed for a stamp that nothing reads.
-    Listing bare = listing.cutTo(_ -> NO_SOURCE);
+  void add(int parent, Delta.Label label, List<AnalysedListing> children) {
     for (AnalysedListing child : children) {
       if (open.size() == Delta.MAX_SLOTS) {
         full.add(new View(open.view(), parents));
@@ -36,7 +32,7 @@ final class GrowingChildren {
       }
       parents = ArrayUtil.grow(parents, open.size() + 1);
       parents[open.size()] = parent;
-      open.add(group, bare, child);
+      open.add(label, child);
       commons.takeHeap(2 * Integer.BYTES);
     }
   }

@@ -35,6 +35,9 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
   /** Up to this many slots filled or killed a second are calm. */
   private static final double CALM_RATE = 100;
 
+  /** A delta has room for so many listings of the usual length, and then some. */
+  private static final int MOST_ABSORBED = 9_000;
+
   /** A fold holds one field's distinct terms, or all its numbers, on the heap. */
   static final long MOST_HEAP_BYTES =
       Math.max(HeapShare.FOLDS.mostBytes(), FoldJob.LEAST_HEAP_BYTES);
@@ -65,6 +68,22 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
         && (bases.isEmpty()
             || choose(List.of(delta), bases, ratio(changesPerSecond), Segment.MAX_SLOTS).size()
                 > 1);
+  }
+
+  /**
+   * Whether the smallest of some bases, which are largest first, is to be emptied into the delta.
+   * Loads and restarts leave such a base. Each search would read it, and it would be folded with
+   * every few hundred new listings, until they were enough to join the next base.
+   */
+  boolean absorbsSmallest(LiveSegment delta, List<LiveSegment> bases, double changesPerSecond) {
+    if (bases.size() < 2
+        || changesPerSecond > CALM_RATE
+        || delta.segment().size() < deltaListings / 2) {
+      return false;
+    }
+    int together = delta.segment().size() + bases.getLast().liveCount();
+    return together <= MOST_ABSORBED
+        && calmRatio * together < bases.get(bases.size() - 2).liveCount();
   }
 
   /**

@@ -50,6 +50,12 @@ public final class Shelf implements AutoCloseable {
   /** Catching up on so many listings holds up new ones for about 60 ms. */
   private static final int INVERTED_AT_ONCE = 2048;
 
+  /** Copying so many listings holds up new ones for about 10 ms. */
+  private static final int ABSORBED_AT_ONCE = 64;
+
+  /** A fuller delta would soon be folded into a small base again. */
+  private static final double FULLEST_ABSORBING = 0.8;
+
   private final BaseFolder folder;
   private final FoldPolicy policy;
   private final Runnable wake;
@@ -71,6 +77,12 @@ public final class Shelf implements AutoCloseable {
   private boolean pouring;
 
   private boolean searched;
+
+  /**
+   * Whether a listing could not be {@linkplain #absorbSome absorbed} since the largest base was
+   * made.
+   */
+  private boolean absorbingFailed;
 
   /** Whether the delta is left uninverted, because listings pour in and nobody searches. */
   private boolean deferring;
@@ -257,6 +269,9 @@ public final class Shelf implements AutoCloseable {
       baseChanges += held.backups.finishIfDone() ? 1 : 0;
     }
 
+    if (absorbSome()) {
+      return true; // No fold may take what is left of that base.
+    }
     if (rate.perSecond() < POURING_RATE) {
       if (nowNanos - openSinceNanos >= LEAST_DELTA_NANOS && sealedDeltas().isEmpty() && isDue()) {
         seal(false, nowNanos);
@@ -265,6 +280,38 @@ public final class Shelf implements AutoCloseable {
       }
     }
     return startFolds() || !done.isEmpty();
+  }
+
+  /** Moves some of a small base's listings to the delta, if that is due, and says if it did. */
+  private boolean absorbSome() {
+    List<LiveSegment> bases = sealed.stream().map(Held::live).toList();
+    if (absorbingFailed
+        || !folds.isEmpty()
+        || !sealedDeltas().isEmpty()
+        || !policy.absorbsSmallest(open().live(), bases, rate.perSecond())) {
+      return false;
+    }
+    LiveSegment small = bases.getLast();
+    int before = delta.size();
+    int slot = small.slots().next(0);
+    for (;
+        slot >= 0 && delta.size() - before < ABSORBED_AT_ONCE;
+        slot = small.slots().next(slot + 1)) {
+      if (delta.fullness() >= FULLEST_ABSORBING
+          || room.isTooLarge()
+          || !delta.copy(small.segment(), slot)) {
+        absorbingFailed = true;
+        break;
+      }
+      weighDeltas();
+    }
+    int firstKept = slot;
+    if (firstKept < 0) {
+      drop(sealed.getLast());
+    } else {
+      sealed.getLast().kill(each -> each < firstKept);
+    }
+    return true;
   }
 
   private boolean isDue() {
@@ -338,6 +385,7 @@ public final class Shelf implements AutoCloseable {
     sealed.stream().filter(live -> fold.reads(live.segment())).toList().forEach(this::drop);
     sealed.add(new Held(folded));
     sortSealed();
+    absorbingFailed &= sealed.getFirst().segment() != folded.segment();
   }
 
   private void sortSealed() {

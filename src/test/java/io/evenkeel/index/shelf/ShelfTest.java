@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Uninverted;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.Schema;
@@ -16,8 +17,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import java.util.stream.LongStream;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,12 +31,12 @@ class ShelfTest {
   private static final Duration CALM = Duration.ofMillis(50);
   private static final Duration POURING = Duration.ofNanos(100_000);
   private static final byte[] SOURCE = "{\"title\": \"night nurse\"}".getBytes(UTF_8);
-  private static final AnalysedListing VALUES =
+  private static final Schema SCHEMA =
       Schema.parse(
-              Schema.define(
-                  "{\"mappings\": {\"properties\": {\"title\": {\"type\": \"text\"}}}}"
-                      .getBytes(UTF_8)))
-          .analyse(SOURCE, Integer.MAX_VALUE);
+          Schema.define(
+              "{\"mappings\": {\"properties\": {\"title\": {\"type\": \"text\"}}}}"
+                  .getBytes(UTF_8)));
+  private static final AnalysedListing VALUES = SCHEMA.analyse(SOURCE, Integer.MAX_VALUE);
 
   private final Semaphore foldsEnded = new Semaphore(0);
   @TempDir Path folder;
@@ -43,13 +47,11 @@ class ShelfTest {
   /** Its base grows to 1,500 listings, 3,000, 4,500 and 6,750, and then by half each time. */
   @BeforeEach
   void open() throws IOException {
-    shelf =
-        new Shelf(
-            folder,
-            new FoldPolicy(1500, 2),
-            new ChangeRate(nowNanos),
-            foldsEnded::release,
-            nowNanos);
+    open(new FoldPolicy(1500, 2));
+  }
+
+  private void open(FoldPolicy policy) throws IOException {
+    shelf = new Shelf(folder, policy, new ChangeRate(nowNanos), foldsEnded::release, nowNanos);
   }
 
   @AfterEach
@@ -76,16 +78,66 @@ class ShelfTest {
     }
     List<Long> before = numbers(shelf.segments());
     List<Long> found = numbers(shelf.unsaved().toList());
-    Map<String, long[]> checkpoint = shelf.liveSlots();
     assertThat(found).hasSizeLessThan(1024);
 
-    close();
-    open();
-    assertThat(shelf.hasAll(checkpoint)).isTrue();
-    shelf.keepOnly(checkpoint);
+    restart();
 
     found.addAll(numbers(shelf.segments()));
     assertThat(found.stream().sorted().toList()).isEqualTo(before.stream().sorted().toList());
+  }
+
+  @Test
+  void theSmallBaseThatARestartLeavesGoesBackIntoTheDelta() throws IOException {
+    add(6750 + 1024, CALM);
+    List<String> before = rows(shelf.segments());
+    restart();
+    assertThat(shelf.segments()).map(LiveSegment::liveCount).containsExactly(6750, 1024, 0);
+
+    for (int step = 0; step < 12; step++) {
+      add(10, CALM);
+      assertEachListingOnce(numbers(shelf.segments()));
+    }
+
+    assertThat(shelf.segments()).map(LiveSegment::liveCount).containsExactly(6750, 1144);
+    assertThat(rows(shelf.segments()).subList(0, before.size())).isEqualTo(before);
+  }
+
+  @Test
+  void aRestartHalfWayThroughAbsorbingFindsEachListingOnce() throws IOException {
+    add(6750 + 1024, CALM);
+    restart();
+    add(55, CALM);
+    assertThat(shelf.segments().get(1).liveCount()).isBetween(1, 1023);
+    List<Long> found = numbers(shelf.unsaved().toList());
+
+    restart();
+
+    found.addAll(numbers(shelf.segments()));
+    assertEachListingOnce(found);
+  }
+
+  @Test
+  void aSmallBaseWithAListingThatCannotBeCopiedIsFoldedWithTheDelta() throws IOException {
+    add(6750 + 500, CALM);
+    byte[] veryLong = ("{\"title\": \"" + "nurse ".repeat(20_000) + "\"}").getBytes(UTF_8);
+    add(SCHEMA.analyse(veryLong, Integer.MAX_VALUE), CALM);
+    add(523, CALM);
+    restart();
+
+    add(600, CALM);
+
+    assertThat(shelf.segments()).hasSize(3);
+    assertThat(shelf.segments().get(1).liveCount()).isGreaterThan(1024);
+    assertEachListingOnce(numbers(shelf.segments()));
+  }
+
+  /** Afterwards, a delta of 50 listings begins to absorb a small base. */
+  private void restart() throws IOException {
+    Map<String, long[]> checkpoint = shelf.liveSlots();
+    close();
+    open(new FoldPolicy(100, 2));
+    assertThat(shelf.hasAll(checkpoint)).isTrue();
+    shelf.keepOnly(checkpoint);
   }
 
   @Test
@@ -110,15 +162,47 @@ class ShelfTest {
   }
 
   private void add(int count, Duration gap) throws IOException {
-    for (int i = 0; i < count; i++, added++) {
-      String id = "id" + added;
-      var listing = new Listing(1, Hashes.of(id), id, SOURCE, 1, false, added, 1, 1, Owner.of(0));
-      shelf.add(0, listing, VALUES, nowNanos);
-      nowNanos += gap.toNanos();
-      for (shelf.maintain(nowNanos); !shelf.isSettled(); shelf.maintain(nowNanos)) {
-        foldsEnded.acquireUninterruptibly();
-      }
+    for (int i = 0; i < count; i++) {
+      add(VALUES, gap);
     }
+  }
+
+  private void add(AnalysedListing values, Duration gap) throws IOException {
+    String id = "id" + added;
+    var listing =
+        new Listing(
+            1, Hashes.of(id), id, SOURCE, 1, false, added, 1 + added % 7, 1, Owner.of(added % 2));
+    shelf.add(added++ % 3, listing, values, nowNanos);
+    nowNanos += gap.toNanos();
+    for (shelf.maintain(nowNanos); !shelf.isSettled(); shelf.maintain(nowNanos)) {
+      foldsEnded.acquireUninterruptibly();
+    }
+  }
+
+  private void assertEachListingOnce(List<Long> numbers) {
+    assertThat(numbers.stream().sorted().toList())
+        .isEqualTo(LongStream.range(0, added).boxed().toList());
+  }
+
+  /** All that the live slots hold, in the order in which their listings were added. */
+  private static List<String> rows(List<LiveSegment> segments) {
+    var rows = new TreeMap<Long, String>();
+    segments.forEach(
+        live ->
+            live.forEachLive(
+                slot -> rows.put(live.segment().seqNo(slot), row(live.segment(), slot))));
+    return List.copyOf(rows.values());
+  }
+
+  private static String row(Segment in, int slot) {
+    return "%s %s %d %d %d %d"
+        .formatted(
+            in.id(slot, new BytesRefBuilder()).utf8ToString(),
+            in.roles().get(in.role(slot)),
+            in.tieBreak(slot),
+            in.primaryTerm(slot),
+            in.stamp(slot),
+            in.digest(slot));
   }
 
   private static List<Long> numbers(List<LiveSegment> segments) {
