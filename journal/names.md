@@ -7,7 +7,7 @@
 |---|---|---|
 | Leave it to the packages | No change | A search for `Tally` finds five classes, and a comment that names one is ambiguous. |
 | Rename only those that the review named | A small change | The next reader trips on the others. |
-| **Make every top-level name unique** | A name can be searched for | 113 classes change names. |
+| **Make every top-level name unique** | A name can be searched for | 115 classes change names. |
 
 Where one of a pair was a message or a stored record, the other was usually renamed. A class's name is its tag only as a variant of a message or of a stored sealed type, and no stored tag changed.
 Enums are stored by position. Nested classes keep their short names, since the outer name tells them apart. No test holds names unique.

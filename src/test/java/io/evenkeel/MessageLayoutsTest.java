@@ -8,7 +8,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.Message;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
@@ -94,7 +94,7 @@ class MessageLayoutsTest {
   private static Stream<Class<?>> withReplies(Class<?> type) {
     return Stream.concat(
         Stream.of(type),
-        Request.class.isAssignableFrom(type)
+        NodeRequest.class.isAssignableFrom(type)
             ? Codec.variantsOf(Calls.expectRepliesTo(type)).stream()
             : Stream.empty());
   }

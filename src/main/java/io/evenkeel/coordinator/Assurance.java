@@ -3,7 +3,7 @@ package io.evenkeel.coordinator;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Assurance {
   /** A follower tells its leader whether it is assured. The reply is whether it may be. */
-  record Confer(int coordinator, boolean assured) implements Request<Boolean> {}
+  record Confer(int coordinator, boolean assured) implements NodeRequest<Boolean> {}
 
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 

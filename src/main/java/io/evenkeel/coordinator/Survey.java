@@ -1,11 +1,11 @@
 package io.evenkeel.coordinator;
 
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import io.microraft.MembershipChangeMode;
 import org.jspecify.annotations.Nullable;
 
 /** One coordinator's question to another: what does your disk hold, and do you lead? */
-record Survey() implements Request<Survey.Report> {
+record Survey() implements NodeRequest<Survey.Report> {
   /**
    * The answer.
    *
@@ -37,7 +37,7 @@ record Survey() implements Request<Survey.Report> {
 
   /** Asks the leader for one change of the roster, if that of the log index is still in force. */
   record Admit(RaftMember member, MembershipChangeMode mode, long rosterIndex)
-      implements Request<Admit.Reply> {
+      implements NodeRequest<Admit.Reply> {
     record Reply(boolean done) {}
   }
 }

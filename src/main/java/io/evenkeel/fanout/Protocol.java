@@ -2,7 +2,7 @@ package io.evenkeel.fanout;
 
 import io.evenkeel.index.Share;
 import io.evenkeel.query.result.Glossary;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Protocol {
   private Protocol() {}
 
-  sealed interface AskFrame extends Request<Reply> {
+  sealed interface AskFrame extends NodeRequest<Reply> {
     Frame frame();
 
     @Override
@@ -45,7 +45,7 @@ final class Protocol {
 
   /** Says that nobody waits for a request any longer. It follows that on the same connection. */
   @Tag("FanOut$Cancel")
-  record Cancel(long request, boolean costly) implements Request<Boolean> {
+  record Cancel(long request, boolean costly) implements NodeRequest<Boolean> {
     @Override
     public boolean bulky() {
       return costly;

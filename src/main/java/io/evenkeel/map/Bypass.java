@@ -6,7 +6,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Message;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.wire.Codec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class Bypass {
   /** A request that a coordinator passes on. */
-  public sealed interface Passable<R> extends Request<R>
+  public sealed interface Passable<R> extends NodeRequest<R>
       permits Knock,
           Probe,
           Probe.Reach,
@@ -39,7 +39,7 @@ public final class Bypass {
   record Knock() implements Passable<Boolean> {}
 
   /** Asks a coordinator to make a call. */
-  record Errand(Address to, Message request, long timeoutNanos) implements Request<Result> {
+  record Errand(Address to, Message request, long timeoutNanos) implements NodeRequest<Result> {
     @Override
     public boolean bulky() {
       return request.bulky();

@@ -1,6 +1,6 @@
 package io.evenkeel.map;
 
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +40,10 @@ public final class CoordinatorCalls {
   public record NotLeader(int leader) implements Reply {}
 
   /** The operator's word that a coordinator's disk will not come back. */
-  public record Excuse(int coordinator) implements Request<Standing> {}
+  public record Excuse(int coordinator) implements NodeRequest<Standing> {}
 
   /** Asks a coordinator how it is. */
-  public record Inquire() implements Request<Standing> {}
+  public record Inquire() implements NodeRequest<Standing> {}
 
   /**
    * A coordinator's own account.

@@ -7,8 +7,8 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.runtime.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,7 +128,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
             });
   }
 
-  private CompletableFuture<List<Standing>> askAll(Request<Standing> request) {
+  private CompletableFuture<List<Standing>> askAll(NodeRequest<Standing> request) {
     List<CompletableFuture<Standing>> answers =
         IntStream.range(0, coordinators.size())
             .mapToObj(

@@ -9,7 +9,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -64,7 +64,7 @@ public final class RouterRoster {
 
   /** A router that has been found slow says by how many times, and any other says 0. */
   record Report(Address router, long upSeconds, long lagNanos, float slowness)
-      implements Request<Reports> {}
+      implements NodeRequest<Reports> {}
 
   record Reports(List<Report> all, long nowNanos) {}
 

@@ -2,7 +2,7 @@ package io.evenkeel.replication;
 
 import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.Message;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
@@ -232,7 +232,7 @@ public sealed interface ClientMessage extends Message {
 
   /** Asks for a page of a range of unsigned hashes within one group. */
   record ScanGroup(int group, long indexId, long fromHash, long lastHash, int limit)
-      implements ClientMessage, Request<ScanPage> {
+      implements ClientMessage, NodeRequest<ScanPage> {
     @Override
     public boolean bulky() {
       return true;
@@ -245,7 +245,7 @@ public sealed interface ClientMessage extends Message {
    * @param indexes the names of those that are waited for even if they are being rebuilt, or none
    *     for all
    */
-  record AwaitSearchable(List<String> indexes) implements ClientMessage, Request<Searchable> {}
+  record AwaitSearchable(List<String> indexes) implements ClientMessage, NodeRequest<Searchable> {}
 
   /** The reply to {@link AwaitSearchable}, with the map that the server acts on. */
   record Searchable(long mapVersion) {}

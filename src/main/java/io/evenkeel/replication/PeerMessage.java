@@ -3,7 +3,7 @@ package io.evenkeel.replication;
 import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Message;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.store.Disk;
 import io.evenkeel.store.Flaw;
 import io.evenkeel.store.GroupRepair;
@@ -49,7 +49,7 @@ public sealed interface PeerMessage extends Message {
    * same depth knows of the same listings.
    */
   record AskCommit(int group, int depth, long toBoot)
-      implements PeerMessage, Request<KnownCommit> {}
+      implements PeerMessage, NodeRequest<KnownCommit> {}
 
   /**
    * What a server knows that clients may have been shown.
@@ -69,14 +69,14 @@ public sealed interface PeerMessage extends Message {
    * @param atLeast the position to owe even if it must refuse searches for that
    */
   record Owe(int group, int depth, long toBoot, long wanted, long atLeast)
-      implements PeerMessage, Request<Owing> {}
+      implements PeerMessage, NodeRequest<Owing> {}
 
   /** The position that a server's index will show in every search that it answers. */
   record Owing(long position) {}
 
   /** Asks one run of a server for the digest of a part of a group, as of a position in its log. */
   record ReadSlice(int group, long toBoot, long position, GroupSlice.Part part)
-      implements PeerMessage, Request<GroupSlice.Digest> {
+      implements PeerMessage, NodeRequest<GroupSlice.Digest> {
     /** So that it arrives before the entries after that position. */
     @Override
     public boolean bulky() {
@@ -85,7 +85,7 @@ public sealed interface PeerMessage extends Message {
   }
 
   /** Asks one run of a server whether it could now split its copy of a group at once. */
-  record AskReadyToSplit(int group, long toBoot) implements PeerMessage, Request<Boolean> {}
+  record AskReadyToSplit(int group, long toBoot) implements PeerMessage, NodeRequest<Boolean> {}
 
   /** What a server says of itself. */
   enum Health {
@@ -234,7 +234,7 @@ public sealed interface PeerMessage extends Message {
    */
   record ReadPage(
       int group, long toBoot, LogPoint point, boolean unproven, boolean behind, byte[] from)
-      implements PeerMessage, Request<GroupRepair.Page> {
+      implements PeerMessage, NodeRequest<GroupRepair.Page> {
     @Override
     public boolean bulky() {
       return true;

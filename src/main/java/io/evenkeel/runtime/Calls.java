@@ -106,7 +106,7 @@ public final class Calls {
    * loop is reached with {@code whenCompleteAsync(action, loop)}.
    */
   @SuppressWarnings("unchecked") // The request's declaration names its reply type.
-  public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
+  public <R> CompletableFuture<R> call(Address to, NodeRequest<R> request, Duration timeout) {
     expectRepliesTo(request.getClass());
     var reply = new CompletableFuture<Object>();
     long id;
@@ -123,7 +123,7 @@ public final class Calls {
    * if too many wait for the executor, and is dropped if it has waited for longer than its caller
    * does.
    */
-  public <R, Q extends Request<R>> void serve(
+  public <R, Q extends NodeRequest<R>> void serve(
       Class<Q> family, Executor executor, Function<? super Q, CompletableFuture<R>> function) {
     var handler =
         new Handler(executor, request -> function.apply(family.cast(request)), new AtomicLong());
@@ -160,7 +160,7 @@ public final class Calls {
       network.send(from, new Failure(ask.id, 0, "", "it does not serve this request"));
       return;
     }
-    long bytes = ((Request<?>) ask.request).queuedBytes();
+    long bytes = ((NodeRequest<?>) ask.request).queuedBytes();
     if (handler.queuedBytes.get() >= MOST_QUEUED_BYTES) {
       network.send(from, new Failure(ask.id, 0, "", "too many requests are waiting"));
       return;
@@ -239,10 +239,10 @@ public final class Calls {
   private static @Nullable Class<?> replyTypeOf(Class<?> type) {
     for (Type parent : type.getGenericInterfaces()) {
       if (parent instanceof ParameterizedType generic
-          && Request.class.isAssignableFrom((Class<?>) generic.getRawType())) {
+          && NodeRequest.class.isAssignableFrom((Class<?>) generic.getRawType())) {
         return (Class<?>) generic.getActualTypeArguments()[0];
       }
-      if (parent instanceof Class<?> plain && Request.class.isAssignableFrom(plain)) {
+      if (parent instanceof Class<?> plain && NodeRequest.class.isAssignableFrom(plain)) {
         return replyTypeOf(plain);
       }
     }

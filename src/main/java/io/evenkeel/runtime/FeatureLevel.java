@@ -24,7 +24,7 @@ public final class FeatureLevel {
   private static final Codec<Message> MESSAGES = Codec.of(Message.class);
 
   /** Every node answers this. */
-  public record AskSupported() implements Request<Supported> {}
+  public record AskSupported() implements NodeRequest<Supported> {}
 
   public record Supported(int newest) {}
 

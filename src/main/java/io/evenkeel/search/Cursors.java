@@ -10,8 +10,9 @@ import java.util.List;
 
 /**
  * Pins the statistics across pages. A score is a float but travels to the client as a double, and a
- * {@linkplain Pins mark} rides in the bits to spare. So a client that sends a hit's sort values
- * back as {@code search_after} gets the next page on the same weights, without knowing of it.
+ * {@linkplain CursorWeights mark} rides in the bits to spare. So a client that sends a hit's sort
+ * values back as {@code search_after} gets the next page on the same weights, without knowing of
+ * it.
  */
 final class Cursors {
   private static final int SPARE_BITS = 29;

@@ -61,7 +61,7 @@ public final class SearchService {
   private final Track cheap;
   private final Track costly;
   private final StatisticsClients statistics;
-  private final Pins pins;
+  private final CursorWeights pins;
   private final AbsenceWatch absences;
 
   /**
@@ -88,7 +88,7 @@ public final class SearchService {
     cheap = track.apply(loop, Lane.CHEAP);
     costly = track.apply(costlyLoop, Lane.COSTLY);
     statistics = new StatisticsClients(costlyLoop, calls, maps, unpacking);
-    pins = new Pins(statistics);
+    pins = new CursorWeights(statistics);
     absences = new AbsenceWatch(costlyLoop, maps);
   }
 
@@ -189,23 +189,24 @@ public final class SearchService {
 
   private static int markOf(
       IndexInfo index, SearchRequest request, Statistics used, BooleanSupplier weighsTerms) {
-    if (!Pins.applyTo(request.plan())) {
+    if (!CursorWeights.applyTo(request.plan())) {
       return 0;
     }
-    var scoring = new Pins.Scoring(index, request.newestField());
+    var scoring = new CursorWeights.Scoring(index, request.newestField());
     if (!weighsTerms.getAsBoolean()) {
-      return Pins.unweighedMark(List.of(scoring), request.plan());
+      return CursorWeights.unweighedMark(List.of(scoring), request.plan());
     }
-    return used.version() == 0 ? 0 : Pins.mark(scoring, used.version());
+    return used.version() == 0 ? 0 : CursorWeights.mark(scoring, used.version());
   }
 
   /** The statistics to parse the request again with, or null if the newest here will do. */
   private @Nullable CompletableFuture<Statistics> otherStatistics(
       IndexInfo index, SearchRequest request, Statistics newest, BooleanSupplier weighsTerms) {
     int mark = Cursors.markIn(request.plan());
-    var scoring = new Pins.Scoring(index, request.newestField());
+    var scoring = new CursorWeights.Scoring(index, request.newestField());
     boolean suffices =
-        newest.version() != 0 && (mark == 0 || mark == Pins.mark(scoring, newest.version()));
+        newest.version() != 0
+            && (mark == 0 || mark == CursorWeights.mark(scoring, newest.version()));
     if (suffices || !request.needsStatistics() || !weighsTerms.getAsBoolean()) {
       return null;
     }
@@ -222,7 +223,7 @@ public final class SearchService {
     return cheap.parts.loop.nowNanos();
   }
 
-  public Pins pins() {
+  public CursorWeights pins() {
     return pins;
   }
 }

@@ -6,7 +6,7 @@ import io.evenkeel.index.Edition;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ final class Announcements {
   /** Between a router's requests, so that it does not fetch every one of a burst of versions. */
   private static final Duration PAUSE = Duration.ofMillis(500);
 
-  record Watch(Newest known) implements Request<Newest> {}
+  record Watch(Newest known) implements NodeRequest<Newest> {}
 
   record Newest(Map<Edition, Integer> versions) {}
 

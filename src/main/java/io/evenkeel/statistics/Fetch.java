@@ -1,11 +1,11 @@
 package io.evenkeel.statistics;
 
 import io.evenkeel.index.Edition;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import org.jspecify.annotations.Nullable;
 
 /** What statistics are asked for and handed on with. */
-sealed interface Fetch extends Request<Fetch.Found> {
+sealed interface Fetch extends NodeRequest<Fetch.Found> {
   Edition edition();
 
   @Override

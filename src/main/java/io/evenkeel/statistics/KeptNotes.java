@@ -10,7 +10,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Futures;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -35,7 +35,7 @@ public final class KeptNotes {
   private static final Duration REMIND = Duration.ofSeconds(10);
 
   /** Tells a keeper a note, or asks for it if there is none. */
-  record Exchange(String key, byte @Nullable [] note) implements Request<Known> {}
+  record Exchange(String key, byte @Nullable [] note) implements NodeRequest<Known> {}
 
   /** Null unless the keeper was asked, and knows. */
   record Known(byte @Nullable [] note) {}

@@ -9,7 +9,7 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ShapeCache;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.SpacedCall;
 import io.evenkeel.statistics.Publisher.Size;
 import io.evenkeel.tree.Gathered;
@@ -51,7 +51,7 @@ final class Sizes {
   }
 
   /** A server's sizes are no longer those that it last gave. */
-  record Changed() implements Request<Boolean> {}
+  record Changed() implements NodeRequest<Boolean> {}
 
   /** The sums, and the ids of the servers that they lack. */
   record Poll(Map<Edition, Size> sizes, List<Integer> missing) {}

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.Platform;
-import io.evenkeel.runtime.Request;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ public final class TaskBoard {
   private static final int MOST_TASKS = 1_000;
 
   /** A router's running tasks, and the ended ones that this board may lack. */
-  record Report(List<TaskState> tasks) implements Request<Orders> {}
+  record Report(List<TaskState> tasks) implements NodeRequest<Orders> {}
 
   /** The ids to cancel. The board's number is new whenever it starts empty. */
   record Orders(long board, List<String> cancel) {}
@@ -35,7 +35,7 @@ public final class TaskBoard {
    * @param mapVersion one that was the newest during the request. Only a board that has it can know
    *     that it is still the root
    */
-  record Lookup(List<String> ids, boolean cancel, long mapVersion) implements Request<Found> {
+  record Lookup(List<String> ids, boolean cancel, long mapVersion) implements NodeRequest<Found> {
     static final long UNCONFIRMED = Long.MAX_VALUE;
   }
 

@@ -4,9 +4,9 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
-import io.evenkeel.runtime.Request;
 import io.evenkeel.tasks.TaskBoard.Entry;
 import io.evenkeel.tasks.TaskBoard.Lookup;
 import io.evenkeel.tasks.TaskBoard.Orders;
@@ -242,7 +242,7 @@ public final class Tasks {
         && entries.stream().noneMatch(Entry::lost);
   }
 
-  private <R> CompletableFuture<R> call(Request<R> request) {
+  private <R> CompletableFuture<R> call(NodeRequest<R> request) {
     ServerInfo root = tree.root();
     return root == null
         ? CompletableFuture.failedFuture(noBoard())

@@ -8,7 +8,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Message;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.SpacedCall;
 import io.evenkeel.runtime.Wrapper;
 import io.evenkeel.wire.Codec;
@@ -29,7 +29,7 @@ public final class SharedWork {
   /** The root, and the next on another machine if the root does not answer. */
   private static final int TRIED = 2;
 
-  record Ask(Message question, long mapVersion) implements Request<Tree.Reply>, Wrapper {
+  record Ask(Message question, long mapVersion) implements NodeRequest<Tree.Reply>, Wrapper {
     @Override
     public Object content() {
       return question;

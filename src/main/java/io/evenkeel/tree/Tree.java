@@ -11,7 +11,7 @@ import io.evenkeel.runtime.CallException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Message;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.Wrapper;
 import io.evenkeel.wire.Codec;
 import java.time.Duration;
@@ -36,7 +36,7 @@ public final class Tree {
 
   /** Asks the server {@code head} to answer for the ids from {@code first} up to {@code last}. */
   record Descend(Message question, int head, int first, int last, long budgetMillis)
-      implements Request<Reply>, Wrapper {
+      implements NodeRequest<Reply>, Wrapper {
     @Override
     public Object content() {
       return question;
@@ -49,7 +49,7 @@ public final class Tree {
   }
 
   /** Asks a server to pass that on to {@code head}, which the sender cannot reach. */
-  record Detour(Descend descend) implements Request<Reply> {
+  record Detour(Descend descend) implements NodeRequest<Reply> {
     @Override
     public boolean bulky() {
       return descend.bulky();
@@ -57,7 +57,7 @@ public final class Tree {
   }
 
   /** Tries a link that has failed. */
-  record Knock() implements Request<Reply> {}
+  record Knock() implements NodeRequest<Reply> {}
 
   record Reply(@Nullable Object answer, List<Integer> missing) implements Wrapper {
     @Override
@@ -240,7 +240,8 @@ public final class Tree {
     return ask(descend.question, subtree, descend.budgetMillis);
   }
 
-  private CompletableFuture<Reply> call(ServerInfo server, Request<Reply> request, long millis) {
+  private CompletableFuture<Reply> call(
+      ServerInfo server, NodeRequest<Reply> request, long millis) {
     return calls
         .call(server.address(), request, Duration.ofMillis(millis))
         .whenComplete(

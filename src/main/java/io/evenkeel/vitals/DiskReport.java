@@ -5,7 +5,7 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Futures;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.store.SetAside;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +31,7 @@ public record DiskReport(
   private static final int MOST_ASKED_DIRECTLY = 64;
 
   /** Any running server answers this, though it may wait for its record store or to register. */
-  public record AskWaiting() implements Request<DiskReport> {}
+  public record AskWaiting() implements NodeRequest<DiskReport> {}
 
   public static DiskReport of(String server, Path records, @Nullable String failure) {
     Path folder = records.toAbsolutePath();

@@ -9,7 +9,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Network;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -34,7 +34,7 @@ public final class Logbook {
       List<SlowSearch> slow)
       implements Message {}
 
-  record Read() implements Request<Contents> {}
+  record Read() implements NodeRequest<Contents> {}
 
   /** The history is oldest first, and the slow searches slowest first. */
   record Contents(List<Sample> history, Map<Integer, Delay> delays, List<SlowSearch> slow) {

@@ -6,8 +6,8 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.runtime.Request;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,7 +51,7 @@ class GivenUpChangesTest {
     return rig.await(outcome);
   }
 
-  private CoordinatorCalls.Reply askLeader(Request<CoordinatorCalls.Reply> request) {
+  private CoordinatorCalls.Reply askLeader(NodeRequest<CoordinatorCalls.Reply> request) {
     Address leader = rig.cluster.coordinators().get(rig.coordinators.leader());
     return rig.await(rig.client.node().calls().call(leader, request, Duration.ofSeconds(1)));
   }

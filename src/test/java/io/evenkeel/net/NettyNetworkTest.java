@@ -12,7 +12,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Message;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.tools.local.Wait;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -42,7 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 class NettyNetworkTest {
   private static final Duration PATIENT = Duration.ofSeconds(60);
 
-  record Echo(byte[] bytes, boolean bulky) implements Request<Echo> {}
+  record Echo(byte[] bytes, boolean bulky) implements NodeRequest<Echo> {}
 
   private final ThreadLoop loop = new ThreadLoop("test");
   private final List<NettyNetwork> networks = new ArrayList<>();
@@ -68,7 +68,7 @@ class NettyNetworkTest {
 
   @Test
   void messagesAndTheirBytesAreCountedByWhatTheyCarry() throws IOException {
-    record Question(byte[] bytes) implements Request<Echo> {}
+    record Question(byte[] bytes) implements NodeRequest<Echo> {}
     Calls asked = start("c", freeAddress());
     asked.serve(Question.class, Runnable::run, _ -> completedFuture(new Echo(new byte[0], false)));
 

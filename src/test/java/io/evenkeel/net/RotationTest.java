@@ -7,7 +7,7 @@ import io.evenkeel.config.NodeConfig;
 import io.evenkeel.config.TlsFiles;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.tools.local.Wait;
 import java.net.InetAddress;
@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RotationTest {
   private static final Duration PATIENT = Duration.ofSeconds(20);
 
-  record Ping() implements Request<Ping> {}
+  record Ping() implements NodeRequest<Ping> {}
 
   @TempDir Path dir;
 

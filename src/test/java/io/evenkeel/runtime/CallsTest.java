@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class CallsTest {
   public record Reply(int number) {}
 
-  public record Large(int number) implements Request<Reply> {
+  public record Large(int number) implements NodeRequest<Reply> {
     @Override
     public long queuedBytes() {
       return 8 << 20;

@@ -9,7 +9,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class DetourNetworkTest {
-  record Who() implements Request<Address> {}
+  record Who() implements NodeRequest<Address> {}
 
   @Test
   void aCallAndItsReplyGetRoundACutLinkThoughHostsHaveColons() {

@@ -4,7 +4,7 @@ import io.evenkeel.placement.bank.Allowance;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
-import io.evenkeel.runtime.Request;
+import io.evenkeel.runtime.NodeRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +32,10 @@ public final class GateProtocol {
   public record Item(long ticket, Subject subject, Claim claim, Purpose purpose) {}
 
   /** Asks for room. Earlier items have the first call on it. */
-  public record Ask(Address leader, List<Item> items) implements Request<Answer> {
+  public record Ask(Address leader, List<Item> items) implements NodeRequest<Answer> {
     @Override
     public long queuedBytes() {
-      return Request.super.queuedBytes()
+      return NodeRequest.super.queuedBytes()
           + items.stream()
               .map(Item::claim)
               .mapToLong(claim -> (long) Long.BYTES * (claim.gained().length + claim.lost().length))

@@ -24,7 +24,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
-import io.evenkeel.search.Pins;
+import io.evenkeel.search.CursorWeights;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.store.Listing;
@@ -244,7 +244,7 @@ public final class ByQuery implements TaskWork {
     OpenIndex first = matches.index();
     OpenIndex index = indexes.reopen(first);
     if (index.schema().edition() != first.schema().edition()
-        || Pins.reading(index.schema()) != Pins.reading(first.schema())
+        || CursorWeights.reading(index.schema()) != CursorWeights.reading(first.schema())
         || (!index.info().equals(first.info())
             && matches.meaningIn(index) != matches.meaningIn(first))) {
       throw ApiException.unanswered(

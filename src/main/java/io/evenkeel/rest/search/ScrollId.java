@@ -3,7 +3,7 @@ package io.evenkeel.rest.search;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.parse.Expansions;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.search.Pins;
+import io.evenkeel.search.CursorWeights;
 import io.evenkeel.statistics.Extract;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.wire.Codec;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * client could not ask for in a search.
  *
  * @param edition the index's, at the first page
- * @param reading the index's {@link Pins#reading}, at the first page
+ * @param reading the index's {@link CursorWeights#reading}, at the first page
  * @param mappingVersion the index's, at the first page
  * @param meaning the search's {@link MatchPages#meaningIn meaning} under that mapping
  * @param weights the {@link Extract} that every page is weighed by, or null if no term's weight

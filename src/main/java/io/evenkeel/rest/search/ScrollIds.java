@@ -2,7 +2,7 @@ package io.evenkeel.rest.search;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.evenkeel.search.Pins;
+import io.evenkeel.search.CursorWeights;
 import io.evenkeel.statistics.KeptNotes;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -37,7 +37,8 @@ record ScrollIds(KeptNotes notes) {
         notes
             .find(text.substring(0, dot))
             .join()
-            .orElseThrow(() -> Pins.lost("the large search of this scroll is no longer kept"));
+            .orElseThrow(
+                () -> CursorWeights.lost("the large search of this scroll is no longer kept"));
     return ScrollId.decode(new String(search, US_ASCII)).next(given.total(), given.after());
   }
 

@@ -25,7 +25,7 @@ import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.json.Surrogates;
-import io.evenkeel.search.Pins;
+import io.evenkeel.search.CursorWeights;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.statistics.Extract;
@@ -99,7 +99,7 @@ public record Scrolls(Searcher searcher) {
             index.name(),
             index.id(),
             index.schema().edition(),
-            Pins.reading(index.schema()),
+            CursorWeights.reading(index.schema()),
             index.info().mappingVersion(),
             matches.meaningIn(index),
             weights(matches),
@@ -197,7 +197,8 @@ public record Scrolls(Searcher searcher) {
     OpenIndex index = indexOf(id);
     Schema schema = index.schema();
     if ((page.request().sortFields().size() > 1 && schema.edition() != id.edition())
-        || (Pins.reading(schema) != id.reading() && SearchService.pagesByWeights(matches::parse))) {
+        || (CursorWeights.reading(schema) != id.reading()
+            && SearchService.pagesByWeights(matches::parse))) {
       throw ended(id, "redefined");
     }
     if (index.info().mappingVersion() != id.mappingVersion()
@@ -217,7 +218,7 @@ public record Scrolls(Searcher searcher) {
   }
 
   private static ApiException ended(ScrollId id, String how) {
-    return Pins.lost("the index [" + id.index() + "] of this scroll has been " + how);
+    return CursorWeights.lost("the index [" + id.index() + "] of this scroll has been " + how);
   }
 
   private ScrollIds ids() {

@@ -22,7 +22,7 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
-import io.evenkeel.search.Pins;
+import io.evenkeel.search.CursorWeights;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.search.Union;
@@ -101,7 +101,7 @@ public record Searcher(
     Function<SearchParser, SearchRequest> each = parser -> parse.apply(parser.among(schemas));
     SearchRequest request = on(selected.getFirst(), nowMillis, each).apply(new NoStatistics());
     Function<SearchParser, SearchRequest> deeper = each.andThen(SearchRequest::fromTheTop);
-    Function<Pins.@Nullable Pinned, CompletableFuture<SearchResponse>> run =
+    Function<CursorWeights.@Nullable Pinned, CompletableFuture<SearchResponse>> run =
         pinned ->
             Futures.all(
                     IntStream.range(0, selected.size())
@@ -128,14 +128,14 @@ public record Searcher(
                               pinned == null ? 0 : pinned.mark());
                       return answer(selected, results, union, partialAllowed);
                     });
-    if (!Pins.applyTo(request.plan())) {
+    if (!CursorWeights.applyTo(request.plan())) {
       return run.apply(null);
     }
-    List<Pins.Scoring> scorings =
+    List<CursorWeights.Scoring> scorings =
         selected.stream()
             .map(
                 index ->
-                    new Pins.Scoring(
+                    new CursorWeights.Scoring(
                         index.info(),
                         on(index, nowMillis, each).apply(new NoStatistics()).newestField()))
             .toList();

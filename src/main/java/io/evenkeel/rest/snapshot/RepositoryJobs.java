@@ -10,9 +10,9 @@ import io.evenkeel.rest.Registry;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
-import io.evenkeel.runtime.Request;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -37,7 +37,7 @@ final class RepositoryJobs {
   private static final Duration PERIOD = Duration.ofSeconds(2);
   private static final int FIRST_PATIENCE = 3;
 
-  record AskProgress(String turn) implements Request<Report> {}
+  record AskProgress(String turn) implements NodeRequest<Report> {}
 
   /** With no progress, the router does not run that turn. */
   record Report(Turn.@Nullable Progress progress) {}

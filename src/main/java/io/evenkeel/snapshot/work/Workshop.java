@@ -6,9 +6,9 @@ import io.evenkeel.runtime.CallException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
-import io.evenkeel.runtime.Request;
 import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.snapshot.blob.Storage;
 import java.time.Duration;
@@ -37,7 +37,7 @@ public final class Workshop {
     Work.Result run(W work, Blobs blobs, Permit permit);
   }
 
-  record Ask(long number, Work work) implements Request<Answer> {
+  record Ask(long number, Work work) implements NodeRequest<Answer> {
     @Override
     public boolean bulky() {
       return true;

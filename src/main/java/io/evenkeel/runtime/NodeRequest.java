@@ -6,7 +6,7 @@ package io.evenkeel.runtime;
  *
  * @param <R> the reply: a public record, or a sealed interface of them
  */
-public interface Request<R> extends Message {
+public interface NodeRequest<R> extends Message {
   /** About what it takes in memory while it waits for its handler. */
   default long queuedBytes() {
     return 1024;

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * decides an unchanged listing's score: the statistics' version, and how queries are read. A page
  * has the weights of the page before, or fails. Thread-safe.
  */
-public final class Pins {
+public final class CursorWeights {
   /** The statistics of each of some indexes, and the mark that stands for them all. */
   public record Pinned(List<Statistics> statistics, int mark) {}
 
@@ -43,11 +43,11 @@ public final class Pins {
   private static final int MARKS = (1 << Statistics.VERSION_BITS) - 1;
 
   private static final LoadingCache<Schema, Integer> READINGS =
-      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(Pins::hashOfReading);
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(CursorWeights::hashOfReading);
 
   private final StatisticsClients statistics;
 
-  Pins(StatisticsClients statistics) {
+  CursorWeights(StatisticsClients statistics) {
     this.statistics = statistics;
   }
 
@@ -110,7 +110,7 @@ public final class Pins {
 
   /** The statistics that a mark of one index stands for. */
   CompletableFuture<Statistics> find(Scoring scoring, int mark) {
-    return kept(scoring, mark).thenApply(found -> found.orElseThrow(Pins::expired));
+    return kept(scoring, mark).thenApply(found -> found.orElseThrow(CursorWeights::expired));
   }
 
   private CompletableFuture<Optional<Statistics>> kept(Scoring scoring, int mark) {
@@ -148,7 +148,8 @@ public final class Pins {
                       .find(
                           wanted + " of " + ids,
                           note -> allKept(indexes, COMBINATIONS.decode(note).marks))
-                      .thenApply(found -> new Pinned(found.orElseThrow(Pins::expired), wanted));
+                      .thenApply(
+                          found -> new Pinned(found.orElseThrow(CursorWeights::expired), wanted));
             });
   }
 
