@@ -54,7 +54,11 @@ final class Scalars {
   static @Nullable Layout of(Class<?> type) {
     return type.isEnum()
         ? ofEnum(type)
-        : BY_CLASS.get(MethodType.methodType(type).wrap().returnType());
+        : BY_CLASS.get(boxed(type));
+  }
+
+  static Class<?> boxed(Class<?> type) {
+    return MethodType.methodType(type).wrap().returnType();
   }
 
   private static <T> void add(
