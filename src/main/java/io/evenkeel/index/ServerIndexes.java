@@ -318,7 +318,12 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
 
   @Override
   public boolean keepsUp() {
-    return feeds.values().stream().allMatch(feed -> feed.index.keepsUp() || !holdsWrites(feed));
+    for (Feed feed : feeds.values()) {
+      if (!feed.index.keepsUp() && holdsWrites(feed)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

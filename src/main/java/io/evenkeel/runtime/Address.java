@@ -17,6 +17,17 @@ public record Address(String host, int port) {
     return new Address(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
   }
 
+  // Every message looks its address up, and a record's own methods are slow until fully compiled.
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Address that && port == that.port && host.equals(that.host);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * host.hashCode() + port;
+  }
+
   @Override
   public String toString() {
     return host + ":" + port;

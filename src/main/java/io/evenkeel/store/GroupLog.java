@@ -388,9 +388,12 @@ public final class GroupLog {
     }
     List<List<Change>> changes = application.changes();
     List<LiveEntry> done = tail.subList(0, changes.size());
-    List<LogPoint> points = done.stream().map(live -> live.entry().point()).toList();
-    bytesAfterNextStart += done.stream().mapToLong(live -> live.entry().bytes()).sum();
-    done.forEach(entry -> release(entry, true));
+    List<LogPoint> points = new ArrayList<>(done.size());
+    for (LiveEntry live : done) {
+      points.add(live.entry().point());
+      bytesAfterNextStart += live.entry().bytes();
+      release(live, true);
+    }
     done.forEach(live -> onApplied.accept(live.entry()));
     done.clear();
     state = application.state();

@@ -67,6 +67,9 @@ public final class Overwrites {
 
   /** The position of the last such entry after one position, up to another; or 0. */
   public long last(long after, long upTo, Predicate<Logged> test) {
+    if (upTo <= after) {
+      return 0; // Every frame asks twice for each share, and this is nearly always so.
+    }
     for (var entry = entries.floorEntry(upTo);
         entry != null && entry.getKey() > after;
         entry = entries.lowerEntry(entry.getKey())) {

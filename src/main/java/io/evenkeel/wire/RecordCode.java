@@ -118,7 +118,8 @@ final class RecordCode {
   }
 
   private void read(CodeBuilder code) {
-    Class<?>[] types = Arrays.stream(components).map(RecordComponent::getType).toArray(Class[]::new);
+    Class<?>[] types =
+        Arrays.stream(components).map(RecordComponent::getType).toArray(Class[]::new);
     code.new_(desc(type)).dup();
     for (int i = 0; i < components.length; i++) {
       Class<?> held = types[i];
@@ -140,7 +141,8 @@ final class RecordCode {
   /** Most components are, and those are never boxed. */
   private boolean isPlainNumber(int component) {
     Class<?> held = components[component].getType();
-    return (held == int.class || held == long.class) && layouts.get(component).equals(Scalars.of(held));
+    return (held == int.class || held == long.class)
+        && layouts.get(component).equals(Scalars.of(held));
   }
 
   private static ClassDesc desc(Class<?> type) {

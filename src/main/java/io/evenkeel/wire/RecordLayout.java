@@ -1,6 +1,5 @@
 package io.evenkeel.wire;
 
-
 import java.lang.reflect.RecordComponent;
 import java.nio.BufferOverflowException;
 import java.util.Arrays;
@@ -8,12 +7,9 @@ import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A record's components in order. Reading runs its constructor, so its own checks apply.
- */
+/** A record's components in order. Reading runs its constructor, so its own checks apply. */
 final class RecordLayout implements Layout {
   private record Parts(List<Layout> layouts, RecordCode.Components code) {}
-
 
   private final Class<?> type;
   private final RecordComponent[] components;

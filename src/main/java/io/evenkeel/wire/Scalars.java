@@ -52,9 +52,7 @@ final class Scalars {
   private Scalars() {}
 
   static @Nullable Layout of(Class<?> type) {
-    return type.isEnum()
-        ? ofEnum(type)
-        : BY_CLASS.get(boxed(type));
+    return type.isEnum() ? ofEnum(type) : BY_CLASS.get(boxed(type));
   }
 
   static Class<?> boxed(Class<?> type) {
