@@ -171,7 +171,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     inflow = new Inflow(counter, desk::landed);
     var leading = new Answers.Leading(moves::moved, waits::count);
     answers = new Answers(host.server(), counting, writes, host.maps(), loads, counter, leading);
-    plans = new Beat(planning, Duration.ofMinutes(1).toNanos(), moves::planSoon);
+    plans = new Beat(planning, Duration.ofMinutes(1).toNanos(), moves::plan);
 
     var placing =
         new Placing(
@@ -179,7 +179,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
             counter.ledger(),
             shortages,
             waits,
-            index -> windows.computeIfAbsent(index, _ -> new Window(planning)));
+            index -> windows.computeIfAbsent(index, _ -> new Window(planning, teller::trip)));
     var passes =
         new Passes(
             planning,
@@ -329,8 +329,12 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
         moves.hurry();
       }
     }
-    boolean rests = loads.isLoading(planning.nowNanos()) && loads.means().aims().isEmpty();
-    plans.after(rests ? PLANNED_IN_A_LOAD_NANOS : 0);
+    boolean loading = loads.isLoading(planning.nowNanos());
+    if (loads.means().aims().isEmpty()) {
+      plans.sparinglyAfter(loading ? PLANNED_IN_A_LOAD_NANOS : 0);
+    } else {
+      plans.after(0);
+    }
   }
 
   /** Its cost is in step with this server's own groups, unless a server has changed. */

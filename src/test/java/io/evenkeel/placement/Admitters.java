@@ -9,6 +9,7 @@ import io.evenkeel.placement.moves.MoveDriver;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.runtime.Network;
+import java.time.Duration;
 import java.util.HashMap;
 
 /** Gives the tests of other packages the placer that a leader has. */
@@ -25,7 +26,8 @@ public final class Admitters {
             ledger,
             new Shortages(tools.loop()),
             waits,
-            index -> windows.computeIfAbsent(index, _ -> new Window(tools.loop())));
+            index ->
+                windows.computeIfAbsent(index, _ -> new Window(tools.loop(), () -> Duration.ZERO)));
     return new Admitter(
         tools.loop(),
         maps,

@@ -155,12 +155,19 @@ public final class Bank {
             || !listsAll
             || summary.acknowledged() < uncheckedUntil
             || any(policy -> policy.isPressed() || policy.isShrinking());
+    pressure.see(summary, isPressed(), children.totals.get(totalRow, Figures.SUM), now);
     children.outlook =
-        new Outlook(version, settledBy, hurried, leavesOut, listsAll, unlistedCaps());
+        new Outlook(
+            version,
+            settledBy,
+            hurried,
+            leavesOut,
+            listsAll,
+            unlistedCaps(),
+            pressure.tripMillis());
     if (lapse != null && summary.late() == 0 && isSound()) {
       lapse = null;
     }
-    pressure.see(summary, isPressed(), children.totals.get(totalRow, Figures.SUM), now);
     if (granted
         || version != before.version()
         || hurried != before.hurried()

@@ -131,7 +131,7 @@ final class ChildTotals {
 
   /** The gap until the next total, while writes wait for it. */
   long quickGap() {
-    return Beat.quickFor(book.size(), totalled / 2);
+    return outlook.gapFrom(Beat.quickFor(book.size(), totalled / 2));
   }
 
   News takeNews() {

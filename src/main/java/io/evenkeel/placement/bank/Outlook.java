@@ -1,5 +1,7 @@
 package io.evenkeel.placement.bank;
 
+import java.time.Duration;
+
 /**
  * What the root says to all, besides the terms of each word.
  *
@@ -11,6 +13,7 @@ package io.evenkeel.placement.bank;
  * @param listsAll whether every word that needs a bank is listed. It is not so at first, after all
  *     servers have restarted
  * @param unlistedCaps by word space, the cap of the words that are not listed
+ * @param tripMillis how long new caps take to be acknowledged, or 0 while no claim is refused
  */
 public record Outlook(
     int version,
@@ -18,6 +21,15 @@ public record Outlook(
     boolean hurried,
     boolean leavesOut,
     boolean listsAll,
-    int[] unlistedCaps) {
-  static final Outlook NONE = new Outlook(0, 0, true, false, false, new int[0]);
+    int[] unlistedCaps,
+    int tripMillis) {
+  static final Outlook NONE = new Outlook(0, 0, true, false, false, new int[0], 0);
+
+  /**
+   * That gap between a node's messages, or a small part of a trip. More of them would hardly
+   * shorten it, and take the time of servers that have none to spare.
+   */
+  long gapFrom(long leastNanos) {
+    return Math.max(leastNanos, Duration.ofMillis(tripMillis).toNanos() / 12);
+  }
 }

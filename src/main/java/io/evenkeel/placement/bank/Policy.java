@@ -149,11 +149,12 @@ final class Policy {
   private void readTotals(Round round) {
     long[] sums = new long[rows.size()];
     long[] banks = new long[rows.size()];
-    long all = 0;
+    double squares = 0;
     lacks = 0;
     for (int i = 0; i < sums.length; i++) {
       int row = rows.get(i);
-      all += totals.get(row, Figures.SUM);
+      double sum = totals.get(row, Figures.SUM);
+      squares += sum * sum;
       lacks |= totals.get(row, Figures.SHORT);
       if (oldCaps.get(row, LOWERED_IN) <= round.summary.acknowledged()) {
         oldCaps.set(row, OLD_CAP, 0);
@@ -163,7 +164,8 @@ final class Policy {
         banks[i] = totals.get(row, Figures.PAID);
       }
     }
-    trend.see(all, round.nowNanos);
+    // The common words decide, or the listing of some hundred rare ones would pass for a load.
+    trend.see((long) Math.sqrt(squares), round.nowNanos);
     rarest = WordTally.ofRarestTracked(sums);
     proved = Math.max(leastFloor(), WordTally.ofRarestTracked(banks));
   }

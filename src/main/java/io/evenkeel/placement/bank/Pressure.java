@@ -6,11 +6,14 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs what holds writes back as the root sees it, while any server refuses claims. */
+/** While any server refuses claims, it times new caps and logs what holds writes back. */
 final class Pressure {
   private static final Logger LOG = LoggerFactory.getLogger(Pressure.class);
 
   private static final long LOGGED_EVERY_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A trip is that of the slowest server, which must not stop the others. */
+  private static final int LONGEST_TOLD_MILLIS = 1_500;
 
   private final ChildTotals children;
   private long loggedAtNanos;
@@ -19,6 +22,7 @@ final class Pressure {
   // One version of the terms at a time is timed, until all servers have acknowledged it.
   private int timedVersion;
   private long timedAtNanos;
+  private long tripNanos;
   private long longestTripNanos;
 
   Pressure(ChildTotals children, long nowNanos) {
@@ -30,8 +34,10 @@ final class Pressure {
   /** Takes the outcome of a round. */
   void see(Summary summary, boolean refusing, int listings, long nowNanos) {
     pressed |= refusing;
-    longestTripNanos = Math.max(longestTripNanos, refusing ? nowNanos - timedAtNanos : 0);
-    if (summary.acknowledged() >= timedVersion) {
+    boolean acknowledged = summary.acknowledged() >= timedVersion;
+    tripNanos = refusing ? Math.max(nowNanos - timedAtNanos, acknowledged ? 0 : tripNanos) : 0;
+    longestTripNanos = Math.max(longestTripNanos, tripNanos);
+    if (acknowledged || !refusing) {
       timedVersion = children.outlook.version();
       timedAtNanos = nowNanos;
     }
@@ -41,6 +47,11 @@ final class Pressure {
       pressed = false;
       longestTripNanos = 0;
     }
+  }
+
+  /** What the last trip took, or the present one if that is longer. */
+  int tripMillis() {
+    return Math.clamp(Duration.ofNanos(tripNanos).toMillis(), 0, LONGEST_TOLD_MILLIS);
   }
 
   private void log(Summary summary, int listings) {

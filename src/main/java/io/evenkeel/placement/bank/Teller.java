@@ -70,7 +70,7 @@ public final class Teller {
   private final Beat steering;
   private Account account;
   private @Nullable Place place;
-  private Outlook outlook = Outlook.NONE;
+  private volatile Outlook outlook = Outlook.NONE;
   private Orders orders = Orders.NONE;
   private Floors floors = Floors.NONE;
   private boolean meansAreNew;
@@ -141,6 +141,11 @@ public final class Teller {
     account.clearSpace(space);
   }
 
+  /** How long new caps take to reach all, while claims are refused. Any thread may ask. */
+  public Duration trip() {
+    return Duration.ofMillis(outlook.tripMillis());
+  }
+
   /** Sends the root a statement without delay. */
   public void hurry() {
     hurried = true;
@@ -148,7 +153,7 @@ public final class Teller {
   }
 
   private void reportSoon() {
-    long quick = Beat.quickFor(ledger.list.size(), reported);
+    long quick = outlook.gapFrom(Beat.quickFor(ledger.list.size(), reported));
     statements.sparinglyAfter(place == null ? quick : place.link.gapFrom(quick));
   }
 

@@ -11,7 +11,7 @@ final class Trend {
   private long markedAtNanos;
   private int direction;
 
-  /** Takes the sum of all counts. */
+  /** Takes a measure of all counts, which is in step with the number of listings. */
   void see(long total, long nowNanos) {
     boolean moved = mark >= 0 && (double) Math.abs(total - mark) > PART * (double) mark;
     if (moved || mark < 0 || nowNanos - markedAtNanos > WITHIN_NANOS) {

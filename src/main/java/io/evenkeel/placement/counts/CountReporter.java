@@ -32,6 +32,12 @@ public final class CountReporter {
   /** So a server sends at most 100 reports a second, however many watch it. */
   private static final long NANOS_PER_WATCHER = Duration.ofMillis(10).toNanos();
 
+  /**
+   * It sends a fifth as many for a few changes, unless a word is stuck. Otherwise the reports on a
+   * small index cost more than its writes.
+   */
+  private static final int UNHURRIED_TIMES = 5;
+
   /** Writes had better wait for a recount that takes less than this. */
   private static final long BRIEF_RECOUNT_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -90,8 +96,11 @@ public final class CountReporter {
     reports.after(LEAST_GAP_NANOS);
   }
 
-  private long spaced(long gapNanos) {
-    return Math.max(gapNanos, NANOS_PER_WATCHER * watchers.size());
+  private long gapNanos() {
+    boolean hurried =
+        counter.changes() - changesSent > FEW_CHANGES || !means.get().aims().isEmpty();
+    return Math.max(
+        USUAL_GAP_NANOS, NANOS_PER_WATCHER * watchers.size() * (hurried ? 1 : UNHURRIED_TIMES));
   }
 
   /** Whether a few more changes would not bring a report forward. Any thread may ask. */
@@ -108,7 +117,7 @@ public final class CountReporter {
     if (!sentCounts) {
       sendSoon();
     } else if (counter.changes() - changesSent > enough) {
-      reports.after(spaced(USUAL_GAP_NANOS));
+      reports.after(gapNanos());
     }
   }
 

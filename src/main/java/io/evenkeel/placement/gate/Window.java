@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Supplier;
 
 /**
  * Limits the new listings that a leader has in flight to a part of what a server holds of their
@@ -19,7 +20,7 @@ import java.util.PriorityQueue;
  * and nearly every listing has one of those. Thread-safe.
  */
 public final class Window {
-  private static final double PART = 0.06;
+  private static final double PART = 0.04;
 
   /** So many listings may be in flight however small their index is. */
   private static final int LEAST = 12;
@@ -30,14 +31,11 @@ public final class Window {
   /** What it takes a committed write to raise the caps, at best. */
   private static final long LEAST_BANKING_NANOS = Duration.ofMillis(20).toNanos();
 
-  /** Refusals show that it takes longer. So much is added if all claims are refused. */
-  private static final long MOST_BANKING_NANOS = Duration.ofMillis(300).toNanos();
-
   /** A group that is slow to commit holds up the others for no longer. */
   private static final Duration LONGEST = Duration.ofMillis(500);
 
   /** Listings that weigh less than this together are not worth a timer. */
-  private static final int SLIGHT = WHOLE / 64;
+  private static final int SLIGHT = WHOLE / 256;
 
   private static final class Flight {
     final long position;
@@ -49,6 +47,7 @@ public final class Window {
   }
 
   private final Loop loop;
+  private final Supplier<Duration> trip;
   private final PriorityQueue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparing(Waiter::rank));
   private final Map<Integer, Deque<Flight>> byGroup = new HashMap<>();
@@ -59,7 +58,9 @@ public final class Window {
 
   private boolean waking;
 
-  public Window(Loop loop) {
+  /** {@code trip} gives the time that new caps take. */
+  public Window(Loop loop, Supplier<Duration> trip) {
+    this.trip = trip;
     this.loop = loop;
   }
 
@@ -125,7 +126,8 @@ public final class Window {
     if (flight.weight < SLIGHT) {
       land(flight);
     } else {
-      long banking = LEAST_BANKING_NANOS + (long) (Math.pow(refused, 3) * MOST_BANKING_NANOS);
+      // Refusals show that the caps trail.
+      long banking = LEAST_BANKING_NANOS + (long) (2 * refused * refused * trip.get().toNanos());
       loop.schedule(Duration.ofNanos(banking), () -> land(flight));
     }
   }

@@ -236,7 +236,8 @@ public final class MoveDriver {
         group, _ -> new LedGroup(group, tools, KNOWN_BYTES / (led.size() + 1), forMoves));
   }
 
-  private void plan() {
+  /** Has each group that is not moving listings look for some to move. */
+  public void plan() {
     queued = false;
     ClusterMap map = maps.current();
 

@@ -41,8 +41,11 @@ public final class Fills {
               Fill fill = fills.computeIfAbsent(server, _ -> new Fill());
               // One that was away while the others lost listings has too many.
               double share = 1 - Math.abs(1 - count / mean);
-              // Below the floor no word is tracked, and there is nothing to wait for.
-              if (mean < Means.FLOOR || fill.isOver(share, worstRatio, groupsChanging, nowNanos)) {
+              // Below the floor no word is tracked, but writes would wait for one that is over its
+              // cap.
+              boolean tiny = mean < Means.FLOOR;
+              if ((tiny && Math.round(worstRatio * Means.FLOOR) <= Caps.LEAST)
+                  || fill.isOver(tiny ? 1 : share, worstRatio, groupsChanging, nowNanos)) {
                 done.add(server);
               }
             });

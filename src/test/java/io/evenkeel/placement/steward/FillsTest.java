@@ -60,6 +60,12 @@ class FillsTest {
     assertThat(fills.finished(Map.of(7, 0), 5, LEVEL, false, 0)).containsExactly(7);
   }
 
+  @Test
+  void unlessItsOldServersAreOverTheLeastCap() {
+    assertThat(fills.finished(Map.of(7, 0), 15, 62 / 32.0, true, 0)).isEmpty();
+    assertThat(fills.finished(Map.of(7, 3), 15, 41 / 32.0, true, 1)).containsExactly(7);
+  }
+
   private List<Integer> withRatio(int second, double worstRatio) {
     return fills.finished(
         Map.of(7, 1_000), 1_000, worstRatio, false, Duration.ofSeconds(second).toNanos());
