@@ -76,6 +76,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Admission by credit from the servers](admission-by-credit.md), and [a limit for each router](overload.md) before it
 - [Routers as relays, on one tick](routers-as-relays.md), and [servers as relays](relays.md) before it
 - [Uneven machines](uneven-machines.md)
+- [A longer tick for starved machines](a-longer-tick.md)
 
 ## Indexing
 

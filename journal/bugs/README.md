@@ -291,4 +291,4 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A load just after an index's deletion gave one server too few listings](deleted-index-skews-the-next-load.md) | Fixed |
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
 | [A `_cleanup` or a delete failed a snapshot that was beginning](cleanup-fails-a-new-snapshot.md) | Fixed |
-| [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Open |
+| [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |

@@ -77,7 +77,7 @@ final class Ask {
     if (!settled && open && ageNanos >= Lateness.GRACE_NANOS) {
       double allowances = gather.allowancesTaken(ageNanos, 1, peers.lateness.isLate(address));
 
-      if (allowances >= 1 || ageNanos >= 3 * Lateness.GRACE_NANOS) {
+      if (allowances >= 1 || ageNanos >= 3 * gather.frame.tick().periodNanos()) {
         peers.lateness.suspect(address);
       }
       if (peers.lateness.isLost(address)) {
@@ -96,13 +96,17 @@ final class Ask {
       overdue = true;
       peers.times.count(Event.OVERDUE, 1);
       peers.get(server).overdue++;
+      peers.get(server).owed++;
       peers.get(server).overdueAtNanos = peers.loop.nowNanos();
       exchange.holdAgainstReceiver();
     }
     double weight = gather.weight;
-    int haste = peers.lateness.isSilent(address) ? SILENT_HASTE : 1;
+    int haste = gather.isSilent(address) ? SILENT_HASTE : 1;
     boolean stuck = attempt.parent() == null && gather.isStuck(haste * ageNanos);
-    if (second == null && isAffordable(weight, stuck, allowancesTaken)) {
+
+    if (second == null
+        && (stuck || !gather.frame.isDrill())
+        && isAffordable(weight, stuck, allowancesTaken)) {
       HEDGED.inc();
       peers.times.count(Event.HEDGED, 1);
       second = new Attempt(gather, this);
@@ -122,7 +126,8 @@ final class Ask {
    */
   private boolean isAffordable(double weight, boolean stuck, double allowancesTaken) {
     RetryBudget budget = peers.budget;
-    if (peers.areSaturated() && !peers.lateness.isSilent(address)) {
+    boolean full = peers.areSaturated() || (gather.isStrained() && !stuck);
+    if (full && !gather.isSilent(address)) {
       return budget.hasEarned(weight);
     }
     return stuck ? budget.allowsForStuck() : budget.allows(allowancesTaken);
@@ -130,6 +135,7 @@ final class Ask {
 
   /** A request that lost its race was cancelled, and its refusal shows how slow its server is. */
   private void ended(@Nullable Reply got) {
+    peers.get(server).owed -= overdue ? 1 : 0;
     if (got != null) {
       peers.get(server).heard(got.load(), peers.loop.nowNanos());
     }

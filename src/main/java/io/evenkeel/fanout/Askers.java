@@ -17,8 +17,8 @@ import java.util.function.Supplier;
  * stays right in an overload, when frames are few and far apart.
  */
 final class Askers {
-  /** A relay waits for no asker that has been silent for this long. */
-  private static final long EXPECTED_NANOS = Pace.TICK_NANOS * 7 / 2;
+  /** A relay waits for no asker that has been silent for this many frames. */
+  private static final double EXPECTED_FRAMES = 3.5;
 
   private static final class Asker {
     Demand demand = Demand.NONE;
@@ -97,8 +97,8 @@ final class Askers {
   }
 
   /** How many have stated a demand in the last few ticks, as those do not who ask a spare. */
-  synchronized int count() {
-    long since = clock.nowNanos() - EXPECTED_NANOS;
+  synchronized int count(Tick tick) {
+    long since = clock.nowNanos() - (long) (EXPECTED_FRAMES * tick.periodNanos());
     int count = 0;
     for (Asker each : askers.values()) {
       count += !each.demand.equals(Demand.NONE) && each.statedAtNanos - since > 0 ? 1 : 0;

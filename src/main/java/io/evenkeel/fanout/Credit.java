@@ -23,8 +23,11 @@ public final class Credit {
    * @param perSecond the searches that the servers have time to answer for this node
    * @param utilization this node's demand over that, which may be well above 1
    * @param ifAlone what {@code perSecond} will be, if no other router's demand has changed
+   * @param busy the part of their time that the slower servers have lately had searches, or 1 if
+   *     they have not said
    */
-  public record Grant(double part, double perSecond, double utilization, double ifAlone) {
+  public record Grant(
+      double part, double perSecond, double utilization, double ifAlone, double busy) {
     /** Whether the servers have next to no time to spare. */
     public boolean isSaturated() {
       return utilization > 0.95;
@@ -65,7 +68,11 @@ public final class Credit {
     Demand own = demand(nowNanos);
     double perSecond = partOf(answered) * load.capacity();
     return new Grant(
-        partOf(own), perSecond, own.perSecond() / perSecond, partOf(own) * load.capacity());
+        partOf(own),
+        perSecond,
+        own.perSecond() / perSecond,
+        partOf(own) * load.capacity(),
+        load.busy() > 0 ? load.busy() : 1);
   }
 
   private double partOf(Demand own) {
@@ -78,6 +85,12 @@ public final class Credit {
   synchronized Demand demand(long nowNanos) {
     Demand routers = relayed.total();
     return routers.routers() > 0 ? routers : new Demand(1 + (long) offered.perSecond(nowNanos), 1);
+  }
+
+  /** The searches a second that all routers are offered and the servers have time for. */
+  synchronized double served() {
+    return Math.min(
+        load.capacity(), (double) demand(clock.nowNanos()).plus(load.others()).perSecond());
   }
 
   synchronized void heard(Load newest) {

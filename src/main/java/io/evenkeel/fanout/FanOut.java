@@ -29,11 +29,12 @@ public final class FanOut {
   /** A plan or an answer counts against the router's memory past this size. */
   private static final int LARGE_BYTES = 64 << 10;
 
+  private static final long NO_TICK = Long.MIN_VALUE;
   private static final Duration CHECK_PERIOD = Duration.ofMillis(5);
 
-  // A relay is behind if about that many of its last frames have waited this long.
+  // A relay is behind if about that many of its last frames have waited this long past their tick.
   private static final int FRAMES_AVERAGED = 16;
-  private static final long BEHIND_NANOS = 2 * Pace.TICK_NANOS;
+  private static final long BEHIND_NANOS = Tick.NANOS;
 
   enum Role {
     ROUTER,
@@ -46,7 +47,7 @@ public final class FanOut {
   private final Peers peers;
   private final ScopeCutter cuts;
   private final Topology topology;
-  private final boolean isRelay;
+  private final Role role;
   private final Pace pace;
   private final FanOutLog log;
   private final JobQueue backlog = new JobQueue();
@@ -72,7 +73,7 @@ public final class FanOut {
     this.lane = lane;
     this.topology = topology;
     this.cuts = cuts;
-    isRelay = role != Role.ROUTER;
+    this.role = role;
     log = new FanOutLog(role.name().toLowerCase(Locale.ROOT), peers);
     loop = peers.loop;
     pace = new Pace(lane, loop.nowNanos());
@@ -164,6 +165,11 @@ public final class FanOut {
     return outlook;
   }
 
+  /** What it tells its askers. */
+  Load load() {
+    return peers.credit.load().withStride(peers.stride());
+  }
+
   long waitingBytes() {
     return backlog.bytes();
   }
@@ -175,23 +181,34 @@ public final class FanOut {
   void submit(JobQueue.Kind kind, JobQueue.Ticket ticket) {
     int before = backlog.add(kind, ticket);
     Frame relayed = ticket.relayed();
-    if (relayed != null
-        && !relayed.demand().equals(Demand.NONE)
-        && pace.completesTick(
-            topology.sharedNanos(), lastTiers, relayed.tick(), peers.credit.relayed.count())) {
-      loop.execute(this::sendWhatWaits);
+    if (relayed != null && !relayed.demand().equals(Demand.NONE) && completes(relayed.tick())) {
+      loop.execute(() -> sendWhatWaits(relayed.tick().number()));
+    } else if (relayed != null && relayed.isDrill()) {
+      loop.execute(
+          () -> {
+            pace.overlapped(loop.nowNanos());
+            sendSoon();
+          });
     } else if (before == 0 || (before < lane.jobs && before + ticket.jobs().size() >= lane.jobs)) {
       loop.execute(this::sendSoon);
     }
   }
 
+  private boolean completes(Tick tick) {
+    if (role == Role.RELAY) {
+      pace.setStride(tick.stride());
+    }
+    return pace.completesTick(
+        topology.sharedNanos(), lastTiers, tick.number(), peers.credit.relayed.count(tick));
+  }
+
   /** A frame that is not full waits for its time, or at least for the loop's other tasks. */
   private void sendSoon() {
     while (backlog.size() >= lane.jobs && hasRoom()) {
-      sendFrame();
+      sendFrame(NO_TICK);
     }
     if (nextSend == null && backlog.size() > 0 && hasRoom()) {
-      nextSend = loop.schedule(Duration.ofNanos(waitNanos()), this::sendWhatWaits);
+      nextSend = scheduleSend();
     }
   }
 
@@ -204,28 +221,35 @@ public final class FanOut {
     return unansweredBytes < JobQueue.FULL_FRAME_BYTES && pace.hasRoom(loop.nowNanos(), lastTiers);
   }
 
-  private long waitNanos() {
+  private Loop.Timer scheduleSend() {
     if (!pace.isBusy(loop.nowNanos())) {
-      return 0;
+      return sendAfter(0, NO_TICK);
+    } else if (role == Role.ROUTER && lastTiers == 0) {
+      return sendAfter(
+          pace.untilGapEnds(loop.nowNanos(), peers.credit.load(), lastOwners), NO_TICK);
     }
-    return isRelay || lastTiers > 0
-        ? pace.untilTick(topology.sharedNanos(), lastTiers)
-        : pace.untilGapEnds(loop.nowNanos(), peers.credit.load(), lastOwners);
+    long sharedNanos = topology.sharedNanos();
+    Tick due = pace.dueTick(sharedNanos, lastTiers);
+    return sendAfter(pace.until(due, sharedNanos, lastTiers), due.number());
+  }
+
+  private Loop.Timer sendAfter(long nanos, long dueTick) {
+    return loop.schedule(Duration.ofNanos(nanos), () -> sendWhatWaits(dueTick));
   }
 
   /** Jobs that arrive meanwhile wait for the next frame, or a scrap would follow each one. */
-  private void sendWhatWaits() {
+  private void sendWhatWaits(long dueTick) {
     if (nextSend != null) {
       nextSend.cancel();
       nextSend = null;
     }
     for (int kinds = backlog.kinds(); kinds > 0 && hasRoom(); kinds--) {
-      sendFrame();
+      sendFrame(dueTick);
     }
     sendSoon();
   }
 
-  private void sendFrame() {
+  private void sendFrame(long dueTick) {
     JobQueue.Batch batch = backlog.take(lane.jobs, loop.nowNanos());
     batch.expired.forEach(ticket -> ticket.expired().run());
     if (batch.size() == 0) {
@@ -236,7 +260,7 @@ public final class FanOut {
       lastTiers = cut.tiers();
       lastOwners = Math.max(1, cut.owners().size());
     }
-    long tick = pace.tickOfFrame(topology.sharedNanos(), lastTiers);
+    Tick tick = pace.tickOfFrame(dueTick, topology.sharedNanos(), lastTiers);
     boolean drill = batch.searches > 0 && pace.isDrill(tick);
     List<Cover> covers =
         cut.tiers() == 1 ? peers.rota.covers(batch.asOf, cut, tick) : batch.kind.covers();
@@ -249,18 +273,17 @@ public final class FanOut {
       loop.schedule(CHECK_PERIOD, this::check);
     }
     out.add(gather);
-    gather.start();
-    if (isRelay && cut.tiers() == 0) {
-      announce(gather, tick, loop.nowNanos() - batch.arrivedNanos());
-    }
-    if (drill) {
-      gather.drillSpares();
+    gather.start(drill);
+
+    if (role == Role.RELAY) {
+      announce(gather, tick, loop.nowNanos() - batch.arrivedNanos() - tick.periodNanos());
     }
   }
 
-  private void announce(Gather newest, long tick, long waitedNanos) {
+  private void announce(Gather newest, Tick tick, long waitedNanos) {
     usualWaitNanos += (Math.min(waitedNanos, 2 * BEHIND_NANOS) - usualWaitNanos) / FRAMES_AVERAGED;
-    long from = (Math.floorDiv(tick, Rota.TICKS_PER_OUTLOOK) + 1) * Rota.TICKS_PER_OUTLOOK;
+    long ticks = (long) Rota.FRAMES_PER_OUTLOOK * tick.stride();
+    long from = (Math.floorDiv(tick.number(), ticks) + 1) * ticks;
     Rota.Outlook last = outlook;
     if (last == null || last.fromTick() != from) {
       outlook =
@@ -271,9 +294,29 @@ public final class FanOut {
     }
   }
 
+  /**
+   * In a sudden slowdown the replies that would tell of it are late too, so the oldest frame that
+   * is out counts as well. Each root or relay on its way may double its time.
+   */
+  private long frameNanos() {
+    long oldestNanos =
+        out.stream()
+            .filter(gather -> gather.medianNanos() < 0 && !gather.isOvertaken())
+            .mapToLong(Gather::ageNanos)
+            .findFirst()
+            .orElse(0);
+    return Math.max(role == Role.RELAY ? peers.usualTurnNanos : 0, oldestNanos / (2 << lastTiers));
+  }
+
   private void check() {
+    if (lane == Lane.CHEAP && pace.hasOverlapped(loop.nowNanos())) {
+      peers.ownStride.need(frameNanos());
+    }
     List.copyOf(out).forEach(Gather::check);
     peers.updateCredit(lastTiers > 0, lastTiers > 0 ? topology.routers() - 1 : Integer.MAX_VALUE);
+    if (role != Role.RELAY) {
+      pace.setStride(Math.min(peers.stride(), Stride.longestAt(peers.credit.served())));
+    }
     sendSoon();
     out.stream().filter(gather -> gather.done).forEach(log::ended);
     out.removeIf(gather -> gather.done);

@@ -30,7 +30,7 @@ record Frame(
     int searches,
     Demand demand,
     float capacity,
-    long tick,
+    Tick tick,
     Jobs content,
     long[] jobIds,
     boolean repeat) {
@@ -66,6 +66,11 @@ record Frame(
         content,
         jobIds,
         true);
+  }
+
+  /** Whether it only keeps a spare warm, and nobody waits for it. */
+  boolean isDrill() {
+    return searches == 0;
   }
 
   List<PackedJob> jobs() {

@@ -68,6 +68,7 @@ final class FrameQueue {
   }
 
   Load load() {
-    return new Load(meter.capacity(), meter.busyThreads(), meter.threads, Demand.NONE, List.of());
+    return new Load(
+        meter.capacity(), meter.busyThreads(), meter.threads, Demand.NONE, List.of(), 1);
   }
 }

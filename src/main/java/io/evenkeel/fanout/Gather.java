@@ -63,6 +63,7 @@ final class Gather {
   @Nullable Address lastPeer;
   boolean outdated;
   boolean done;
+  private boolean drill;
   private long heldBytes;
   private int firstRequests;
   private int firstAnswers;
@@ -103,7 +104,7 @@ final class Gather {
     startNanos = peers.watched.nowNanos();
     leftAtNanos = peers.loop.nowNanos();
     weight = weightOf(batch.searches / peers.credit.load().capacity(), lane);
-    relief = new Relief(peers, frame, batch.isRelayed());
+    relief = new Relief(this, batch.isRelayed());
     relieved = relief.toRelieve(cut, weight);
     root = new Attempt(this, null);
     ranges = cut.ranges().stream().map(range -> new RangeAsk(this, range)).toList();
@@ -118,7 +119,9 @@ final class Gather {
     return Math.clamp(workSeconds, USUAL_WORK_SECONDS, most) / USUAL_WORK_SECONDS;
   }
 
-  void start() {
+  /** In a {@code drill}, each range is asked of a spare too. */
+  void start(boolean drill) {
+    this.drill = drill;
     peers.times.took(Stage.WAIT, leftAtNanos - batch.arrivedNanos());
     peers.times.count(Event.FRAMES, 1);
     peers.times.count(Event.SEARCHES, batch.searches);
@@ -133,10 +136,8 @@ final class Gather {
     peers.budget.earn(ranges.isEmpty() ? weight * cut.owners().size() : ranges.size());
   }
 
-  void drillSpares() {
-    if (!ranges.isEmpty() && !frame.costly() && !peers.areSaturated()) {
-      ranges.forEach(RangeAsk::drillSpare);
-    }
+  boolean drillsSpares() {
+    return drill && !frame.costly() && !isStrained() && !peers.areSaturated();
   }
 
   /** Whether the frame's first requests are being sent. */
@@ -181,8 +182,25 @@ final class Gather {
   double allowancesTaken(long ageNanos, int hops, boolean peerIsLate) {
     boolean inNoQueue = firstRequests < MANY_REQUESTS || flight.isOvertaken();
     boolean measurable = medianNanos >= 0 || (inNoQueue && (peerIsLate || isStuck(ageNanos)));
-    double allowanceNanos = Lateness.allowanceNanos(Math.max(0, medianNanos), hops);
+    double allowanceNanos = Lateness.allowanceNanos(Math.max(0, medianNanos), hops * stride());
     return measurable ? ageNanos / allowanceNanos : 0;
+  }
+
+  /**
+   * Whether machines are so short of time that lateness and missed pings are everyday events.
+   * Asking twice for those would take more of it.
+   */
+  boolean isStrained() {
+    return stride() == Stride.LONGEST;
+  }
+
+  private int stride() {
+    return Math.max(frame.tick().stride(), peers.stride());
+  }
+
+  /** Whether the peer has ignored pings for longer than a live one now does. */
+  boolean isSilent(Address peer) {
+    return isStrained() ? peers.lateness.isGone(peer) : peers.lateness.isSilent(peer);
   }
 
   boolean isOvertaken() {
@@ -203,6 +221,10 @@ final class Gather {
     if (++firstAnswers == Math.ceilDiv(firstRequests, 2)) {
       medianTravelNanos = exchange.travelNanos;
       peers.usualNanos += (tookNanos - peers.usualNanos) / FRAMES_AVERAGED;
+      long turnNanos =
+          medianTravelNanos + (tookNanos - medianTravelNanos) / peers.credit.load().threads();
+      peers.usualTurnNanos +=
+          (Math.min(tookNanos, turnNanos) - peers.usualTurnNanos) / FRAMES_AVERAGED;
       reachMedian(tookNanos);
     }
   }

@@ -29,6 +29,14 @@ public enum Lane {
     return queue;
   }
 
+  /**
+   * How many searches they may have in hand even then. Much of a small frame's cost is fixed, so
+   * fewer would lower the servers' capacity, and that the limit again.
+   */
+  public int leastInHand() {
+    return jobs / 16;
+  }
+
   /** Short enough for an overload to show before it has queued much more than that. */
   public Duration demandWindow() {
     return queue.multipliedBy(5).dividedBy(2);

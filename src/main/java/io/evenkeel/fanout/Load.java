@@ -15,16 +15,22 @@ import java.util.List;
  * @param threads how many it has
  * @param others the demand of all routers but the asker, or those that it relays for
  * @param range from a relay, the capacity of each of its servers, and otherwise none
+ * @param stride the longest {@link Stride} that a relay or root on the way needs
  */
-record Load(float capacity, float busyThreads, int threads, Demand others, List<Float> range) {
+record Load(
+    float capacity, float busyThreads, int threads, Demand others, List<Float> range, int stride) {
   static final Load UNKNOWN = new Load(Float.POSITIVE_INFINITY, 0, Demand.NONE);
 
   Load(float capacity, float busyThreads, Demand others) {
-    this(capacity, busyThreads, 1, others, List.of());
+    this(capacity, busyThreads, 1, others, List.of(), 1);
   }
 
   Load plus(Demand demand) {
-    return new Load(capacity, busyThreads, threads, others.plus(demand), range);
+    return new Load(capacity, busyThreads, threads, others.plus(demand), range, stride);
+  }
+
+  Load withStride(int ticks) {
+    return new Load(capacity, busyThreads, threads, others, range, ticks);
   }
 
   /**
@@ -39,7 +45,8 @@ record Load(float capacity, float busyThreads, int threads, Demand others, List<
             busyThreads,
             threads,
             new Demand(others.perSecond() * otherRouters / others.routers(), otherRouters),
-            range);
+            range,
+            stride);
   }
 
   /** The part of its time that the server has had work. */
@@ -48,7 +55,7 @@ record Load(float capacity, float busyThreads, int threads, Demand others, List<
   }
 
   boolean isKnown() {
-    return !equals(UNKNOWN);
+    return !withStride(1).equals(UNKNOWN);
   }
 
   /**
@@ -71,7 +78,8 @@ record Load(float capacity, float busyThreads, int threads, Demand others, List<
         unrelieved(slowestFirst).busyThreads,
         unrelieved(slowestFirst).threads,
         demands.get((peers.size() - 1) / 2),
-        fromRelays ? List.of() : servers);
+        fromRelays ? List.of() : servers,
+        peers.stream().mapToInt(Load::stride).max().orElseThrow());
   }
 
   private static <T> T unrelieved(List<T> slowestFirst) {

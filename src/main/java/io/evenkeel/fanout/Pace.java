@@ -15,21 +15,18 @@ import java.time.Duration;
  * asker, where they make larger frames and can be dropped. One stalled server holds nothing up.
  */
 final class Pace {
-  /** How far apart the frames of all askers together reach a busy server. */
-  static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
-
   /**
-   * By the roots and relays that its frames pass, how long before the relays' tick a node sends. A
-   * frame that takes longer than that to arrive waits for the next tick.
+   * By the roots and relays that its frames pass, how long after a tick a node sends at the latest.
+   * A frame that comes later waits for the next tick. Each further tick of a stride adds half.
    */
-  private static final long[] LEAD_NANOS = {0, 7_000_000, 11_500_000};
+  private static final long[] LAG_NANOS = {11_500_000, 4_500_000, 0};
 
   /** About twice what a request and its reply cost the asker, whose time counts too. */
   private static final long GAP_PER_REQUEST_NANOS = 150_000;
 
   private static final int TICKS_PER_DRILL = 32;
 
-  private static final long LONGEST_GAP_NANOS = 5 * TICK_NANOS;
+  private static final long LONGEST_GAP_NANOS = 5 * Tick.NANOS;
 
   /** Nor is a gap longer than this part of the time that searches are willing to wait. */
   private static final int GAPS_PER_WAIT = 5;
@@ -41,10 +38,10 @@ final class Pace {
 
   /** A frame that has left. */
   final class Flight {
-    final long tick;
+    final Tick tick;
     private final long number = ++sent;
 
-    private Flight(long tick) {
+    private Flight(Tick tick) {
       this.tick = tick;
     }
 
@@ -66,12 +63,11 @@ final class Pace {
   private long sentAtNanos;
   private long overlappedAtNanos;
   private long drilledTick;
-  private long sentTick;
 
   // Guarded by this.
   private long arrivalsTick;
   private int arrivals;
-  private long dueTick;
+  private int stride = 1;
   private long completedTick = Long.MIN_VALUE;
 
   Pace(Lane lane, long nowNanos) {
@@ -81,29 +77,37 @@ final class Pace {
   }
 
   /** The wait of a router that asks that many servers itself, as the other routers do. */
-  long untilGapEnds(long nowNanos, Load load, int servers) {
+  synchronized long untilGapEnds(long nowNanos, Load load, int servers) {
     int routers = load.others().routers() + 1;
-    double byLoad = Math.min(1.0, load.busyThreads()) * TICK_NANOS * routers;
-    long gapNanos = Math.max((long) byLoad, servers * GAP_PER_REQUEST_NANOS);
+    double byLoad = Math.min(1.0, load.busyThreads()) * Tick.NANOS * routers;
+    byLoad = Math.max(byLoad, (stride - 1.0) * Tick.NANOS);
+    long gapNanos =
+        Math.min(Math.max((long) byLoad, servers * GAP_PER_REQUEST_NANOS), LONGEST_GAP_NANOS);
     return Math.max(0, sentAtNanos + Math.min(gapNanos, longestNanos) - nowNanos);
   }
 
-  /** The wait of a node whose frames have that many roots and relays to pass. */
-  synchronized long untilTick(long sharedNanos, int tiers) {
-    long tick = nextTick(sharedNanos, tiers);
-    tick += tick == completedTick ? 1 : 0;
-    dueTick = tick;
-    return Math.min(tick * TICK_NANOS - LEAD_NANOS[tiers] - sharedNanos, longestNanos);
+  synchronized void setStride(int ticks) {
+    stride = ticks;
+  }
+
+  /** The next unused tick of a node whose frames have that many roots and relays to pass. */
+  synchronized Tick dueTick(long sharedNanos, int tiers) {
+    Tick tick = nextTick(sharedNanos, tiers);
+    return tick.number() == completedTick ? tick.next() : tick;
+  }
+
+  long until(Tick tick, long sharedNanos, int tiers) {
+    return Math.min(
+        tick.number() * Tick.NANOS + lagNanos(tiers, tick.stride()) - sharedNanos, longestNanos);
   }
 
   /**
    * Notes a frame that has come to a relay, on any thread. If that makes one from each asker, the
-   * relay sends now in the place of its next tick.
+   * relay sends now in the place of that tick.
    */
-  synchronized boolean completesTick(long sharedNanos, int tiers, long itsTick, int askers) {
-    long tick = nextTick(sharedNanos, tiers);
-    if (itsTick < tick) {
-      return false; // Its asker's frame for this tick is still to come.
+  synchronized boolean completesTick(long sharedNanos, int tiers, long tick, int askers) {
+    if (tick < nextTick(sharedNanos, tiers).number() || tick % stride != 0) {
+      return false; // Its asker's frame for the next tick is still to come.
     }
     arrivals = tick == arrivalsTick ? arrivals + 1 : 1;
     arrivalsTick = tick;
@@ -111,28 +115,34 @@ final class Pace {
       return false;
     }
     completedTick = tick;
-    dueTick = tick;
     return true;
   }
 
   /**
-   * Whether the frame that leaves now is a {@linkplain RangeAsk#drillSpare drill}. All routers
-   * choose the same ticks, so the drills of one make one frame.
+   * Whether the frame that leaves now is a drill for the spares. All routers choose the same ticks,
+   * so the drills of one make one frame.
    */
-  boolean isDrill(long tick) {
-    boolean due = tick % TICKS_PER_DRILL == 0 && tick != drilledTick;
-    drilledTick = due ? tick : drilledTick;
+  boolean isDrill(Tick tick) {
+    boolean due =
+        tick.number() % ((long) TICKS_PER_DRILL * tick.stride()) == 0
+            && tick.number() != drilledTick;
+    drilledTick = due ? tick.number() : drilledTick;
     return due;
   }
 
-  /** The tick of a frame that leaves now, which may be early or on a timer that ran late. */
-  synchronized long tickOfFrame(long sharedNanos, int tiers) {
-    long next = nextTick(sharedNanos, tiers);
-    return dueTick == next - 1 && sentTick != dueTick ? dueTick : next;
+  /** The tick of a frame that leaves now: the one that is due, unless it is too late for that. */
+  synchronized Tick tickOfFrame(long due, long sharedNanos, int tiers) {
+    Tick reachable = nextTick(sharedNanos, Math.max(0, tiers - 1));
+    return due > reachable.number() ? new Tick(due, stride) : reachable;
   }
 
-  private static long nextTick(long sharedNanos, int tiers) {
-    return Math.ceilDiv(sharedNanos + LEAD_NANOS[tiers], TICK_NANOS);
+  private Tick nextTick(long sharedNanos, int tiers) {
+    long strides = Math.ceilDiv(sharedNanos - lagNanos(tiers, stride), stride * Tick.NANOS);
+    return new Tick(strides * stride, stride);
+  }
+
+  private static long lagNanos(int tiers, int stride) {
+    return LAG_NANOS[tiers] * (1 + stride) / 2 - LAG_NANOS[0];
   }
 
   /** Each root or relay on the way holds some of the frames that are out. */
@@ -143,15 +153,23 @@ final class Pace {
   /** Whether searches have lately overlapped, counting one that waits now. */
   boolean isBusy(long nowNanos) {
     overlappedAtNanos = sent > passed ? nowNanos : overlappedAtNanos;
-    return nowNanos - overlappedAtNanos < OVERLAP_REMEMBERED_NANOS;
+    return hasOverlapped(nowNanos);
+  }
+
+  void overlapped(long nowNanos) {
+    overlappedAtNanos = nowNanos;
+  }
+
+  boolean hasOverlapped(long nowNanos) {
+    return nowNanos - overlappedAtNanos < OVERLAP_REMEMBERED_NANOS || sent - passed > 1;
   }
 
   /** Notes a frame whose searches will wait that long. */
-  Flight sent(long nowNanos, long tick, int searches, long waitNanos) {
-    longestNanos = Math.min(LONGEST_GAP_NANOS, waitNanos / GAPS_PER_WAIT);
+  Flight sent(long nowNanos, Tick tick, int searches, long waitNanos) {
+    longestNanos = waitNanos / GAPS_PER_WAIT;
     sentAtNanos = nowNanos;
     overlappedAtNanos = searches > 1 ? nowNanos : overlappedAtNanos;
-    sentTick = tick;
+
     return new Flight(tick);
   }
 }

@@ -13,10 +13,16 @@ final class Peer {
   private static final long OVERDUE_REMEMBERED_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LOAD_REMEMBERED_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final int OWED_FOR_FULL_REST = 3;
+
   long asked;
   long overdue;
   long overdueAtNanos;
   long covered;
+
+  /** How many overdue requests it has yet to answer. */
+  int owed;
+
   double usualNanos;
 
   /** It settles where the server is no longer overdue. */
@@ -55,9 +61,16 @@ final class Peer {
     return behind > 2 / 3.0 || behindInARow >= FRAMES_AVERAGED / 2;
   }
 
-  /** The part of all frames that it should sit out for being overdue again and again. */
+  /**
+   * The part of all frames that it should sit out for being overdue again and again, or to work off
+   * its queue.
+   */
   double restForLateness(long nowNanos) {
-    return rest > 2 * REST_STEP && nowNanos - overdueAtNanos < OVERDUE_REMEMBERED_NANOS ? rest : 0;
+    if (nowNanos - overdueAtNanos >= OVERDUE_REMEMBERED_NANOS) {
+      return 0;
+    }
+    double toCatchUp = behindInARow >= FRAMES_AVERAGED / 4 ? (double) owed / OWED_FOR_FULL_REST : 0;
+    return Math.min(Relief.MOST_REST, Math.max(toCatchUp, rest > 2 * REST_STEP ? rest : 0));
   }
 
   void heard(Load newest, long nowNanos) {

@@ -53,9 +53,13 @@ final class Peers {
   final AnswerRoom inbox;
   final AnswerRoom room;
   final Lag lag;
+  final Stride ownStride;
 
   /** A moving average of the time until most requests of a frame are answered. */
   long usualNanos;
+
+  /** The same, with a server's time divided among its threads. */
+  long usualTurnNanos;
 
   final Rota rota = new Rota();
 
@@ -80,6 +84,7 @@ final class Peers {
     lateness = calls.lateness();
     outages = new Outages(loop, lateness);
     lag = new Lag(loop);
+    ownStride = new Stride(loop);
     watched = new WatchedClock(loop);
     budget = new RetryBudget(loop);
     credit = new Credit(loop, lane);
@@ -126,6 +131,11 @@ final class Peers {
               .findFirst()
               .orElse(0);
     }
+  }
+
+  /** The longest that this node or any below it needs. Any thread may ask. */
+  int stride() {
+    return Math.max(ownStride.ticks(), credit.load().stride());
   }
 
   boolean areSaturated() {

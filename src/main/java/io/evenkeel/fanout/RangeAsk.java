@@ -25,13 +25,13 @@ final class RangeAsk {
   /** A relay that answers pings is mostly waiting for its servers, as a spare would be. */
   private static final int LEEWAY = 3;
 
-  /** A busy relay replies once a tick, so one that has not for this long is pinged. */
-  private static final long QUIET_NANOS = Pace.TICK_NANOS * 3 / 2;
+  /** A busy relay replies to frame after frame, so one that has missed this many is pinged. */
+  private static final double QUIET_FRAMES = 1.5;
 
-  private static final long TRIAL_NANOS = 50 * Pace.TICK_NANOS;
+  private static final long TRIAL_NANOS = 50 * Tick.NANOS;
 
   /** While frames usually take this long, a spare would only add to the trouble. */
-  private static final long TROUBLED_NANOS = 25 * Pace.TICK_NANOS;
+  private static final long TROUBLED_NANOS = 25 * Tick.NANOS;
 
   private final Gather gather;
   private final Peers peers;
@@ -70,9 +70,10 @@ final class RangeAsk {
 
   /**
    * Asks the first spare too, and ignores its answers. So when it is needed, its code is compiled,
-   * its connections are open, and it has the servers' glossaries.
+   * its connections are open, and it has the servers' glossaries. It comes after the answer, or a
+   * server that got it first would have the real request queue twice.
    */
-  void drillSpare() {
+  private void drillSpare() {
     range.duty().routers().stream()
         .filter(this::isWorthTrying)
         .findFirst()
@@ -134,8 +135,10 @@ final class RangeAsk {
   private boolean isQuiet(Address relay) {
     return peers.lateness.isGone(relay)
         || (peers.usualNanos < TROUBLED_NANOS
+            && !gather.isStrained()
             && !peers.lateness.hasManyFalseAlarms()
-            && peers.loop.nowNanos() - peers.link(relay).heardAtNanos >= peers.usualNanos / 2);
+            && peers.loop.nowNanos() - peers.link(relay).heardAtNanos
+                >= peers.usualNanos / 2 + gather.frame.tick().periodNanos() - Tick.NANOS);
   }
 
   void check() {
@@ -171,7 +174,10 @@ final class RangeAsk {
       return false;
     } else if (stalled) {
       exchange.holdAgainstReceiver();
-    } else if (tried.size() > 1 || peers.areSaturated() || !(stuck || isMostlyQuiet(exchange))) {
+    } else if (tried.size() > 1
+        || peers.areSaturated()
+        || (gather.isStrained() && !stuck)
+        || !(stuck || isMostlyQuiet(exchange))) {
       return false;
     } else if (!gather.isOvertaken() || isMostlyQuiet(exchange)) {
       return beginsTrial(exchange.to);
@@ -200,10 +206,10 @@ final class RangeAsk {
 
   private void pingIfQuiet(Exchange exchange) {
     if (exchange.hasEnded()
-        || exchange.quietNanos() < QUIET_NANOS
+        || exchange.quietNanos() < QUIET_FRAMES * gather.frame.tick().periodNanos()
         || exchange.to.equals(peers.calls.self())) {
       return;
-    } else if (gather.frame.costly()) {
+    } else if (gather.frame.costly() || gather.isStrained()) {
       peers.lateness.suspect(exchange.to);
     } else {
       peers.lateness.pingNow(exchange.to);
@@ -232,6 +238,9 @@ final class RangeAsk {
       gather.answered(exchange, gather.ageNanos());
       blameIfBeaten(tried.getFirst());
       settle();
+      if (gather.drillsSpares()) {
+        drillSpare();
+      }
     }
   }
 

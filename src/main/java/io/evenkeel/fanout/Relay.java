@@ -75,11 +75,13 @@ public final class Relay {
     Frame frame = ask.frame();
     Desk desk = frame.costly() ? costly : cheap;
     FanOut fanOut = desk.byDuty.computeIfAbsent(ask.duty(), duty -> fanOutFor(desk, duty));
-    Credit credit = fanOut.credit();
-    return credit.relayed.serve(
-        frame,
-        deadline -> mapWait.asOf(frame, map -> submit(ask, fanOut, map, deadline)),
-        credit::load);
+    return fanOut
+        .credit()
+        .relayed
+        .serve(
+            frame,
+            deadline -> mapWait.asOf(frame, map -> submit(ask, fanOut, map, deadline)),
+            fanOut::load);
   }
 
   private FanOut fanOutFor(Desk desk, int duty) {

@@ -29,7 +29,7 @@ final class Relief {
   private static final double BUSY = 0.7;
 
   /** A late server that has sent no reply for this long has stopped, though it may answer pings. */
-  private static final long STOPPED_NANOS = 20 * Pace.TICK_NANOS;
+  private static final long STOPPED_NANOS = 20 * Tick.NANOS;
 
   /** One that is busier than this has a queue to work off. */
   private static final double QUEUING = 0.9;
@@ -47,15 +47,19 @@ final class Relief {
 
   private final Peers peers;
   private final boolean asRelay;
+  private final Gather gather;
   private final long nowNanos;
   private final double capacity;
   private final double rate;
   private final List<Integer> absent = new ArrayList<>();
 
-  Relief(Peers peers, Frame frame, boolean asRelay) {
+  Relief(Gather gather, boolean asRelay) {
     this.asRelay = asRelay;
-    this.peers = peers;
+    this.gather = gather;
+    peers = gather.peers;
+    Frame frame = gather.frame;
     nowNanos = peers.loop.nowNanos();
+
     capacity = frame.capacity();
     rate =
         Math.min(capacity, (double) frame.demand().plus(peers.credit.load().others()).perSecond());
@@ -98,7 +102,10 @@ final class Relief {
       if (peers.lateness.isGone(address) || (hasTurn && hasStopped(address))) {
         chosen.add(address);
         absent.add(owner);
-      } else if (hasTurn && late.contains(address) && peers.budget.allows(1)) {
+      } else if (hasTurn
+          && late.contains(address)
+          && !gather.isStrained()
+          && peers.budget.allows(1)) {
         chosen.add(address);
         peers.budget.spend(costOfCovers(weight, cut.shares().size() / cut.owners().size()));
       }
@@ -107,7 +114,7 @@ final class Relief {
   }
 
   private boolean hasStopped(Address server) {
-    return peers.lateness.isSilent(server)
+    return gather.isSilent(server)
         || (peers.lateness.isLate(server)
             && nowNanos - peers.link(server).heardAtNanos > STOPPED_NANOS + 2 * peers.usualNanos);
   }
@@ -128,6 +135,9 @@ final class Relief {
   }
 
   private double affordable() {
+    if (asRelay && gather.isStrained()) {
+      return 0;
+    }
     return asRelay ? Math.clamp((FULL - peers.medianBusy) / (FULL - EASY), 0, 1) : 1;
   }
 

@@ -20,11 +20,11 @@ import java.util.stream.Stream;
  * Disagreement only makes more frames. Confined to the loop. See journal/uneven-machines.md.
  */
 final class Rota {
-  /** A relay announces new figures this often, and this long ahead. */
-  static final int TICKS_PER_OUTLOOK = 10;
-
-  /** A frame that is a tick late can mostly still be joined. */
-  private static final int TICKS_PER_LOT = 5;
+  /**
+   * A relay announces new figures once in this many frames, and as many ahead. Lots are drawn as
+   * often, so a frame that is a tick late can mostly still be joined.
+   */
+  static final int FRAMES_PER_OUTLOOK = 5;
 
   private static final int TICKS_REMEMBERED = 100;
 
@@ -65,13 +65,13 @@ final class Rota {
   }
 
   /** The covers of a frame that leaves on that tick. */
-  List<Cover> covers(ClusterMap map, ScopeCutter.Cut cut, long tick) {
-    List<Outlook> due = outlooksAt(tick);
+  List<Cover> covers(ClusterMap map, ScopeCutter.Cut cut, Tick tick) {
+    List<Outlook> due = outlooksAt(tick.number());
     Stream<Shift> shifts = due.stream().flatMap(each -> each.shifts.stream());
     // A relay catches up by joining many ticks' frames, so their covers must then stay the same.
     return due.stream().anyMatch(Outlook::behind)
         ? covers(map, cut, shifts.map(Shift::allOrNothing).toList(), 0)
-        : covers(map, cut, shifts.toList(), tick);
+        : covers(map, cut, shifts.toList(), tick.number() / tick.stride());
   }
 
   private static List<Cover> covers(
@@ -114,7 +114,7 @@ final class Rota {
   private static int choose(
       ClusterMap map, ScopeCutter.Cut cut, IntObjectHashMap<Shift> shifts, Share share, long tick) {
     Group group = map.group(share.group());
-    var lots = new SplittableRandom(Math.floorDiv(tick, TICKS_PER_LOT) << 20 ^ share.group());
+    var lots = new SplittableRandom(Math.floorDiv(tick, FRAMES_PER_OUTLOOK) << 20 ^ share.group());
     int best = share.owner();
     double bestLot = Double.POSITIVE_INFINITY;
     for (int member : group.members()) {

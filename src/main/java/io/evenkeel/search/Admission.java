@@ -19,6 +19,12 @@ final class Admission {
   /** Demand of this many times the capacity is an overload, before any queue has filled. */
   private static final double OVERLOAD = 1.5;
 
+  /** In an overload, more is admitted until the servers are this busy. */
+  private static final double BUSY_ENOUGH = 0.95;
+
+  /** How fast: by this part in each queue's time, times what the servers lack of that. */
+  private static final double GROWTH = 0.5;
+
   /** Demand counts towards that up to this many times the capacity, so an instant's cannot. */
   private static final int STEEPEST = 8;
 
@@ -70,6 +76,7 @@ final class Admission {
 
   private final Credit credit;
   private final double queueSeconds;
+  private final int leastInHand;
   private final Tally offered;
   private final Tally answered;
   private final Tally shed;
@@ -79,6 +86,9 @@ final class Admission {
   private int running;
   private double limit;
 
+  /** How many times the usual amount is admitted in an overload. */
+  private double stretch = 1;
+
   /** A token bucket of the searches that may count towards an overload. */
   private double countable;
 
@@ -87,6 +97,7 @@ final class Admission {
 
   Admission(Lane lane, Credit credit, long nowNanos) {
     this.credit = credit;
+    leastInHand = lane.leastInHand();
     queueSeconds = lane.queue().toNanos() / 1e9;
     Duration window = lane.queue().multipliedBy(QUEUES_PER_BURST);
     offered = new Tally(lane.demandWindow(), nowNanos);
@@ -143,12 +154,15 @@ final class Admission {
     boolean timingOut = timedOut.review(nowNanos) > MANY * (answers + running);
     double ownRate = Math.max(OVERLOAD * answers, ANY_ROUTERS_RATE);
 
-    double paidFor =
-        queueSeconds
-            * (isOverloaded(nowNanos, grant, shedding)
-                ? grant.perSecond()
-                : QUEUES_PER_BURST * grant.ifAlone());
-    double pool = shedding && grant.isSaturated() ? 0 : grant.part() * POOL;
+    double paidFor = queueSeconds * QUEUES_PER_BURST * grant.ifAlone();
+    double pool = grant.part() * POOL;
+    stretch = shedding ? stretchAfter(nowNanos - reviewedAtNanos, grant.busy()) : 1;
+
+    if (isOverloaded(nowNanos, grant, shedding)) {
+      paidFor = stretch * queueSeconds * grant.perSecond();
+      pool = shedding ? stretch * grant.part() * leastInHand : pool;
+    }
+
     limit =
         Math.min(
             MOST_RUNNING,
@@ -158,6 +172,15 @@ final class Admission {
             ? USABLE_TIMEOUT * Math.min(grant.perSecond(), ownRate)
             : Double.POSITIVE_INFINITY;
     reviewedAtNanos = nowNanos;
+  }
+
+  /**
+   * A search is in hand while it travels and waits for its last server, too. The longer that takes,
+   * the more it needs to keep the servers busy.
+   */
+  private double stretchAfter(long nanos, double busy) {
+    double growth = GROWTH * (BUSY_ENOUGH - busy) * nanos / 1e9 / queueSeconds;
+    return Math.clamp(stretch * (1 + growth), 1, QUEUES_PER_BURST);
   }
 
   private boolean isOverloaded(long nowNanos, Credit.Grant grant, boolean shedding) {

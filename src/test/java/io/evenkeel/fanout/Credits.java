@@ -12,4 +12,11 @@ public final class Credits {
     credit.heard(new Load(capacity, 0, new Demand(othersDemand, otherRouters)));
     return credit;
   }
+
+  /** That of the only router of servers that have work for that part of their time. */
+  public static Credit of(Clock clock, int capacity, float busy) {
+    var credit = new Credit(clock, Lane.CHEAP);
+    credit.heard(new Load(capacity, busy, Demand.NONE));
+    return credit;
+  }
 }

@@ -60,6 +60,9 @@ final class FanOutRig {
   /** The covers that did not join a request for the server's own shares. */
   int secondPasses;
 
+  /** By what part the routers' shared clock runs fast. Their timers then fire late by it. */
+  double clockGain;
+
   int plansRun;
   int framesQueued;
   private final Map<Integer, Long> busyUntilNanos = new HashMap<>();
@@ -114,7 +117,10 @@ final class FanOutRig {
     topology =
         relays.isEmpty()
             ? Topology.DIRECT
-            : new Topology(() -> roster, world::nowNanos, Math.max(3, servers.size() / 9));
+            : new Topology(
+                () -> roster,
+                () -> world.nowNanos() + (long) (clockGain * world.nowNanos()),
+                Math.max(3, servers.size() / 9));
     relays.forEach(node -> Relay.serve(node, node, node.calls(), maps, topology));
 
     router = world.boot(new Address("router", 1));

@@ -232,7 +232,7 @@ class RelaysTest {
             jobs.size(),
             Demand.NONE,
             1,
-            0,
+            Tick.FIRST,
             Jobs.plain(new byte[0]),
             ids,
             true);

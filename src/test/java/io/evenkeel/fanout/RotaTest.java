@@ -6,7 +6,6 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +26,6 @@ class RotaTest {
   }
 
   @Test
-  @KnownBug("slow-server-is-relieved-late")
   void theyHoldNoSearchUpAfterAQuarterOfASecond() {
     searchPastSlowServers(130);
   }
@@ -44,7 +42,7 @@ class RotaTest {
       answers.add(rig.begin(search % 5));
       rig.world.runFor(Duration.ofMillis(2));
       assertThat(search < searchesOfGrace || answers.get(search - 30).isDone())
-          .as("within 60 ms, once they are known to be slow")
+          .as("search %d within 60 ms, once they are known to be slow", search - 30)
           .isTrue();
     }
 

@@ -77,6 +77,22 @@ class CoversTest {
   }
 
   @Test
+  void aCoverThatHasNotHeardThatAnEditIsClearedAsksAtOnce() {
+    String id = rig.putAt(first, "one");
+    rig.world.filter(
+        (_, to, message) ->
+            message instanceof Append append
+                && append.entries().isEmpty()
+                && append.cleared() == append.committed()
+                && to.equals(rig.address(second)));
+    edit(id);
+
+    assertThat(rig.time(() -> assertThat(search(second, id)).isEqualTo("two")))
+        .isPositive()
+        .isLessThan(Duration.ofMillis(5));
+  }
+
+  @Test
   void aCoverWhoseIndexIsStuckHoldsUpOnlyTheFirstSearches() {
     String id = rig.putAt(first, "one");
     rig.server(second).index().stall(false);

@@ -129,6 +129,28 @@ class AdmissionTest {
   }
 
   @Test
+  void anOverloadThatLeavesTheServersHalfIdleLetsMoreIn() {
+    admission =
+        new Admission(
+            Lane.CHEAP, Credits.of(() -> nowMillis * 1_000_000, CAPACITY * 1000, 0.5f), 0);
+    offer(2 * CAPACITY, 3000);
+
+    assertThat(running).as("what it answers in 150 ms").isBetween(CAPACITY * 140, CAPACITY * 150);
+  }
+
+  @Test
+  void anOverloadOfStarvedServersStillFillsAFrame() {
+    admission = admission(20, 0, 0);
+
+    for (int search = 0; search < 3000; search++, nowMillis += 10) {
+      finish(search % 5 == 0 ? 1 : 0);
+      arrive(1);
+    }
+
+    assertThat(running).isEqualTo(Lane.CHEAP.leastInHand());
+  }
+
+  @Test
   void aSlightOverloadEndsInAShortQueueToo() {
     offer(CAPACITY + 1, 4000);
     for (int look = 0; look < 50; look++) {

@@ -114,7 +114,8 @@ public final class Clearance {
     }
     if (!watching) {
       watching = true;
-      host.loop.schedule(PAUSE, this::look);
+      // The leader's word mostly comes within the pause, but a cover holds up a whole frame.
+      host.loop.schedule(search ? Duration.ZERO : PAUSE, this::look);
     }
     return waiter.done;
   }
