@@ -45,6 +45,11 @@ public record DiskSpace(long freeBytes, long sizeBytes) {
     return !has(1 + Math.min(sizeBytes, LARGEST_BYTES) * (100 - percent) / 100);
   }
 
+  /** As it would be with that much more free. */
+  public DiskSpace plus(long bytes) {
+    return new DiskSpace(freeBytes + bytes, sizeBytes);
+  }
+
   public boolean has(long bytes) {
     return sizeBytes == 0 || freeBytes >= bytes;
   }

@@ -113,7 +113,7 @@ public final class ServerNode implements AutoCloseable {
             server.loop,
             server.calls,
             () -> server.commits.get(),
-            server.store::space)
+            server.store::spaceToGrow)
         .thenAcceptAsync(server::join)
         .exceptionally(ServerNode::fatal);
     return server;

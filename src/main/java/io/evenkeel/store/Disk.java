@@ -96,6 +96,14 @@ public interface Disk extends AutoCloseable {
     return DiskSpace.Level.AMPLE;
   }
 
+  /**
+   * The level for splits and handovers, which can wait. Unlike {@link #space}, it is ample only if
+   * a few more groups would not fill the disk.
+   */
+  default DiskSpace.Level spaceToGrow() {
+    return space();
+  }
+
   /** Whether a whole copy of a group should be written to it. */
   default boolean takesCopies() {
     return !space().isFull();

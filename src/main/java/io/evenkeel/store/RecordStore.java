@@ -268,6 +268,10 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return disk.space();
   }
 
+  public DiskSpace.Level spaceToGrow() {
+    return disk.spaceToGrow();
+  }
+
   public boolean takesCopies() {
     return disk.takesCopies();
   }

@@ -52,6 +52,7 @@ final class RocksJanitor implements AutoCloseable {
   private final RocksDB db;
   private final Path folder;
   private final Reserves reserves;
+  private final RocksRoom room;
   private final RocksTables tables;
   private final ColumnFamilyHandle records;
   private final FileRounds rounds;
@@ -79,10 +80,12 @@ final class RocksJanitor implements AutoCloseable {
       RocksFolder folder,
       SyncMark mark,
       Reserves reserves,
+      RocksRoom room,
       Consumer<Exception> onFailure,
       Consumer<Exception> onFailedRead) {
     this.db = db;
     this.reserves = reserves;
+    this.room = room;
     this.folder = folder.path();
     this.tables = tables;
     records = tables.of(Disk.Table.RECORDS);
@@ -163,12 +166,12 @@ final class RocksJanitor implements AutoCloseable {
     if ((deleted || droppedBytes.get() >= WORTHWHILE_BYTES) && hasRoomToRewrite(0)) {
       compactedSequence = db.getLatestSequenceNumber();
       droppedBytes.set(0);
-      Runnable repay = borrowToRewrite(0);
+      Runnable end = room.beginRewrite(rewrittenWith(0));
       // Only a compaction finds out which blobs the deleted range held.
       for (ColumnFamilyHandle table : tables.handles()) {
         db.compactRange(table);
       }
-      repay.run();
+      end.run();
       toleratedOneIn = DROPPED_ONE_IN;
     }
     long garbage = db.getLongProperty(records, "rocksdb.live-blob-file-garbage-size");
@@ -185,9 +188,9 @@ final class RocksJanitor implements AutoCloseable {
     for (int files = quarterOf(sums); files > 0; files--) {
       long bytes = Math.min(sums[files - 1], liveBytes);
       if (hasRoomToRewrite(bytes)) {
-        Runnable repay = borrowToRewrite(bytes);
+        Runnable end = room.beginRewrite(rewrittenWith(bytes));
         rewriteOldestBlobs(files, sums.length);
-        repay.run();
+        end.run();
         return;
       }
     }
@@ -215,17 +218,13 @@ final class RocksJanitor implements AutoCloseable {
 
   /**
    * Half of what is free is left to other servers on the disk. If next to nothing is, something
-   * else is filling it and would take the reserve too.
+   * else is filling it and would take the reserve too. A disk that is short of room first waits to get back what the last rewrite took.
    */
   private boolean hasRoomToRewrite(long blobBytes) throws RocksDBException {
     long borrowed = reserves.forWrites.heldBytes();
-    return DiskSpace.of(folder)
-        .has(Math.max(WORTHWHILE_BYTES, 2 * (rewrittenWith(blobBytes) - borrowed)));
-  }
-
-  private Runnable borrowToRewrite(long blobBytes) throws RocksDBException {
-    long bytes = rewrittenWith(blobBytes);
-    return DiskSpace.of(folder).has(4 * bytes) ? () -> {} : reserves.forWrites.lend(bytes);
+    DiskSpace space = DiskSpace.of(folder);
+    return (space.level() == DiskSpace.Level.AMPLE || room.pinnedBytes() < WORTHWHILE_BYTES)
+        && space.has(Math.max(WORTHWHILE_BYTES, 2 * (rewrittenWith(blobBytes) - borrowed)));
   }
 
   private long rewrittenWith(long blobBytes) throws RocksDBException {

@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import org.jspecify.annotations.Nullable;
 import io.evenkeel.runtime.DiskReserve;
 import io.evenkeel.runtime.DiskSpace;
 import java.nio.file.Path;
@@ -10,7 +11,8 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Says what a store still has room for. One write that finds none would fail the store, and its
- * searches with it, so writes are refused before that. Thread-safe.
+ * searches with it, so writes are refused before that. Room that a rewrite has taken counts as
+ * free, since it comes back, unless the disk is exhausted. Thread-safe.
  */
 final class RocksRoom {
   /**
@@ -26,14 +28,19 @@ final class RocksRoom {
 
   private static final long FRESH_NANOS = 10_000_000;
 
-  private record Reading(DiskSpace.Level level, long nanos) {}
+  /** The copies and halves that a server is given at once are under this part of its store. */
+  private static final int GROWTH_ONE_IN = 4;
+
+  /** {@code isTight} says whether the disk is full just now, if only because of a rewrite. */
+  private record Reading(DiskSpace.Level level, boolean isTight, long nanos) {}
 
   private final Path folder;
   private final DiskReserve reserve;
   private final RocksDB db;
   private final RocksTables tables;
   private volatile Reading last =
-      new Reading(DiskSpace.Level.AMPLE, System.nanoTime() - FRESH_NANOS);
+      new Reading(DiskSpace.Level.AMPLE, false, System.nanoTime() - FRESH_NANOS);
+  private volatile @Nullable DiskSpace beforeRewrite;
 
   RocksRoom(Path folder, DiskReserve reserve, RocksDB db, RocksTables tables) {
     this.folder = folder;
@@ -43,15 +50,62 @@ final class RocksRoom {
   }
 
   DiskSpace.Level level() throws RocksDBException {
+    return reading().level;
+  }
+
+  /** As {@link Disk#spaceToGrow}. */
+  DiskSpace.Level levelToGrow() throws RocksDBException {
+    DiskSpace.Level level = level();
+    if (level != DiskSpace.Level.AMPLE) {
+      return level;
+    }
+    long stored =
+        ofRecords("live-sst-files-size")
+            + ofRecords("live-blob-file-size")
+            - ofRecords("live-blob-file-garbage-size");
+    long growth = stored / GROWTH_ONE_IN + Math.min(stored, RocksSettings.MOST_LOG_BYTES);
+    return settled(DiskSpace.of(folder)).plus(-growth).level().isFull() ? DiskSpace.Level.LOW : level;
+  }
+
+  /** Holds the level, and lends the reserve if it is needed. Returns what ends the rewrite. */
+  Runnable beginRewrite(long bytes) throws RocksDBException {
+    DiskSpace space = DiskSpace.of(folder);
+    beforeRewrite = settled(space);
+    Runnable repay = space.has(4 * bytes) ? () -> {} : reserve.lend(bytes);
+    return () -> {
+      repay.run();
+      beforeRewrite = null;
+    };
+  }
+
+  /** The size of the blob files that have been rewritten, and stay only for open cursors. */
+  long pinnedBytes() throws RocksDBException {
+    return Math.max(0, ofRecords("total-blob-file-size") - ofRecords("live-blob-file-size"));
+  }
+
+  /** RocksDB is asked only when room is short, because that takes its lock. */
+  private DiskSpace settled(DiskSpace now) throws RocksDBException {
+    DiskSpace held = beforeRewrite;
+    if (held != null) {
+      return held;
+    }
+    return now.level() == DiskSpace.Level.AMPLE ? now : now.plus(pinnedBytes());
+  }
+
+  private long ofRecords(String property) throws RocksDBException {
+    return db.getLongProperty(tables.of(Disk.Table.RECORDS), "rocksdb." + property);
+  }
+
+  private Reading reading() throws RocksDBException {
     long now = System.nanoTime();
     if (now - last.nanos >= FRESH_NANOS) {
       DiskSpace space = DiskSpace.of(folder);
-      DiskSpace.Level level = space.level();
+      boolean tight = space.level().isFull();
       long kept = IN_FLIGHT_BYTES + reserve.wholeBytes(space) / KEPT_BACK_ONE_IN;
-      boolean exhausted = level.isFull() && !reserve.covers(kept + flushBytes());
-      last = new Reading(exhausted ? DiskSpace.Level.EXHAUSTED : level, now);
+      boolean exhausted = tight && !reserve.covers(kept + flushBytes());
+      last = new Reading(exhausted ? DiskSpace.Level.EXHAUSTED : settled(space).level(), tight, now);
     }
-    return last.level;
+    return last;
   }
 
   /** Makes room for a write of that size, and for the flush that it may set off. */
@@ -59,7 +113,7 @@ final class RocksRoom {
     if (DiskSpace.isFarFromFull(folder, bytes)) {
       return;
     }
-    boolean full = level().isFull();
+    boolean full = reading().isTight;
     long flushBytes = full ? flushBytes() : 0;
     Optional<Path> log =
         full && flushBytes == 0 ? new RocksFolder(folder).newestLog() : Optional.empty();
@@ -68,7 +122,7 @@ final class RocksRoom {
         () -> reserve.draw(bytes + flushBytes));
     if (full) {
       // A few quick draws can spend what is kept back, so the next reading must be a new one.
-      last = new Reading(last.level, System.nanoTime() - FRESH_NANOS);
+      last = new Reading(last.level, true, System.nanoTime() - FRESH_NANOS);
     }
   }
 

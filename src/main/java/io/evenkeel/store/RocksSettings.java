@@ -32,6 +32,7 @@ import org.rocksdb.WALRecoveryMode;
 public final class RocksSettings implements AutoCloseable {
   private static final long MIB = 1 << 20;
   static final long WRITE_BUFFER_BYTES = 16 * MIB;
+  static final long MOST_LOG_BYTES = 64 * MIB;
   private static boolean loaded;
   static final CompressionType BLOB_COMPRESSION = CompressionType.LZ4_COMPRESSION;
 
@@ -65,7 +66,7 @@ public final class RocksSettings implements AutoCloseable {
             .setCreateMissingColumnFamilies(true)
             .setMaxBackgroundJobs(2)
             .setMaxFileOpeningThreads(1)
-            .setMaxTotalWalSize(64 * MIB)
+            .setMaxTotalWalSize(MOST_LOG_BYTES)
             // RocksDB reserves about a write buffer of disk for each file that it starts.
             .setAllowFAllocate(false)
             // A scan reads each blob file in order, so the kernel should be free to read ahead.

@@ -97,6 +97,60 @@ class FullStoreTest {
     }
   }
 
+  @Test
+  void itGrowsOnlyWithRoomToSpareAndARewriteDoesNotMakeItFull(@TempDir Path dir) throws Exception {
+    passesOnASmallDisk(NearlyFull.class, dir);
+  }
+
+  static final class NearlyFull {
+    private static final int MANY_ROWS = 1_000;
+
+    private NearlyFull() {}
+
+    public static void main(String[] args) throws Exception {
+      Path dir = Path.of(args[0]);
+      try (RocksDisk disk = RocksDisk.open(dir.resolve("records"))) {
+        write(disk, MANY_ROWS);
+        assertThat(disk.spaceToGrow()).isEqualTo(DiskSpace.Level.AMPLE);
+
+        leave(70 << 20, dir);
+        assertThat(freshLevel(disk)).isEqualTo(DiskSpace.Level.AMPLE);
+        assertThat(disk.spaceToGrow()).isEqualTo(DiskSpace.Level.LOW);
+
+        leave(24 << 20, dir);
+        // As for a copy that is being sent. It keeps the files that are rewritten.
+        try (var _ = disk.cursor(Disk.Table.RECORDS, Keys.slot(0), Keys.slot(MANY_ROWS))) {
+          for (int row = 0; row < MANY_ROWS; row += 2) {
+            RecordStore.writeNow(disk, List.of(RecordStore.delete(Keys.slot(row))));
+          }
+          var group = RecordStore.delete(Keys.slot(400), Keys.slot(500));
+          RecordStore.writeNow(disk, List.of(group));
+          for (int round = 0; round < 5; round++) {
+            disk.tidy();
+          }
+
+          assertThat(DiskSpace.of(dir).freeBytes()).isBetween(4L << 20, 20L << 20);
+          assertThat(freshLevel(disk).isFull()).isFalse();
+        }
+      }
+    }
+
+    /** A reading is kept for 10 ms. */
+    private static DiskSpace.Level freshLevel(RocksDisk disk) throws InterruptedException {
+      Thread.sleep(20);
+      return disk.space();
+    }
+  }
+
+  private static void write(RocksDisk disk, int rows) {
+    byte[] value = new byte[100_000];
+    new Random(1).nextBytes(value);
+    for (int row = 0; row < rows; row++) {
+      RecordStore.writeNow(disk, List.of(RecordStore.put(Keys.slot(row), value)));
+    }
+    disk.flush();
+  }
+
   private static void writeUntilItFails(RocksDisk disk, Path dir) {
     assertThatThrownBy(
             () -> {
@@ -119,12 +173,7 @@ class FullStoreTest {
     Path dir = Path.of(args[0]);
     Path records = dir.resolve("records");
     try (RocksDisk disk = RocksDisk.open(records)) {
-      byte[] value = new byte[100_000];
-      new Random(1).nextBytes(value);
-      for (int row = 0; row < ROWS; row++) {
-        RecordStore.writeNow(disk, List.of(RecordStore.put(Keys.slot(row), value)));
-      }
-      disk.flush();
+      write(disk, ROWS);
       leave(5 << 20, dir);
       for (int row = 0; row < ROWS / 2; row++) {
         RecordStore.writeNow(disk, List.of(RecordStore.delete(Keys.slot(row))));

@@ -153,6 +153,13 @@ public final class MemoryDisk {
   /** What it says of its room. Writes succeed all the same. */
   public DiskSpace.Level space = DiskSpace.Level.AMPLE;
 
+  /** Whether a few more groups would fill it, though its room is ample. */
+  public boolean tight;
+
+  public DiskSpace.Level spaceToGrow() {
+    return tight && space == DiskSpace.Level.AMPLE ? DiskSpace.Level.LOW : space;
+  }
+
   /** How many batches it has been given. */
   public long batches;
 
@@ -232,6 +239,11 @@ public final class MemoryDisk {
     @Override
     public DiskSpace.Level space() {
       return space;
+    }
+
+    @Override
+    public DiskSpace.Level spaceToGrow() {
+      return MemoryDisk.this.spaceToGrow();
     }
 
     @Override

@@ -93,9 +93,11 @@ public final class Splitter {
     }
   }
 
-  /** Getting ready stops well before the disk would refuse writes. */
+  /** A half that is given up leaves garbage, so it is begun only with room to spare. */
   private boolean hasRoom() {
-    return host.store.takesCopies() && (ready || host.store.space() == DiskSpace.Level.AMPLE);
+    return split == null
+        ? host.store.spaceToGrow() == DiskSpace.Level.AMPLE
+        : !host.store.space().isFull();
   }
 
   private GroupSplit split() {

@@ -63,7 +63,7 @@ final class ServerProcess {
                 node,
                 node.calls(),
                 this::commits,
-                () -> disk.space)
+                () -> disk.spaceToGrow())
             .thenAccept(replica -> booted.execute(() -> run = join(replica, coordinators)));
   }
 

@@ -122,6 +122,34 @@ class SplitsTest {
     splitUpTo(2 * GROUPS);
   }
 
+  @Test
+  void serversThatHalvesWouldFillAreRelievedBeforeARoundBegins() {
+    var shuffler = new Shuffler(cluster, run.tally);
+    cluster.repeat(500, () -> shuffler.moveSome(0));
+    write();
+    cluster.servers.forEach(each -> each.disk.tight = true);
+    run.runMillis(2_000);
+    THREE.forEach(_ -> cluster.addServer());
+    run.runMillis(60_000);
+    assertThat(cluster.map().isSplitting()).isFalse();
+    assertThat(THREE).allMatch(id -> cluster.map().groupsOf(id).size() == GROUPS / 2);
+
+    cluster.servers.forEach(each -> each.disk.tight = false);
+    cluster.await(() -> cluster.map().groups().size() == 2 * GROUPS, LIMIT, () -> "no splits");
+  }
+
+  @Test
+  void aRoundPausesWhileAMemberHasNoRoomForAHalf() {
+    write();
+    cluster.servers.getFirst().disk.tight = true;
+    operator.order(new Command.WantGroups(2 * GROUPS), _ -> {});
+    run.runMillis(10_000);
+    assertThat(cluster.map().groups()).hasSize(GROUPS);
+
+    cluster.servers.getFirst().disk.tight = false;
+    splitUpTo(2 * GROUPS);
+  }
+
   private void splitUpTo(int groups) {
     operator.order(new Command.WantGroups(groups), _ -> {});
     cluster.await(() -> cluster.map().groups().size() == groups, LIMIT, () -> "no splits");
