@@ -34,6 +34,7 @@ final class Attempt {
   private final List<Ask> asks = new ArrayList<>();
   private final List<Share> postponed = new ArrayList<>();
   private final List<Share> givenUp = new ArrayList<>();
+  private long firstPostponedAtNanos = Long.MAX_VALUE;
   private long postponedAtNanos;
   private int unsettledAsks;
 
@@ -79,6 +80,10 @@ final class Attempt {
   }
 
   void check() {
+    if (parent == null && !givenUp.isEmpty() && gather.outdated && hasNewerMap() && matters()) {
+      gather.finish(); // The search starts again, so the other answers are of no use.
+      return;
+    }
     for (int i = 0; i < asks.size() && matters(); i++) {
       asks.get(i).check();
     }
@@ -213,13 +218,25 @@ final class Attempt {
    * which to search again. A share that a relay left out has been waited for already.
    */
   private void postponeOrGiveUp(Share share) {
+    postponedAtNanos = gather.ageNanos();
+    firstPostponedAtNanos = Math.min(firstPostponedAtNanos, postponedAtNanos);
     boolean hopeless =
-        ((gather.outdated || peers.map().hasDeleted(gather.frame.indexId()))
-                && peers.map().version() > gather.frame.mapVersion())
+        ((gather.outdated || peers.map().hasDeleted(gather.frame.indexId())) && hasNewerMap())
             || gather.cut.tiers() > 0
             || peers.outages.meet(gather.frame.indexId(), share)
-            || gather.ageNanos() >= peers.lateness.patienceNanos();
+            || waitedNanos(share) >= peers.lateness.patienceNanos();
     (hopeless ? givenUp : postponed).add(share);
-    postponedAtNanos = gather.ageNanos();
+  }
+
+  /** Time in the queues of servers that are alive does not count as waiting for an outage to end. */
+  private long waitedNanos(Share share) {
+    boolean anyLost =
+        candidates(peers.map().group(share.group())).stream()
+            .anyMatch(server -> peers.lateness.isLost(peers.address(server)));
+    return gather.ageNanos() - (anyLost ? 0 : firstPostponedAtNanos);
+  }
+
+  private boolean hasNewerMap() {
+    return peers.map().version() > gather.frame.mapVersion();
   }
 }

@@ -234,7 +234,7 @@ final class RunningSearch {
         !answer.coverage().missing().isEmpty()
             && newest.version() > asOf.version()
             && (answer.coverage().outdated() || !SettledMap.has(newest, index));
-    if ((outdated || isShort(answer)) && isHopeful()) {
+    if (outdated ? rounds < MOST_ROUNDS && leftNanos() > 0 : isShort(answer) && isHopeful()) {
       return round(outdated ? newest : asOf);
     }
     Found found = read(answer);
