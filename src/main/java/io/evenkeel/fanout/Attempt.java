@@ -228,7 +228,9 @@ final class Attempt {
     (hopeless ? givenUp : postponed).add(share);
   }
 
-  /** Time in the queues of servers that are alive does not count as waiting for an outage to end. */
+  /**
+   * Time in the queues of servers that are alive does not count as waiting for an outage to end.
+   */
   private long waitedNanos(Share share) {
     boolean anyLost =
         candidates(peers.map().group(share.group())).stream()

@@ -165,7 +165,7 @@ public final class ServerNode implements AutoCloseable {
             cluster,
             self,
             host,
-            () -> DiskReport.notable(node.name(), records(node)),
+            () -> DiskReport.notable(node.name(), records(node), store.borrowedBytes()),
             new Storage(node.settings()),
             InstantSource.system());
     closers.push(parts::close);

@@ -104,6 +104,11 @@ public interface Disk extends AutoCloseable {
     return space();
   }
 
+  /** The room that the last {@link #space} counted as free, since a rewrite will give it back. */
+  default long borrowedBytes() {
+    return 0;
+  }
+
   /** Whether a whole copy of a group should be written to it. */
   default boolean takesCopies() {
     return !space().isFull();

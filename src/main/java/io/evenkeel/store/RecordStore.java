@@ -272,6 +272,10 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return disk.spaceToGrow();
   }
 
+  public long borrowedBytes() {
+    return disk.borrowedBytes();
+  }
+
   public boolean takesCopies() {
     return disk.takesCopies();
   }

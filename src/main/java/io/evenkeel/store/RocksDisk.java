@@ -71,7 +71,8 @@ public final class RocksDisk implements Disk {
     }
     reserves.beginRun();
     room = new RocksRoom(folder.path(), reserves.forWrites, db, tables);
-    janitor = new RocksJanitor(db, tables, folder, mark, reserves, room, this::failed, this::readFailed);
+    janitor =
+        new RocksJanitor(db, tables, folder, mark, reserves, room, this::failed, this::readFailed);
     writer = new RocksWriter(db, tables, mark, janitor, room, this::failed);
     // Opening has synced all that it replayed. An empty write brings the mark up to that.
     writer.add(List::of, true, () -> {});
@@ -207,6 +208,11 @@ public final class RocksDisk implements Disk {
   @Override
   public DiskSpace.Level spaceToGrow() {
     return whileOpen(room::levelToGrow);
+  }
+
+  @Override
+  public long borrowedBytes() {
+    return room.borrowedBytes();
   }
 
   /** With a damaged store beside it, a copy that fails is what gets that store deleted. */

@@ -218,7 +218,8 @@ final class RocksJanitor implements AutoCloseable {
 
   /**
    * Half of what is free is left to other servers on the disk. If next to nothing is, something
-   * else is filling it and would take the reserve too. A disk that is short of room first waits to get back what the last rewrite took.
+   * else is filling it and would take the reserve too. A disk that is short of room first waits to
+   * get back what the last rewrite took.
    */
   private boolean hasRoomToRewrite(long blobBytes) throws RocksDBException {
     long borrowed = reserves.forWrites.heldBytes();

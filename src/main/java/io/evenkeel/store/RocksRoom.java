@@ -1,10 +1,10 @@
 package io.evenkeel.store;
 
-import org.jspecify.annotations.Nullable;
 import io.evenkeel.runtime.DiskReserve;
 import io.evenkeel.runtime.DiskSpace;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -41,6 +41,7 @@ final class RocksRoom {
   private volatile Reading last =
       new Reading(DiskSpace.Level.AMPLE, false, System.nanoTime() - FRESH_NANOS);
   private volatile @Nullable DiskSpace beforeRewrite;
+  private volatile long borrowedBytes;
 
   RocksRoom(Path folder, DiskReserve reserve, RocksDB db, RocksTables tables) {
     this.folder = folder;
@@ -51,6 +52,11 @@ final class RocksRoom {
 
   DiskSpace.Level level() throws RocksDBException {
     return reading().level;
+  }
+
+  /** As {@link Disk#borrowedBytes}. */
+  long borrowedBytes() {
+    return borrowedBytes;
   }
 
   /** As {@link Disk#spaceToGrow}. */
@@ -64,7 +70,9 @@ final class RocksRoom {
             + ofRecords("live-blob-file-size")
             - ofRecords("live-blob-file-garbage-size");
     long growth = stored / GROWTH_ONE_IN + Math.min(stored, RocksSettings.MOST_LOG_BYTES);
-    return settled(DiskSpace.of(folder)).plus(-growth).level().isFull() ? DiskSpace.Level.LOW : level;
+    return settled(DiskSpace.of(folder)).plus(-growth).level().isFull()
+        ? DiskSpace.Level.LOW
+        : level;
   }
 
   /** Holds the level, and lends the reserve if it is needed. Returns what ends the rewrite. */
@@ -103,7 +111,9 @@ final class RocksRoom {
       boolean tight = space.level().isFull();
       long kept = IN_FLIGHT_BYTES + reserve.wholeBytes(space) / KEPT_BACK_ONE_IN;
       boolean exhausted = tight && !reserve.covers(kept + flushBytes());
-      last = new Reading(exhausted ? DiskSpace.Level.EXHAUSTED : settled(space).level(), tight, now);
+      DiskSpace counted = exhausted ? space : settled(space);
+      borrowedBytes = Math.max(0, counted.freeBytes() - space.freeBytes());
+      last = new Reading(exhausted ? DiskSpace.Level.EXHAUSTED : counted.level(), tight, now);
     }
     return last;
   }

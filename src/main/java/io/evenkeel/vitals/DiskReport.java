@@ -39,10 +39,13 @@ public record DiskReport(
     return new DiskReport(server, folder.toString(), space, SetAside.anyBeside(folder), failure);
   }
 
-  /** A working server's report, if an operator should hear of it. */
-  public static List<DiskReport> notable(String server, Path records) {
+  /** A working server's report, if an operator should hear of it. Borrowed room counts as free. */
+  public static List<DiskReport> notable(String server, Path records, long borrowedBytes) {
     DiskReport own = of(server, records, null);
-    return own.hasSetAside || own.space.level() != DiskSpace.Level.AMPLE ? List.of(own) : List.of();
+    DiskSpace space = own.space.plus(borrowedBytes);
+    return own.hasSetAside || space.level() != DiskSpace.Level.AMPLE
+        ? List.of(new DiskReport(server, own.folder, space, own.hasSetAside, null))
+        : List.of();
   }
 
   /** The names of the chosen servers that {@link #ofWaiting} leaves out. */

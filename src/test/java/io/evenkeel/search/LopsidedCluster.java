@@ -68,7 +68,7 @@ abstract class LopsidedCluster {
       "{'sort': 'revision', 'collapse': {'field': 'group', 'inner_hits': {'name': 'all'}}}";
   static final String SUM = "'sum': {'sum': {'field': 'revision'}}";
 
-  private final SimWorld world = new SimWorld(1);
+  final SimWorld world = new SimWorld(1);
   ShareGuard guard = (_, _, _) -> true;
   Consumer<LocalCoordinator> afterStart = _ -> {};
   int plansRunOnServerOne;

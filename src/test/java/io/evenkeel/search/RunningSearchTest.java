@@ -3,8 +3,10 @@ package io.evenkeel.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
+import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.result.AggPartial;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.search.SearchResult.Shown;
 import io.evenkeel.store.Listing;
 import java.time.Duration;
@@ -38,6 +40,23 @@ class RunningSearchTest extends LopsidedCluster {
 
     assertThat(result.missing()).hasSize(3);
     assertThat(plansRunOnServerOne).as("asked for few hits, and then in full").isEqualTo(2);
+  }
+
+  @Test
+  void aSearchWhoseMapsKeepExpiringGoesOnUntilItsDeadline() {
+    afterStart =
+        maps -> {
+          long refusedUntil = world.nowNanos() + Duration.ofSeconds(24).toNanos();
+          guard = (group, _, _) -> group != 0 || world.nowNanos() > refusedUntil;
+          Runnable newVersion =
+              () -> maps.apply(new Command.PinWords(List.of("at" + world.nowNanos()), List.of()));
+          world.boot(new Address("operator", 1)).every(Duration.ofMillis(100), newVersion);
+        };
+
+    SearchResult result = search(MapSource.KEPT.plusMillis(300));
+
+    assertThat(result.missing()).isEmpty();
+    assertThat(result.page()).hasSize(10);
   }
 
   @Test

@@ -131,6 +131,7 @@ class FullStoreTest {
 
           assertThat(DiskSpace.of(dir).freeBytes()).isBetween(4L << 20, 20L << 20);
           assertThat(freshLevel(disk).isFull()).isFalse();
+          assertThat(DiskSpace.of(dir).plus(disk.borrowedBytes()).level().isFull()).isFalse();
         }
       }
     }
