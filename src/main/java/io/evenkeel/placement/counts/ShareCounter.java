@@ -100,7 +100,7 @@ public final class ShareCounter {
             loop,
             new Recounts.Parts(self, records, holdings, counts, scratch),
             new AfterRecounts());
-    newcomers = new Newcomers(steered);
+    newcomers = new Newcomers(self, steered);
     backlog = new AnalysisQueue(loop, analysts, this::count);
   }
 
@@ -305,7 +305,7 @@ public final class ShareCounter {
 
   /** Takes what has happened since the last call. */
   public News takeNews() {
-    return newcomers.take();
+    return newcomers.take(counts.count(SteeredWords.EVERY_LISTING));
   }
 
   /** Forgets the group's counts, which was replaced whole, and takes them again. */

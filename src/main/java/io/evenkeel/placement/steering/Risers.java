@@ -22,11 +22,15 @@ final class Risers {
   /** Sightings are pooled over this long, but only until there are enough writes to judge by. */
   private static final long WINDOW_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** Pooling is dear, and news comes ten times a second while writes wait for the root. */
+  private static final long POOLED_EVERY_NANOS = Duration.ofMillis(900).toNanos();
+
   private record Round(long nanos, News news) {}
 
   // When each word's term began, oldest first.
   private final LinkedHashMap<Long, Long> terms = new LinkedHashMap<>();
   private final Deque<Round> window = new ArrayDeque<>();
+  private long pooledAtNanos;
 
   Set<Long> words() {
     return terms.keySet();
@@ -34,9 +38,13 @@ final class Risers {
 
   /** Takes one round's writes. */
   void note(News news, long nowNanos) {
+    boolean due = window.isEmpty() || nowNanos - pooledAtNanos >= POOLED_EVERY_NANOS;
     if (news.writes() > 0) {
       window.addFirst(new Round(nowNanos, news));
       window.removeIf(round -> nowNanos - round.nanos() > WINDOW_NANOS);
+    }
+    if (news.writes() > 0 && due) {
+      pooledAtNanos = nowNanos;
       for (long word : spot()) {
         terms.putLast(word, nowNanos);
       }

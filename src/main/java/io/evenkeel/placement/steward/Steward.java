@@ -140,7 +140,7 @@ public final class Steward {
       openedAtNanos = loop.nowNanos();
       wholeAtNanos = openedAtNanos;
       bank = office.open(maps.current().version(), servers, shunned, dropped);
-      bank.onStuck(() -> reviews.after(QUICK_NANOS));
+      bank.onStuck(() -> reviews.sparinglyAfter(QUICK_NANOS));
     }
   }
 
