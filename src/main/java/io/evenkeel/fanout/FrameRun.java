@@ -10,6 +10,7 @@ import io.evenkeel.runtime.Platform;
 import java.io.ByteArrayOutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -46,11 +47,12 @@ final class FrameRun implements AutoCloseable {
    * not wanted. However it ends, no thread reads the snapshot afterwards. Call it once.
    */
   @Nullable PackedAnswers answer(byte[] packedJobs, int owners, BooleanSupplier wanted) {
-    int[] cuts = PackedJob.cut(packedJobs, 1 + queue.idleThreads(), LEAST_PLANS_IN_PIECE);
-    for (int i = 1; i < cuts.length; i++) {
-      pieces.add(
-          new Piece(
-              new PlanReader(packedJobs, cuts[i - 1], cuts[i], snapshot::expect), owners, wanted));
+    long[] jobs = PackedJob.list(packedJobs);
+    int count = Math.clamp(jobs.length / LEAST_PLANS_IN_PIECE, 1, 1 + queue.idleThreads());
+    for (int i = 0; i < count; i++) {
+      long[] some =
+          Arrays.copyOfRange(jobs, i * jobs.length / count, (i + 1) * jobs.length / count);
+      pieces.add(new Piece(new PlanReader(packedJobs, some, snapshot::expect), owners, wanted));
     }
     try {
       pieces.subList(1, pieces.size()).forEach(queue::help);
@@ -119,7 +121,7 @@ final class FrameRun implements AutoCloseable {
         search(plans.next(), owners, writer);
       }
       cpuNanos = Platform.threadCpuNanos() - startCpuNanos;
-      return writer.finish();
+      return plans.inOrderOfJobs(writer.finish());
     }
   }
 

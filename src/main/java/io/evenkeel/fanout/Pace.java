@@ -24,6 +24,12 @@ final class Pace {
   /** About twice what a request and its reply cost the asker, whose time counts too. */
   private static final long GAP_PER_REQUEST_NANOS = 150_000;
 
+  /**
+   * The least gap when servers are always busy. It falls with the square of their load, so that
+   * clients that wait for each answer are not held up while there is CPU to spare.
+   */
+  private static final int TICKS_WHEN_SATURATED = 3;
+
   private static final int TICKS_PER_DRILL = 32;
 
   private static final long LONGEST_GAP_NANOS = 5 * Tick.NANOS;
@@ -79,7 +85,8 @@ final class Pace {
   /** The wait of a router that asks that many servers itself, as the other routers do. */
   synchronized long untilGapEnds(long nowNanos, Load load, int servers) {
     int routers = load.others().routers() + 1;
-    double byLoad = Math.min(1.0, load.busyThreads()) * Tick.NANOS * routers;
+    double busy = Math.min(1.0, load.busyThreads());
+    double byLoad = busy * Tick.NANOS * Math.max(routers, busy * TICKS_WHEN_SATURATED);
     byLoad = Math.max(byLoad, (stride - 1.0) * Tick.NANOS);
     long gapNanos =
         Math.min(Math.max((long) byLoad, servers * GAP_PER_REQUEST_NANOS), LONGEST_GAP_NANOS);

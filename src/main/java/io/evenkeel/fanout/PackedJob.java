@@ -1,6 +1,7 @@
 package io.evenkeel.fanout;
 
-import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import io.evenkeel.query.plan.Likeness;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.wire.ByteReader;
@@ -9,18 +10,21 @@ import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
 
 /**
- * A {@link Job} as it travels: how many hits a merge keeps, and then the bytes of the plan that an
- * owner runs. The router encodes it once, and a relay passes it on unread. Equal by content.
+ * A {@link Job} as it travels: its {@link Likeness}, how many hits a merge keeps, and then the
+ * bytes of the plan that an owner runs. The router encodes it once, and a relay passes it on
+ * unread. Equal by content.
  */
 final class PackedJob {
 
+  private final int likeness;
   private final int mostHits;
   private final byte[] bytes;
   private final int start;
   private final int end;
   private final int hash;
 
-  private PackedJob(int mostHits, byte[] bytes, int start, int end) {
+  private PackedJob(int likeness, int mostHits, byte[] bytes, int start, int end) {
+    this.likeness = likeness;
     this.mostHits = mostHits;
     this.bytes = bytes;
     this.start = start;
@@ -30,44 +34,39 @@ final class PackedJob {
 
   static PackedJob of(Job job) {
     ByteWriter out = PlanCodec.written(job.plan().withTopN(job.hitsPerOwner()));
-    return new PackedJob(job.plan().topN(), out.view().array(), 0, out.size());
+    return new PackedJob(
+        Likeness.of(job.plan()), job.plan().topN(), out.view().array(), 0, out.size());
   }
 
   /** The next job in a frame's bytes, which the reader is over. */
   static PackedJob read(byte[] frame, ByteReader in) {
+    int likeness = (int) in.readUnsigned();
     int mostHits = in.readSignedInt();
     int start = in.skipBytes();
-    return new PackedJob(mostHits, frame, start, in.position());
+    return new PackedJob(likeness, mostHits, frame, start, in.position());
   }
 
-  /**
-   * Cuts a frame's jobs into even pieces, and returns where each starts and where the last ends.
-   * There are as many as can have {@code leastJobs} each, from one up to {@code mostPieces}.
-   */
-  static int[] cut(byte[] frame, int mostPieces, int leastJobs) {
-    var starts = new IntArrayList();
-    for (var in = new ByteReader(frame); mostPieces > 1 && in.remaining() > 0; ) {
-      starts.add(in.position());
+  /** For each of a frame's jobs, its likeness above the 32 bits of its offset. */
+  static long[] list(byte[] frame) {
+    var jobs = new LongArrayList();
+    for (var in = new ByteReader(frame); in.remaining() > 0; ) {
+      jobs.add(in.position() | in.readUnsigned() << Integer.SIZE);
       in.readSignedInt();
       in.skipBytes();
     }
-    int pieces = Math.clamp(starts.size() / leastJobs, 1, mostPieces);
-    int[] cuts = new int[pieces + 1];
-    for (int i = 1; i < pieces; i++) {
-      cuts[i] = starts.get(i * starts.size() / pieces);
-    }
-    cuts[pieces] = frame.length;
-    return cuts;
+    return jobs.toArray();
   }
 
   /** What an owner runs for the next job. */
   static Plan readPlan(byte[] frame, ByteReader in) {
+    in.readUnsigned();
     in.readSignedInt();
     in.readCount(1);
     return PlanCodec.read(frame, in);
   }
 
   void writeTo(ByteWriter out) {
+    out.writeUnsigned(likeness);
     out.writeSigned(mostHits);
     out.writeUnsigned(end - start);
     out.writeRaw(bytes, start, end - start);

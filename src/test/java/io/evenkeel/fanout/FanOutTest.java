@@ -55,7 +55,7 @@ class FanOutTest {
 
     searchesTake(Duration.ofMillis(15));
     var _ = framesOfABusySecond(); // The gap grows during this.
-    assertThat(framesOfABusySecond()).as("one a tick").isBetween(95L, 105L);
+    assertThat(framesOfABusySecond()).as("one in three ticks").isBetween(32L, 35L);
   }
 
   @Test
