@@ -2,7 +2,6 @@ package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.Cohorts;
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
@@ -156,11 +155,6 @@ public final class Base extends Segment {
   @Override
   public long tieBreak(int slot) {
     return Memory.i64(row(slot) + Rows.TIE_BREAK);
-  }
-
-  @Override
-  public void expectRow(int slot, Lines lines) {
-    lines.add(row(slot));
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Cuts;
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Slots;
 
@@ -56,13 +55,7 @@ final class BaseBins extends Bins {
   }
 
   @Override
-  public void expect(int bin, Slots in, Lines lines) {
-    lines.addBitmap(atLeast + bin * bitmapBytes, in);
-  }
-
-  @Override
   public void values(int[] slots, int count, long missing, long[] out) {
-    CacheFill.entries(values, Long.BYTES, slots, 0, count);
     for (int i = 0; i < count; i++) {
       long present = full ? -1 : -((Memory.i64(atLeast + 8L * (slots[i] >>> 6)) >>> slots[i]) & 1);
       out[i] = (Memory.i64(values + 8L * slots[i]) & present) | (missing & ~present);
@@ -71,7 +64,6 @@ final class BaseBins extends Bins {
 
   @Override
   public void fineBins(int[] slots, int from, int to, int[] out) {
-    CacheFill.entries(bySlot, 1, slots, from, to);
     for (int i = from; i < to; i++) {
       out[i - from] = Memory.u8(bySlot + slots[i]);
     }

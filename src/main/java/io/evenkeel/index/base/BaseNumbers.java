@@ -50,9 +50,6 @@ final class BaseNumbers extends NumberField {
 
   @Override
   public boolean soleValues(int[] slots, int count, long[] out) {
-    if (full) {
-      CacheFill.entries(values, Long.BYTES, slots, 0, count);
-    }
     for (int i = 0; full && i < count; i++) {
       out[i] = value(slots[i]);
     }

@@ -1,7 +1,6 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.BoundVectors;
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Slots;
 
@@ -18,11 +17,6 @@ final class BitmapPostings extends BasePostings {
     words = KeyEntry.aligned(KeyEntry.body(entry));
     marks = words + 8L * wordCount;
     details = marks + 4L * wordCount;
-  }
-
-  @Override
-  public void expect(Slots in, Lines lines) {
-    lines.addBitmap(words, in);
   }
 
   @Override

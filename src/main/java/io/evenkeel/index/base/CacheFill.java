@@ -23,21 +23,6 @@ final class CacheFill {
     Prefetch.keep(sum);
   }
 
-  /** Fetches an array's entries for some slots, or for any other indexes that are in order. */
-  static void entries(long array, int bytesEach, int[] indexes, int from, int to) {
-    if (to - from > 1
-        && (long) bytesEach * (indexes[to - 1] - indexes[from]) / Prefetch.LINE < to - from) {
-      Prefetch.range(
-          array + (long) bytesEach * indexes[from], array + (long) bytesEach * indexes[to - 1] + 1);
-      return;
-    }
-    int sum = 0;
-    for (int i = from; i < to; i++) {
-      sum += Memory.u8(array + (long) bytesEach * indexes[i]);
-    }
-    Prefetch.keep(sum);
-  }
-
   /** Fetches a bitmap's words for a wide set. Those for a narrow one are fetched among others. */
   static void ifWide(long bitmap, Slots set) {
     for (long left = set.isWide() ? set.runs : 0; left != 0; left &= left - 1) {

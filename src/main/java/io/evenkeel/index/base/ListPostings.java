@@ -1,7 +1,6 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.BoundVectors;
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Slots;
 import java.lang.invoke.VarHandle;
@@ -55,19 +54,6 @@ final class ListPostings extends BasePostings {
     return Memory.u16(posting(index)) >>> Slots.RUN_SHIFT | Memory.u8(posting(index) + 2) << 4;
   }
 
-  /** Runs with none of its other postings between them are fetched as one. */
-  @Override
-  public void expect(Slots in, Lines lines) {
-    for (long left = in.runs & runs; left != 0; ) {
-      long first = Long.lowestOneBit(left);
-      long later = (left | (~runs & -first)) + first;
-      int from = Memory.u16(startOf(Slots.lowest(left)));
-      int to = Memory.u16(starts + 2L * Long.bitCount(runs & (Long.lowestOneBit(later) - 1)));
-      lines.add(posting(from), posting(to));
-      left &= later;
-    }
-  }
-
   @Override
   public void match(Slots in, Slots out) {
     long shared = in.runs & runs;
@@ -78,13 +64,9 @@ final class ListPostings extends BasePostings {
 
   @Override
   public void addTo(long[] bitmap, Slots in) {
-    if (in.isWide()) {
-      expect(in, buffer.lines);
-      buffer.lines.fetch();
-      if (count() < FEW_IN_RUN * Long.bitCount(in.runs & runs)) {
-        spreadAll(bitmap);
-        return;
-      }
+    if (in.isWide() && count() < FEW_IN_RUN * Long.bitCount(in.runs & runs)) {
+      spreadAll(bitmap);
+      return;
     }
 
     for (long left = in.runs & runs; left != 0; left &= left - 1) {

@@ -100,7 +100,6 @@ final class PhraseCounter implements PhraseIndex.Counter {
 
   private void read(int[] slots, int count, int[] out) {
     anchor.details(slots, count, out);
-    field.fetchStarts(slots, 0, count);
     for (int from = 0; from < count; from += TOUCHED_AHEAD) {
       int to = Math.min(count, from + TOUCHED_AHEAD);
       touch(field, anchor, slots, out, from, to);

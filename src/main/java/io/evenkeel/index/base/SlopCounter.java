@@ -57,7 +57,6 @@ final class SlopCounter implements PhraseIndex.NearCounter {
   public void count(int[] slots, int count, float[] frequencies, int[] norms) {
     int[] details = norms;
     anchor.details(slots, count, details);
-    field.fetchStarts(slots, 0, count);
     for (int from = 0; from < count; from += PhraseCounter.TOUCHED_AHEAD) {
       int to = Math.min(count, from + PhraseCounter.TOUCHED_AHEAD);
       PhraseCounter.touch(field, anchor, slots, details, from, to);

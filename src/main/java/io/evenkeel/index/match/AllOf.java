@@ -1,7 +1,6 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Bins;
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import org.jspecify.annotations.Nullable;
@@ -70,20 +69,8 @@ final class AllOf extends Clause {
   }
 
   @Override
-  void expect(Slots in, Lines lines) {
-    for (Clause clause : required) {
-      clause.expect(in, lines);
-    }
-  }
-
-  @Override
   public void match(Slots in, Slots out) {
     required[0].match(in, out);
-    if (required[0] instanceof AreaClause.Near near && !out.isWide()) {
-      expect(out, near.lines);
-      near.lines.fetch();
-    }
-
     for (int i = 1; i < required.length && !out.isEmpty(); i++) {
       required[i].match(out, out);
     }

@@ -1,6 +1,5 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Slots;
 
 /** The slots that match at least some number of choices. */
@@ -44,13 +43,6 @@ final class AnyOf extends Clause {
       sets[i].clear();
     }
     return sets;
-  }
-
-  @Override
-  void expect(Slots in, Lines lines) {
-    for (Clause choice : choices) {
-      choice.matcher.expect(in, lines);
-    }
   }
 
   @Override

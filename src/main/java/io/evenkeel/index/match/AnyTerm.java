@@ -1,6 +1,5 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 
@@ -21,13 +20,6 @@ final class AnyTerm extends Clause {
       postings += term.count();
     }
     return new AnyTerm(terms, Math.min(READS_SOME_VALUES, postings / (slots + 1)), scratch);
-  }
-
-  @Override
-  void expect(Slots in, Lines lines) {
-    for (Postings term : terms) {
-      term.expect(in, lines);
-    }
   }
 
   @Override

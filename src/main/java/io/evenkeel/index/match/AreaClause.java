@@ -1,7 +1,6 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Boxes;
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
 
@@ -32,8 +31,7 @@ public final class AreaClause extends Clause {
     return AllOf.of(exact.new Near(), exact);
   }
 
-  final class Near extends Clause {
-    final Lines lines = scratch.buffer.lines;
+  private final class Near extends Clause {
 
     Near() {
       super(FIRST, 0);

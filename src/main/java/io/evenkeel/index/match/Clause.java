@@ -1,7 +1,6 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Bins;
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Slots;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -63,9 +62,6 @@ public abstract class Clause {
 
   /** Sets {@code out}, which may be {@code in}, to the slots of {@code in} that match. */
   public abstract void match(Slots in, Slots out);
-
-  /** May list what it will read to match some of a set. */
-  void expect(Slots in, Lines lines) {}
 
   /** Writes the scores of a batch of the slots that it matched. */
   public void score(int[] slots, int count, float[] out) {

@@ -1,6 +1,5 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 
@@ -11,11 +10,6 @@ final class PostingsClause extends Clause implements Occurrences {
   PostingsClause(Postings postings, int slots) {
     super(postings.count() / (slots + 1f), 0);
     this.postings = postings;
-  }
-
-  @Override
-  void expect(Slots in, Lines lines) {
-    postings.expect(in, lines);
   }
 
   @Override

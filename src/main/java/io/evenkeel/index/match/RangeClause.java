@@ -1,7 +1,6 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Bins;
-import io.evenkeel.index.segment.Lines;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +35,6 @@ final class RangeClause extends Clause {
         new RangeClause(bins, from, to, slots),
         bins.cuts().low(from) < min ? new Edge(bins, from, min, max, scratch) : ALL,
         bins.cuts().high(to - 1) > max ? new Edge(bins, to - 1, min, max, scratch) : ALL);
-  }
-
-  @Override
-  void expect(Slots in, Lines lines) {
-    bins.expect(from, in, lines);
   }
 
   @Override

@@ -35,9 +35,6 @@ public abstract class Bins {
   /** The same for the slots that are below a bin, or have no value. */
   public abstract void matchBelow(int bin, Slots in, Slots out);
 
-  /** Lists what tells whether a set's slots are below a bin. */
-  public abstract void expect(int bin, Slots in, Lines lines);
-
   /** Writes the value of each slot, or {@code missing}. */
   public abstract void values(int[] slots, int count, long missing, long[] out);
 

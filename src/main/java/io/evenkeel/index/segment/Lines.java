@@ -24,23 +24,6 @@ public final class Lines {
     }
   }
 
-  /** Adds the lines of the bitmap at an address in which a set has slots. */
-  public void addBitmap(long bitmap, Slots set) {
-    for (long runs = set.runs; runs != 0; runs &= runs - 1) {
-      int run = Slots.lowest(runs);
-      if (count > CAPACITY - 8) {
-        fetch();
-      }
-      long summary = set.summaries[run];
-      int end = count;
-      for (int word = 0; word < Slots.WORDS; word += 8) {
-        addresses[end] = bitmap + (long) Long.BYTES * ((run << 6) + word);
-        end += (int) (-((summary >>> word) & 0xFF) >>> 63);
-      }
-      count = end;
-    }
-  }
-
   public void fetch() {
     int listed = count;
     count = 0;

@@ -53,9 +53,6 @@ public abstract class Postings {
   /** Sets {@code out}, which may be {@code in}, to the slots of {@code in} that it has. */
   public abstract void match(Slots in, Slots out);
 
-  /** Lists what {@link #match} will read for a set. */
-  public void expect(Slots in, Lines lines) {}
-
   /** Writes the 64 words of one of its runs, and returns their summary. */
   public abstract long read(int run, long[] words);
 

@@ -47,9 +47,6 @@ public abstract class Segment {
   /** {@code Hashes.tieBreak} of the listing. */
   public abstract long tieBreak(int slot);
 
-  /** May list what a hit shows of a listing, and its tie-break. */
-  public void expectRow(int slot, Lines lines) {}
-
   public TieLeaders tieLeaders() {
     return TieLeaders.NONE;
   }
