@@ -55,7 +55,7 @@ class FanOutTest {
 
     searchesTake(Duration.ofMillis(15));
     var _ = framesOfABusySecond(); // The gap grows during this.
-    assertThat(framesOfABusySecond()).as("one in three ticks").isBetween(32L, 35L);
+    assertThat(framesOfABusySecond()).as("30 ms x (15/19) squared is 19 ms").isBetween(50L, 55L);
   }
 
   @Test

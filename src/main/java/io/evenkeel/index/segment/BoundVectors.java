@@ -20,6 +20,7 @@ public final class BoundVectors {
 
   private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
   private static final int LANES = INTS.length();
+  private static final Class<? extends IntVector> INT_VECTOR = IntVector.zero(INTS).getClass();
   private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
   private static final int[] LANE_BITS = IntStream.range(0, LANES).map(i -> 1 << i).toArray();
 
@@ -90,9 +91,12 @@ public final class BoundVectors {
     for (int i = 0; i < WORDS; i += LANES) {
       var most = IntVector.broadcast(INTS, -1);
       for (long left = runs; left != 0; left &= left - 1) {
-        most = most.max(IntVector.fromArray(INTS, bounds, (Slots.lowest(left) << 6) + i));
+        most =
+            INT_VECTOR
+                .cast(most)
+                .max(IntVector.fromArray(INTS, bounds, (Slots.lowest(left) << 6) + i));
       }
-      most.intoArray(highest, i);
+      INT_VECTOR.cast(most).intoArray(highest, i);
     }
     int cut = floor;
     for (int halvings = 1; halvings <= 9; halvings++) {

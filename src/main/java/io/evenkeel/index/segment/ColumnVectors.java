@@ -40,6 +40,10 @@ public final class ColumnVectors {
       VectorSpecies.of(short.class, VectorShape.forBitSize(Math.max(64, INTS.vectorBitSize() / 2)));
   private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
   private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
+  private static final Class<? extends FloatVector> FLOAT_VECTOR =
+      FloatVector.zero(FLOATS).getClass();
+  private static final Class<? extends LongVector> LONG_VECTOR = LongVector.zero(LONGS).getClass();
+  private static final Class<? extends IntVector> INT_VECTOR = IntVector.zero(INTS).getClass();
   private static final int QUARTER_TURN = 1 << 30;
   private static final float RADIANS = (float) (Math.PI / 2 / QUARTER_TURN);
   private static final int RIGHT_ANGLE = Float.floatToRawIntBits((float) (Math.PI / 2));
@@ -114,18 +118,28 @@ public final class ColumnVectors {
       var downSine = upSine;
       for (int term = 1; term < 6; term++) {
         var next = FloatVector.broadcast(FLOATS, SINE[term]);
-        upSine = FUSES ? upSine.fma(up.mul(up), next) : upSine.mul(up.mul(up)).add(next);
+        upSine =
+            FUSES
+                ? FLOAT_VECTOR.cast(upSine).fma(up.mul(up), next)
+                : FLOAT_VECTOR.cast(upSine).mul(up.mul(up)).add(next);
         acrossSine =
             FUSES
-                ? acrossSine.fma(across.mul(across), next)
-                : acrossSine.mul(across.mul(across)).add(next);
+                ? FLOAT_VECTOR.cast(acrossSine).fma(across.mul(across), next)
+                : FLOAT_VECTOR.cast(acrossSine).mul(across.mul(across)).add(next);
         downSine =
-            FUSES ? downSine.fma(down.mul(down), next) : downSine.mul(down.mul(down)).add(next);
+            FUSES
+                ? FLOAT_VECTOR.cast(downSine).fma(down.mul(down), next)
+                : FLOAT_VECTOR.cast(downSine).mul(down.mul(down)).add(next);
       }
-      upSine = upSine.mul(up);
-      acrossSine = acrossSine.mul(across);
+      upSine = FLOAT_VECTOR.cast(upSine).mul(up);
+      acrossSine = FLOAT_VECTOR.cast(acrossSine).mul(across);
       var haversine =
-          downSine.mul(down).mul(cosine).mul(acrossSine.mul(acrossSine)).add(upSine.mul(upSine));
+          FLOAT_VECTOR
+              .cast(downSine)
+              .mul(down)
+              .mul(cosine)
+              .mul(FLOAT_VECTOR.cast(acrossSine).mul(acrossSine))
+              .add(FLOAT_VECTOR.cast(upSine).mul(upSine));
       if (NARROW) {
         var bits = IntVector.fromArray(INTS, FOUR_BITS, 0);
         found |=
@@ -179,26 +193,30 @@ public final class ColumnVectors {
         slots =
             LongVector.fromArray(LONGS, planes, at + bit * WORDS_AT_ONCE)
                 .lanewise(XOR, ((first >>> bit) & 1) - 1L)
-                .and(slots);
+                .and(LONG_VECTOR.cast(slots));
       }
+      slots = LONG_VECTOR.cast(slots);
       var fours = LongVector.fromArray(LONGS, planes, at + 2 * WORDS_AT_ONCE);
       var ones = LongVector.fromArray(LONGS, planes, at).and(slots);
       var twos = LongVector.fromArray(LONGS, planes, at + WORDS_AT_ONCE).and(slots);
       var threes = ones.and(twos);
-      any = any.add(slots.lanewise(BIT_COUNT));
-      has1 = has1.add(ones.lanewise(BIT_COUNT));
-      has2 = has2.add(twos.lanewise(BIT_COUNT));
-      has3 = has3.add(threes.lanewise(BIT_COUNT));
-      has4 = has4.add(slots.and(fours).lanewise(BIT_COUNT));
-      has5 = has5.add(ones.and(fours).lanewise(BIT_COUNT));
-      has6 = has6.add(twos.and(fours).lanewise(BIT_COUNT));
-      has7 = has7.add(threes.and(fours).lanewise(BIT_COUNT));
+      any = LONG_VECTOR.cast(any).add(slots.lanewise(BIT_COUNT));
+      has1 = LONG_VECTOR.cast(has1).add(ones.lanewise(BIT_COUNT));
+      has2 = LONG_VECTOR.cast(has2).add(twos.lanewise(BIT_COUNT));
+      has3 = LONG_VECTOR.cast(has3).add(threes.lanewise(BIT_COUNT));
+      has4 = LONG_VECTOR.cast(has4).add(slots.and(fours).lanewise(BIT_COUNT));
+      has5 = LONG_VECTOR.cast(has5).add(ones.and(fours).lanewise(BIT_COUNT));
+      has6 = LONG_VECTOR.cast(has6).add(twos.and(fours).lanewise(BIT_COUNT));
+      has7 = LONG_VECTOR.cast(has7).add(threes.and(fours).lanewise(BIT_COUNT));
     }
     // Two sums share a long. Taking away those that have a further bit leaves the exact counts.
-    long last = has7.lanewise(LSHL, 32).add(has6).reduceLanes(ADD);
-    long third = has5.lanewise(LSHL, 32).add(has4).reduceLanes(ADD) - last;
-    long second = has3.lanewise(LSHL, 32).add(has2).reduceLanes(ADD) - last;
-    split(has1.lanewise(LSHL, 32).add(any).reduceLanes(ADD) - second - third - last, out, first);
+    long last = LONG_VECTOR.cast(has7).lanewise(LSHL, 32).add(has6).reduceLanes(ADD);
+    long third = LONG_VECTOR.cast(has5).lanewise(LSHL, 32).add(has4).reduceLanes(ADD) - last;
+    long second = LONG_VECTOR.cast(has3).lanewise(LSHL, 32).add(has2).reduceLanes(ADD) - last;
+    split(
+        LONG_VECTOR.cast(has1).lanewise(LSHL, 32).add(any).reduceLanes(ADD) - second - third - last,
+        out,
+        first);
     split(second, out, first + 2);
     split(third, out, first + 4);
     split(last, out, first + 6);
@@ -252,9 +270,9 @@ public final class ColumnVectors {
       var some = IntVector.fromArray(INTS, counts, row + i);
       some.add(IntVector.fromArray(INTS, counts, i)).intoArray(counts, i);
       IntVector.zero(INTS).intoArray(counts, row + i);
-      sum = sum.add(some);
+      sum = INT_VECTOR.cast(sum).add(some);
     }
-    return sum.reduceLanes(ADD);
+    return INT_VECTOR.cast(sum).reduceLanes(ADD);
   }
 
   /** A bit for each of 64 counts that is above the floor. */
@@ -274,9 +292,12 @@ public final class ColumnVectors {
     var floors = IntVector.broadcast(INTS, floor);
     var found = IntVector.zero(INTS);
     for (int i = 0; i < length; i += COUNTS_AT_ONCE) {
-      found = found.add(floors.sub(IntVector.fromArray(INTS, counts, i)).lanewise(LSHR, 31));
+      found =
+          INT_VECTOR
+              .cast(found)
+              .add(floors.sub(IntVector.fromArray(INTS, counts, i)).lanewise(LSHR, 31));
     }
-    return found.reduceLanes(ADD);
+    return INT_VECTOR.cast(found).reduceLanes(ADD);
   }
 
   /**
@@ -289,11 +310,11 @@ public final class ColumnVectors {
       var largest = IntVector.zero(INTS);
       for (int at = column; at < length; at += out.length) {
         var some = IntVector.fromArray(INTS, counts, at);
-        largest = largest.max(some);
-        sum = sum.add(some);
+        largest = INT_VECTOR.cast(largest).max(some);
+        sum = INT_VECTOR.cast(sum).add(some);
       }
-      largest.intoArray(out, column);
+      INT_VECTOR.cast(largest).intoArray(out, column);
     }
-    return sum.reduceLanes(ADD);
+    return INT_VECTOR.cast(sum).reduceLanes(ADD);
   }
 }

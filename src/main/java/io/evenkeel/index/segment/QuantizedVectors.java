@@ -17,6 +17,8 @@ final class QuantizedVectors {
 
   private static final VectorSpecies<Byte> BYTES =
       VectorShape.forBitSize(Byte.SIZE * FLOATS.length()).withLanes(byte.class);
+  private static final Class<? extends FloatVector> FLOAT_VECTOR =
+      FloatVector.zero(FLOATS).getClass();
 
   /**
    * With narrower vectors, Java imitates the widening of bytes far more slowly than a plain loop.
@@ -41,29 +43,37 @@ final class QuantizedVectors {
     for (int i = 0; i < floats.length; i += FLOATS.length()) {
       FloatVector own = FloatVector.fromArray(FLOATS, floats, i);
       sum0 =
-          sum0.add(
-              own.mul(
-                  ByteVector.fromMemorySegment(BYTES, Quantized.MEMORY, at0 + i, nativeOrder())
-                      .convertShape(VectorOperators.B2F, FLOATS, 0)));
+          FLOAT_VECTOR
+              .cast(sum0)
+              .add(
+                  own.mul(
+                      ByteVector.fromMemorySegment(BYTES, Quantized.MEMORY, at0 + i, nativeOrder())
+                          .convertShape(VectorOperators.B2F, FLOATS, 0)));
       sum1 =
-          sum1.add(
-              own.mul(
-                  ByteVector.fromMemorySegment(BYTES, Quantized.MEMORY, at1 + i, nativeOrder())
-                      .convertShape(VectorOperators.B2F, FLOATS, 0)));
+          FLOAT_VECTOR
+              .cast(sum1)
+              .add(
+                  own.mul(
+                      ByteVector.fromMemorySegment(BYTES, Quantized.MEMORY, at1 + i, nativeOrder())
+                          .convertShape(VectorOperators.B2F, FLOATS, 0)));
       sum2 =
-          sum2.add(
-              own.mul(
-                  ByteVector.fromMemorySegment(BYTES, Quantized.MEMORY, at2 + i, nativeOrder())
-                      .convertShape(VectorOperators.B2F, FLOATS, 0)));
+          FLOAT_VECTOR
+              .cast(sum2)
+              .add(
+                  own.mul(
+                      ByteVector.fromMemorySegment(BYTES, Quantized.MEMORY, at2 + i, nativeOrder())
+                          .convertShape(VectorOperators.B2F, FLOATS, 0)));
       sum3 =
-          sum3.add(
-              own.mul(
-                  ByteVector.fromMemorySegment(BYTES, Quantized.MEMORY, at3 + i, nativeOrder())
-                      .convertShape(VectorOperators.B2F, FLOATS, 0)));
+          FLOAT_VECTOR
+              .cast(sum3)
+              .add(
+                  own.mul(
+                      ByteVector.fromMemorySegment(BYTES, Quantized.MEMORY, at3 + i, nativeOrder())
+                          .convertShape(VectorOperators.B2F, FLOATS, 0)));
     }
-    out[first] = sum0.reduceLanes(VectorOperators.ADD);
-    out[first + apart] = sum1.reduceLanes(VectorOperators.ADD);
-    out[first + 2 * apart] = sum2.reduceLanes(VectorOperators.ADD);
-    out[first + 3 * apart] = sum3.reduceLanes(VectorOperators.ADD);
+    out[first] = FLOAT_VECTOR.cast(sum0).reduceLanes(VectorOperators.ADD);
+    out[first + apart] = FLOAT_VECTOR.cast(sum1).reduceLanes(VectorOperators.ADD);
+    out[first + 2 * apart] = FLOAT_VECTOR.cast(sum2).reduceLanes(VectorOperators.ADD);
+    out[first + 3 * apart] = FLOAT_VECTOR.cast(sum3).reduceLanes(VectorOperators.ADD);
   }
 }

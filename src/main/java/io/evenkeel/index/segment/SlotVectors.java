@@ -22,6 +22,7 @@ import jdk.incubator.vector.VectorSpecies;
 final class SlotVectors {
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
   private static final int LANES = LONGS.length();
+  private static final Class<? extends LongVector> LONG_VECTOR = LongVector.zero(LONGS).getClass();
   private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
   private static final long[] WORD_BITS =
@@ -85,13 +86,16 @@ final class SlotVectors {
       int at = Slots.lowest(left) << 6;
       for (int i = 0; i < WORDS; i += WIDE ? LANES : 1) {
         if (WIDE) {
-          counts = counts.add(LongVector.fromArray(LONGS, words, at + i).lanewise(BIT_COUNT));
+          counts =
+              LONG_VECTOR
+                  .cast(counts)
+                  .add(LongVector.fromArray(LONGS, words, at + i).lanewise(BIT_COUNT));
         } else {
           count += Long.bitCount(words[at + i]);
         }
       }
     }
-    return WIDE ? (int) counts.reduceLanes(ADD) : count;
+    return WIDE ? (int) LONG_VECTOR.cast(counts).reduceLanes(ADD) : count;
   }
 
   static void zero(long[] words, long runs) {
