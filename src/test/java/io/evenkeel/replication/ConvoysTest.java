@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Single writes that wait for one id in one router. */
+/** Writes that wait for one id in one router. */
 class ConvoysTest {
   private final Rig rig = new Rig();
   private Permit.State impatient = Permit.State.HOLDS;
@@ -36,6 +36,22 @@ class ConvoysTest {
     assertThat(edits.stream().map(edit -> written(edit.join()).version()))
         .containsExactlyElementsOf(LongStream.rangeClosed(2, 401).boxed().toList());
     assertThat(rig.get("a")).isEqualTo("v399");
+  }
+
+  @Test
+  void soDoBulksThatEachHaveThatId() {
+    var bulks = new ArrayList<CompletableFuture<List<WriteResult>>>();
+    for (int number = 0; number < 200; number++) {
+      bulks.add(
+          rig.router.write(List.of(rig.op("own" + number, "one"), rig.op("a", "v" + number))));
+    }
+    var last = rig.send(rig.op("own199", "two"));
+    rig.run(1);
+
+    assertThat(bulks).allMatch(CompletableFuture::isDone);
+    assertThat(bulks.stream().map(bulk -> written(bulk.join().getLast()).version()))
+        .containsExactlyElementsOf(LongStream.rangeClosed(2, 201).boxed().toList());
+    assertThat(written(rig.await(last)).version()).isEqualTo(2);
   }
 
   @Test

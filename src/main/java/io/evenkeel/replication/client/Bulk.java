@@ -22,7 +22,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** Cuts one call's writes into parts by group, and sends each group's parts one after another. */
 final class Bulk {
@@ -81,11 +80,13 @@ final class Bulk {
                 .orElse(sender.nowNanos());
   }
 
-  /**
-   * The positions of each group's writes. Those to one id are put together, so that its leader can
-   * log them as one. It needs no loop, so callers do the hashing.
-   */
+  /** The positions of each group's writes. It needs no loop, so callers do the hashing. */
   static Map<Integer, List<Integer>> split(List<WriteOp> ops, Ranges ranges) {
+    return split(ops, slotsById(ops), ranges);
+  }
+
+  /** Puts the writes to one id together, so that its leader can log them as one. */
+  private static List<Integer> slotsById(List<WriteOp> ops) {
     var byId = LinkedHashMap.<ListingId, List<Integer>>newLinkedHashMap(ops.size());
     for (int slot = 0; slot < ops.size(); slot++) {
       WriteOp op = ops.get(slot);
@@ -93,7 +94,7 @@ final class Bulk {
     }
     var slots = new ArrayList<Integer>(ops.size());
     byId.values().forEach(slots::addAll);
-    return split(ops, slots, ranges);
+    return slots;
   }
 
   private static Map<Integer, List<Integer>> split(
@@ -108,7 +109,7 @@ final class Bulk {
 
   static void send(
       WriteSender sender,
-      Turns turns,
+      Convoys convoys,
       List<WriteOp> ops,
       Ranges ranges,
       Map<Integer, List<Integer>> slotsByGroup,
@@ -116,14 +117,14 @@ final class Bulk {
       CompletableFuture<List<WriteResult>> done) {
     var bulk = new Bulk(sender, ops, permit, done);
     slotsByGroup.forEach(
-        (group, slots) -> bulk.sendInTurn(turns, group, ranges.depth(group), slots));
+        (group, slots) -> bulk.sendInTurn(convoys, group, ranges.depth(group), slots));
   }
 
-  /** Sends writes to one id whose turn has come. */
+  /** Sends writes whose turn has come. */
   static CompletableFuture<List<WriteResult>> sendNow(
       WriteSender sender, List<WriteOp> ops, Permit permit) {
     var bulk = new Bulk(sender, ops, permit, new CompletableFuture<>());
-    var _ = bulk.sendToTheirGroups(IntStream.range(0, ops.size()).boxed().toList());
+    var _ = bulk.sendToTheirGroups(slotsById(ops));
     return bulk.done;
   }
 
@@ -141,10 +142,17 @@ final class Bulk {
     return Futures.all(ends);
   }
 
-  private void sendInTurn(Turns turns, int group, int depth, List<Integer> slots) {
+  private void sendInTurn(Convoys convoys, int group, int depth, List<Integer> slots) {
+    List<WriteOp> own = slots.stream().map(ops::get).toList();
+    var shared = own.size() <= FEW_WRITES ? convoys.take(group, own, permit) : null;
+    if (shared != null) {
+      var _ = shared.thenApply(some -> record(slots, some));
+      return;
+    }
     var over = new CompletableFuture<Boolean>();
-    turns
-        .take(group, slots.stream().map(ops::get).toList(), permit, over)
+    convoys
+        .turns
+        .take(group, own, permit, over)
         .thenAccept(
             inTime -> {
               if (inTime) {

@@ -1,28 +1,28 @@
 package io.evenkeel.replication.client;
 
 import io.evenkeel.replication.ClientMessage.Obstacle;
-import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Permit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the single writes that wait for one id share a turn, and so a commit. Otherwise a busy id
- * would take only one write for each. Confined to the loop.
+ * Lets the requests that wait for one id share a turn, and so a commit. Otherwise a busy id would
+ * take only one request for each. Confined to the loop.
  */
 final class Convoys {
-  private record Rider(WriteOp op, Permit permit, CompletableFuture<List<WriteResult>> done) {}
+  private record Rider(WriteOp op, Permit permit, CompletableFuture<WriteResult> done) {}
 
   private final WriteSender sender;
-  private final Turns turns;
+  final Turns turns;
 
   /** The convoys that still wait for their turns, by their permits. */
   private final Map<Permit, Convoy> boarding = new HashMap<>();
@@ -32,33 +32,34 @@ final class Convoys {
     this.turns = turns;
   }
 
-  /** Takes the write if it has to wait for another to its id, and otherwise returns false. */
-  boolean take(int group, WriteOp op, Permit permit, CompletableFuture<List<WriteResult>> done) {
-    Permit last = turns.lastFor(op);
-    if (last == null) {
-      return false;
+  /** Takes a call's writes to one group if they have to wait, and otherwise returns null. */
+  @Nullable CompletableFuture<List<WriteResult>> take(int group, List<WriteOp> ops, Permit permit) {
+    List<Permit> awaited = turns.lastFor(ops);
+    if (awaited.isEmpty() || !mayShare(ops.getFirst(), ops)) {
+      return null;
     }
-    var rider = new Rider(op, permit, done);
-    Convoy waiting = boarding.get(last);
-    if (waiting != null && waiting.riders.stream().allMatch(each -> mayShare(each.op, op))) {
-      waiting.riders.add(rider);
-      return true;
+    Convoy convoy = awaited.size() == 1 ? boarding.get(awaited.getFirst()) : null;
+    List<Rider> riders =
+        ops.stream().map(op -> new Rider(op, permit, new CompletableFuture<>())).toList();
+    if (convoy != null && mayShare(convoy.riders.getFirst().op, ops)) {
+      convoy.riders.addAll(riders);
+      turns.join(ops);
+    } else {
+      convoy = new Convoy(group, riders);
+      boarding.put(convoy, convoy);
+      turns.take(group, ops, convoy, convoy.over).thenAccept(convoy::depart);
     }
-    var convoy = new Convoy(group, rider);
-    boarding.put(convoy, convoy);
-    turns.take(group, List.of(op), convoy, convoy.over).thenAccept(convoy::depart);
-    return true;
+    return Futures.all(riders.stream().map(Rider::done).toList());
   }
 
-  /** A leader judges a part's mapping as a whole, and applies its writes in the order given. */
-  private static boolean mayShare(WriteOp one, WriteOp other) {
-    WriteOp.Arrival first = one.arrival();
-    WriteOp.Arrival second = other.arrival();
-    return one.mappingVersion() == other.mappingVersion()
-        && one.needsNewestMapping() == other.needsNewestMapping()
-        && ((first == null || second == null)
-            ? Objects.equals(first, second)
-            : Math.abs(first.nanos() - second.nanos()) <= Timing.SIMULTANEOUS);
+  /** A leader judges a part's mapping as a whole. */
+  private static boolean mayShare(WriteOp one, List<WriteOp> others) {
+    return others.stream()
+        .allMatch(
+            other ->
+                one.indexId() == other.indexId()
+                    && one.mappingVersion() == other.mappingVersion()
+                    && one.needsNewestMapping() == other.needsNewestMapping());
   }
 
   private final class Convoy implements SharedPermit {
@@ -66,9 +67,9 @@ final class Convoys {
     final List<Rider> riders = new ArrayList<>();
     private final int group;
 
-    Convoy(int group, Rider first) {
+    Convoy(int group, List<Rider> first) {
       this.group = group;
-      riders.add(first);
+      riders.addAll(first);
     }
 
     @Override
@@ -88,7 +89,7 @@ final class Convoys {
       boarding.remove(this);
       if (!inTime) {
         var refusal = WriteErrors.refused(group, Obstacle.OVERLOADED);
-        riders.forEach(rider -> rider.done.complete(List.of(refusal)));
+        riders.forEach(rider -> rider.done.complete(refusal));
       }
       send();
     }
@@ -97,7 +98,7 @@ final class Convoys {
     private void send() {
       for (Rider rider : riders) {
         if (rider.permit.state() == State.ENDED) {
-          rider.done.complete(List.of(WriteErrors.unwanted()));
+          rider.done.complete(WriteErrors.unwanted());
         }
       }
       riders.removeIf(rider -> rider.done.isDone());
@@ -112,7 +113,7 @@ final class Convoys {
     private void answered(List<WriteResult> results) {
       for (int i = 0; i < results.size(); i++) {
         if (!results.get(i).equals(WriteErrors.unwanted())) {
-          riders.get(i).done.complete(List.of(results.get(i)));
+          riders.get(i).done.complete(results.get(i));
         }
       }
       send();

@@ -94,13 +94,7 @@ public final class RemoteDocuments implements DocumentClient {
     }
     var done = new CompletableFuture<List<WriteResult>>();
     Map<Integer, List<Integer>> slots = Bulk.split(ops, map.ranges());
-    loop.execute(
-        () -> {
-          int group = slots.keySet().iterator().next();
-          if (ops.size() > 1 || !convoys.take(group, ops.getFirst(), permit, done)) {
-            Bulk.send(writes, turns, ops, map.ranges(), slots, permit, done);
-          }
-        });
+    loop.execute(() -> Bulk.send(writes, convoys, ops, map.ranges(), slots, permit, done));
     return done;
   }
 

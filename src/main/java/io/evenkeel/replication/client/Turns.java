@@ -12,10 +12,8 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a router's writes to one id in order. Parts are retried each at its own pace, so a later
@@ -26,7 +24,16 @@ final class Turns {
   private record Key(long indexId, String id) {}
 
   /** It is over once its own writes and all those that it followed have their results. */
-  private record Turn(Permit permit, CompletableFuture<?> over) {}
+  private static final class Turn {
+    final Permit permit;
+    final CompletableFuture<?> over;
+    final List<Key> keys = new ArrayList<>();
+
+    Turn(Permit permit, CompletableFuture<?> over) {
+      this.permit = permit;
+      this.over = over;
+    }
+  }
 
   private final Loop loop;
   private final Map<Key, Turn> lastById = new HashMap<>();
@@ -42,25 +49,45 @@ final class Turns {
    */
   CompletableFuture<Boolean> take(
       int group, List<WriteOp> ops, Permit permit, CompletableFuture<?> answered) {
-    List<Key> keys = ops.stream().map(op -> new Key(op.indexId(), op.id())).toList();
-    CompletableFuture<?> clear =
-        allOver(keys.stream().map(lastById::get).filter(Objects::nonNull).distinct().toList());
+    CompletableFuture<?> clear = allOver(lastTurns(ops));
     var turn = new Turn(permit, CompletableFuture.allOf(clear, answered));
     Set<Turn> open = openByGroup.computeIfAbsent(group, _ -> new LinkedHashSet<>());
     open.add(turn);
-    keys.forEach(key -> lastById.put(key, turn));
+    add(turn, ops);
     turn.over.thenRun(
         () -> {
           open.remove(turn);
-          keys.forEach(key -> lastById.remove(key, turn));
+          turn.keys.forEach(key -> lastById.remove(key, turn));
         });
     return inTime(clear);
   }
 
-  /** The permit of the last turn that has the write's id, or null if all are over. */
-  @Nullable Permit lastFor(WriteOp op) {
-    Turn last = lastById.get(new Key(op.indexId(), op.id()));
-    return last == null ? null : last.permit;
+  /** The permits of the last turns that have these ids, and are not over. */
+  List<Permit> lastFor(List<WriteOp> ops) {
+    return lastTurns(ops).stream().map(turn -> turn.permit).toList();
+  }
+
+  /** Adds these writes to the last turn that has any of their ids. There must be only one. */
+  void join(List<WriteOp> ops) {
+    add(lastTurns(ops).getFirst(), ops);
+  }
+
+  private List<Turn> lastTurns(List<WriteOp> ops) {
+    var turns = new LinkedHashSet<Turn>();
+    for (WriteOp op : ops) {
+      Turn last = lastById.get(new Key(op.indexId(), op.id()));
+      if (last != null) {
+        turns.add(last);
+      }
+    }
+    return List.copyOf(turns);
+  }
+
+  private void add(Turn turn, List<WriteOp> ops) {
+    for (WriteOp op : ops) {
+      turn.keys.add(new Key(op.indexId(), op.id()));
+      lastById.put(turn.keys.getLast(), turn);
+    }
   }
 
   /** Waits in the same way for the writes to a group that nobody may be waiting for any more. */
@@ -74,7 +101,7 @@ final class Turns {
 
   private static CompletableFuture<?> allOver(Collection<Turn> turns) {
     return CompletableFuture.allOf(
-        turns.stream().map(Turn::over).toArray(CompletableFuture[]::new));
+        turns.stream().map(turn -> turn.over).toArray(CompletableFuture[]::new));
   }
 
   private CompletableFuture<Boolean> inTime(CompletableFuture<?> clear) {
