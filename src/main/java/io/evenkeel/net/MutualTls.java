@@ -19,6 +19,12 @@ import java.util.List;
  * cluster's own authority and not on host names, so that a node can move to another address.
  */
 final class MutualTls implements AutoCloseable {
+  /**
+   * A router's first bulk opens two connections for each server, and they all finish together. With
+   * 2,000 servers that is 8 s of a quick core, so Netty's usual 10 s could fail them all.
+   */
+  private static final int HANDSHAKE_MILLIS = 30_000;
+
   private record Ends(SslContext accepting, SslContext dialling, NodeTrust trust) {}
 
   private final TlsFiles files;
@@ -52,9 +58,9 @@ final class MutualTls implements AutoCloseable {
   void secure(Channel channel, boolean dialled) {
     open.add(channel);
     Ends now = ends.get();
-    channel
-        .pipeline()
-        .addLast((dialled ? now.dialling : now.accepting).newHandler(channel.alloc()));
+    SslHandler tls = (dialled ? now.dialling : now.accepting).newHandler(channel.alloc());
+    tls.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
+    channel.pipeline().addLast(tls);
   }
 
   /** One that is still shaking hands is judged when it has finished. */
