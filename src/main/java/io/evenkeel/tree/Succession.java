@@ -24,12 +24,21 @@ public final class Succession {
   /** It reads every group. Of two equal sets it takes the one with the first server. */
   public static Succession of(ClusterMap map) {
     int[] ties = IntStream.range(0, map.servers().size()).toArray();
+    boolean[] live = new boolean[ties.length];
+    long[] boots = new long[ties.length];
+    for (ServerInfo server : map.servers()) {
+      live[server.id()] = server.live();
+      boots[server.id()] = server.bootId();
+    }
     for (Group group : map.groups()) {
       int first = -1;
       for (Replica run : group.inSync()) {
-        if (map.serves(run.server(), group)) {
-          first = first < 0 ? run.server() : first;
-          tie(ties, first, run.server());
+        int server = run.server();
+        if (live[server] && boots[server] == run.bootId()) {
+          first = first < 0 ? server : first;
+          if (ties[first] != ties[server]) {
+            tie(ties, first, server);
+          }
         }
       }
     }
