@@ -176,6 +176,34 @@ class FailoverTest {
     assertThat(rig.time(() -> rig.put("a", "one"))).isLessThan(Duration.ofSeconds(3));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aQueueThatGrowsAndDrainsOnOneMachineEvictsNobodyAndLeavesNoPatience(int server) {
+    for (int step = 0; step <= 40; step++) {
+      queueForHalfASecond(server, 150 * Math.min(step, 40 - step));
+    }
+    assertThat(rig.group().epoch()).isEqualTo(1);
+
+    rig.run(1);
+    rig.server(server).node().pause();
+    assertThat(rig.time(() -> rig.put("a", "one"))).isLessThan(Duration.ofSeconds(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aServerWhoseQueueNeverDrainsIsEvicted(int server) {
+    for (int step = 0; step < 70; step++) {
+      queueForHalfASecond(server, 150 * Math.min(step, 20));
+    }
+
+    assertThat(rig.group().inSyncServers()).hasSize(2).doesNotContain(server);
+  }
+
+  private void queueForHalfASecond(int server, int millis) {
+    rig.world.queue(rig.address(server), Duration.ofMillis(millis));
+    rig.run(0.5);
+  }
+
   @Test
   void pausesOfUnderASecondEvictNobody() {
     for (int round = 0; round < 30; round++) {

@@ -56,6 +56,7 @@ public final class SimWorld {
   private final List<Link> cuts = new ArrayList<>();
   private final List<Address> isolated = new ArrayList<>();
   private final List<Runnable> invariants = new ArrayList<>();
+  private final Map<Address, Long> queuesNanos = new HashMap<>();
   private final Map<Address, Long> bulkHeldUntilNanos = new HashMap<>();
   private Filter filter = (_, _, _) -> false;
   private Weather weather = Weather.CALM;
@@ -119,6 +120,11 @@ public final class SimWorld {
   /** Holds the bulky messages that the address sends in that time until its end. */
   public void holdBulk(Address from, Duration time) {
     bulkHeldUntilNanos.put(from, nowNanos + time.toNanos());
+  }
+
+  /** From now on, all that the node sends waits this long to leave its machine. */
+  public void queue(Address from, Duration time) {
+    queuesNanos.put(from, time.toNanos());
   }
 
   /** Undoes one {@link #cut}. */
@@ -206,9 +212,10 @@ public final class SimWorld {
         message.bulky()
             ? Math.max(0, bulkHeldUntilNanos.getOrDefault(sender.self(), 0L) - nowNanos)
             : 0;
+    long queuedNanos = queuesNanos.getOrDefault(sender.self(), 0L);
     for (int copies = random.nextDouble() < weather.repeatRate ? 2 : 1; copies > 0; copies--) {
       afterNanos(
-          leavesInNanos + heldNanos + delayNanos(), () -> arrive(sender, to, message, bytes));
+          leavesInNanos + heldNanos + queuedNanos + delayNanos(), () -> arrive(sender, to, message, bytes));
     }
   }
 

@@ -42,6 +42,12 @@ final class Neighbour {
   /** When the last request that it answered was made. Its silence counts from then. */
   long answeredNanos;
 
+  /** How long its last answer took, beyond the wait for its next heartbeat. */
+  long lagNanos;
+
+  /** When it last gave an answer with no lag to speak of. */
+  long promptNanos;
+
   /** How much of its silence passed while this server was itself stalled. */
   long excusedNanos;
 
@@ -63,6 +69,7 @@ final class Neighbour {
   Neighbour(ServerInfo server, long nowNanos) {
     this.server = server;
     answeredNanos = nowNanos + Timing.FIRST_CONTACT;
+    promptNanos = nowNanos;
     held = LeaseEnd.longBefore(nowNanos);
     promised = held;
   }
@@ -116,6 +123,10 @@ final class Neighbour {
       answeredNanos = hasAnswered() ? request.nanos() : nowNanos;
     }
     lastGranted = request;
+    lagNanos = nowNanos - request.nanos() - Timing.HEARTBEAT;
+    if (lagNanos <= Patience.NOTICED) {
+      promptNanos = nowNanos;
+    }
     excusedNanos = Math.clamp(resumedNanos - answeredNanos, 0, excusedNanos);
     hungUp = false;
     awaitingMap.add(new Grant(grantorsMap, request));

@@ -134,7 +134,7 @@ public final class Neighbours {
   private void beat(Replica replica, Neighbour peer) {
     long now = clock.nowNanos();
     boolean shares = wanted.contains(replica);
-    var request = new LeaseRequest(now, Timing.PAIR_LEASE + patience.extraNanos());
+    var request = new LeaseRequest(now, Timing.PAIR_LEASE + patience.extraNanos(peer));
     LeaseRequest grant = shares ? peer.grant() : null;
     boolean lacks = shares && peer.held.nanos() - now <= 0;
     network.send(
@@ -237,7 +237,7 @@ public final class Neighbours {
     if (peer == null || now - tickedNanos > Timing.OWN_STALL) {
       return 0;
     }
-    long patient = peer.hungUp ? 0 : patience.extraNanos();
+    long patient = peer.hungUp ? 0 : patience.extraNanos(peer);
     if (paired) {
       patient = Math.min(patient, peer.held.pairNanos() - peer.answeredNanos - Timing.PAIR_LEASE);
     }
@@ -257,7 +257,7 @@ public final class Neighbours {
   /** By how much the peer is more patient than this server, if at all. */
   public long greaterPatienceNanos(Replica replica) {
     Neighbour peer = peers.get(replica);
-    return peer == null ? 0 : Math.max(0, peer.patienceNanos() - patience.extraNanos());
+    return peer == null ? 0 : Math.max(0, peer.patienceNanos() - patience.extraNanos(peer));
   }
 
   public Health health(Replica replica) {

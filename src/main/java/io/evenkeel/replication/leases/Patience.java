@@ -16,14 +16,15 @@ import java.util.function.Function;
  *
  * <p>Slow all round means that this server stalled, that peers on two machines were late and then
  * answered after all, or that more were late together than the loss of one zone would explain. One
- * troubled machine earns nobody patience.
+ * troubled machine earns no other patience. It earns some itself while its answers keep coming
+ * through a queue, which shortens as the writes that wait for it slow down.
  *
  * <p>Starved machines are late again and again, and a freeze is over when it ends. So patience that
  * would hold up writes lasts only while delays keep coming.
  */
 final class Patience {
   private static final long MEMORY = 20 * Timing.SECOND;
-  private static final long NOTICED = 300 * Timing.MILLI;
+  static final long NOTICED = 300 * Timing.MILLI;
 
   /**
    * With this much, a peer is still evicted before its own lease ends, so no write waits longer.
@@ -38,6 +39,9 @@ final class Patience {
 
   /** After this long, the silence of nearly everyone is taken at face value. */
   private static final long LONGEST_DEAFNESS = 15 * Timing.SECOND;
+
+  /** A peer that has given no prompt answer for this long is holding its groups up for good. */
+  private static final long LONGEST_LAG = 30 * Timing.SECOND;
 
   /** Stands for this server among the machines. No machine has an empty name. */
   private static final String SELF = "";
@@ -58,9 +62,14 @@ final class Patience {
     lastDelayNanos = firstDelayNanos;
   }
 
-  /** What to add to the silence that gets a peer evicted. */
-  long extraNanos() {
-    return extraNanos;
+  /** What to add to the silence that gets that peer evicted. */
+  long extraNanos(Neighbour peer) {
+    boolean mayCatchUp = clock.nowNanos() - peer.promptNanos < LONGEST_LAG;
+    return Math.max(extraNanos, mayCatchUp ? earnedBy(peer.lagNanos, Timing.MOST_PATIENCE) : 0);
+  }
+
+  private static long earnedBy(long delayNanos, long mostNanos) {
+    return Math.clamp(3 * (delayNanos - NOTICED), 0, mostNanos);
   }
 
   /** Notes a gap between two of this server's tasks. */
@@ -137,6 +146,6 @@ final class Patience {
     // The slowest of many are still silent when the rest have answered.
     boolean manyWereLate = clock.nowNanos() - manyLateNanos < Timing.MOST_PATIENCE;
     long most = isCalm() ? FREE : Timing.MOST_PATIENCE;
-    extraNanos = manyWereLate ? Timing.MOST_PATIENCE : Math.clamp(3 * (usual - NOTICED), 0, most);
+    extraNanos = manyWereLate ? Timing.MOST_PATIENCE : earnedBy(usual, most);
   }
 }
