@@ -76,6 +76,7 @@ final class Meter {
       nodes.add("messages/s", port -> port.traffic, traffic -> (double) traffic.messages);
       nodes.add("kB/s", port -> port.traffic, traffic -> traffic.bytes / 1e3);
       nodes.add("cpu-ms/s", port -> port.node.pools, pool -> pool.busyNanos / 1e6);
+      nodes.addThreads();
     }
     addTimes("asking", figures, seconds, each -> List.of(each.searches().times()));
     addTimes("root", figures, seconds, each -> each.relay().times(true));
@@ -86,14 +87,6 @@ final class Meter {
             .summaryStatistics();
     figures.put("tunnel cpu-ms/s", tunnels.getAverage());
     figures.put("tunnel most-cpu-ms/s", tunnels.getMax());
-    for (Port port : cluster.routers.stream().map(ScaleCluster.Router::port).toList()) {
-      var threads = new TreeMap<>(port.node.pools);
-      threads.put("tunnel", port.node.machine.tunnel);
-      threads.forEach(
-          (name, pool) ->
-              figures.merge(
-                  "busiest-router-thread-ms/s " + name, pool.busyNanos / 1e6 / seconds, Math::max));
-    }
     restart();
   }
 
@@ -135,6 +128,27 @@ final class Meter {
       this.figures = figures;
       this.seconds = seconds;
       ports = cluster.ports.stream().filter(port -> port.self().host().startsWith(name)).toList();
+    }
+
+    /** Adds the busiest thread of each name, and the mean node's part of its machine's tunnel. */
+    void addThreads() {
+      for (Port port : ports) {
+        var threads = new TreeMap<>(port.node.pools);
+        threads.put("tunnel", port.node.machine.tunnel);
+        threads.forEach(
+            (thread, pool) ->
+                figures.merge(
+                    "busiest-" + name + "-thread-ms/s " + thread,
+                    pool.busyNanos / 1e6 / seconds,
+                    Math::max));
+      }
+      long tunnelNanos =
+          ports.stream()
+              .map(port -> port.node.machine)
+              .distinct()
+              .mapToLong(machine -> machine.tunnel.busyNanos)
+              .sum();
+      figures.put(name + " tunnel-ms/s", tunnelNanos / 1e6 / seconds / ports.size());
     }
 
     /** Adds the mean node's rate, the busiest node's, and the mean of each type. */

@@ -112,7 +112,6 @@ final class ScaleCluster {
     }
     await(() -> map().laidOut(), "the layout");
     createIndex();
-    scheduler.chargeForSteps();
     var texts = new TextPool(Schema.parse(map().indexes().getFirst().definition()), settings.seed);
     preload = new Preload(map(), texts, Math.multiplyExact(settings.servers, settings.listings));
     var opened =
@@ -203,12 +202,12 @@ final class ScaleCluster {
   private Supplier<CompletableFuture<?>> registerServer(int number) {
     if (number % settings.perMachine == 0) {
       int next = serverMachines.size();
-      int cores = settings.perMachine * settings.cores;
+      int cores = (int) Math.max(1, Math.round(settings.perMachine * settings.cores));
       serverMachines.add(newMachine("machine-" + next, "zone-" + next % ZONES, cores));
     }
     Machine machine = serverMachines.getLast();
     var address = new Address("server-" + number, 1);
-    Booted own = boot(address, machine, settings.cores, "replication");
+    Booted own = boot(address, machine, (int) Math.ceil(settings.cores), "replication");
     var maps = MapFollower.forServer(config, ClusterMap.EMPTY, own.loop, own.network);
     var remote = new RemoteCoordinators(config, maps, own.loop, own.calls);
     var self =

@@ -19,7 +19,7 @@ public final class Scheduler implements Clock {
   /** See {@link Settings#starved}. */
   int starved = 1;
 
-  private double stepNanos;
+  private final double stepNanos;
 
   /** Null between tasks. */
   private List<Runnable> effects;
@@ -33,10 +33,6 @@ public final class Scheduler implements Clock {
     for (Cost cost : Cost.values()) {
       costs.put(cost, changed.getOrDefault(cost, cost.usual));
     }
-  }
-
-  /** Until this is called, the product's own steps are free. */
-  void chargeForSteps() {
     stepNanos = value(Cost.THOUSAND_STEPS);
   }
 

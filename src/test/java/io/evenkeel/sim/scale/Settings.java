@@ -25,7 +25,7 @@ final class Settings {
   int perMachine = 4;
 
   @Option(names = "--cores", description = "A machine's cores for each of its servers.")
-  int cores = 1;
+  double cores = 1;
 
   @Option(names = "--listings", description = "How many each server starts with.")
   int listings = 50_000;
