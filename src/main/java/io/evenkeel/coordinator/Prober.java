@@ -45,7 +45,7 @@ final class Prober {
   private static final long SILENCE_NANOS = Duration.ofSeconds(8).toNanos();
 
   /** Any answer shows that a server is up again, and nothing waits for one that is down. */
-  private static final Duration TIMEOUT_WHEN_DOWN = Duration.ofSeconds(5);
+  private static final Duration LONG_TIMEOUT = Duration.ofSeconds(5);
 
   private final Loop loop;
   private final Bypass calls;
@@ -113,7 +113,7 @@ final class Prober {
       long askedNanos = loop.nowNanos();
       Replies.onLoop(
           calls
-              .call(server.address(), new Probe(), server.live() ? TIMEOUT : TIMEOUT_WHEN_DOWN)
+              .call(server.address(), new Probe(), server.live() ? TIMEOUT : LONG_TIMEOUT)
               .whenCompleteAsync(
                   (_, failure) -> unreachable.set(server.id(), isRefusal(failure)), loop),
           loop,
@@ -123,7 +123,24 @@ final class Prober {
                   census,
                   reply,
                   counted -> answered(server, counted, askedNanos, patience)));
+      if (silentSinceNanos.containsKey(server.replica())
+          && patience == SILENCE_NANOS
+          && census.isInSyncAnywhere(server.id())) {
+        awaitLateAnswer(server);
+      }
     }
+  }
+
+  /** Its peers keep a server whose answers come through a long queue, so those count here too. */
+  private void awaitLateAnswer(ServerInfo server) {
+    Replies.onLoop(
+        calls.call(server.address(), new Probe(), LONG_TIMEOUT),
+        loop,
+        reply -> {
+          if (reply != null && reply.bootId() == server.bootId()) {
+            silentSinceNanos.remove(server.replica());
+          }
+        });
   }
 
   /**

@@ -98,6 +98,17 @@ class CutOffLeaderTest {
   }
 
   @Test
+  void aServerWhoseAnswersAllComeLateStaysUpWhileItsPeersKeepIt() {
+    var rig = new Rig(1, 3);
+    Rig.Follower server = layOut(rig).getFirst();
+    rig.world.queue(server.node().self(), Duration.ofSeconds(2));
+
+    rig.world.invariant(
+        () -> assertThat(rig.coordinators.map().servers()).allMatch(ServerInfo::live));
+    rig.world.runFor(LONG);
+  }
+
+  @Test
   void aServerThatNoCoordinatorHearsIsMarkedDown() {
     var rig = new Rig(1, 3);
     Rig.Follower server = layOut(rig).getFirst();

@@ -215,7 +215,8 @@ public final class SimWorld {
     long queuedNanos = queuesNanos.getOrDefault(sender.self(), 0L);
     for (int copies = random.nextDouble() < weather.repeatRate ? 2 : 1; copies > 0; copies--) {
       afterNanos(
-          leavesInNanos + heldNanos + queuedNanos + delayNanos(), () -> arrive(sender, to, message, bytes));
+          leavesInNanos + heldNanos + queuedNanos + delayNanos(),
+          () -> arrive(sender, to, message, bytes));
     }
   }
 

@@ -31,6 +31,9 @@ final class Neighbour {
 
   private record Grant(long mapVersion, LeaseRequest request) {}
 
+  /** With no more than this, the next answer comes in time without any patience. */
+  private static final long HARMLESS_LAG = Timing.SILENCE - 2 * Timing.HEARTBEAT;
+
   final ServerInfo server;
 
   /** This server's lease from the neighbour. */
@@ -45,7 +48,7 @@ final class Neighbour {
   /** How long its last answer took, beyond the wait for its next heartbeat. */
   long lagNanos;
 
-  /** When it last gave an answer with no lag to speak of. */
+  /** When it last gave an answer whose lag was harmless. */
   long promptNanos;
 
   /** How much of its silence passed while this server was itself stalled. */
@@ -124,7 +127,7 @@ final class Neighbour {
     }
     lastGranted = request;
     lagNanos = nowNanos - request.nanos() - Timing.HEARTBEAT;
-    if (lagNanos <= Patience.NOTICED) {
+    if (lagNanos <= HARMLESS_LAG) {
       promptNanos = nowNanos;
     }
     excusedNanos = Math.clamp(resumedNanos - answeredNanos, 0, excusedNanos);

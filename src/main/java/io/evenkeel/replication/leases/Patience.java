@@ -24,7 +24,7 @@ import java.util.function.Function;
  */
 final class Patience {
   private static final long MEMORY = 20 * Timing.SECOND;
-  static final long NOTICED = 300 * Timing.MILLI;
+  private static final long NOTICED = 300 * Timing.MILLI;
 
   /**
    * With this much, a peer is still evicted before its own lease ends, so no write waits longer.

@@ -47,7 +47,8 @@ final class MeteringLoader extends ClassLoader {
           "io.evenkeel.", "io.prometheus.", "com.carrotsearch.hppc.", "org.apache.datasketches.");
 
   private static final Pattern METERED =
-      Pattern.compile("io\\.evenkeel\\.(?!sim\\.|tools\\.corpus\\.).*|org\\.apache\\.datasketches\\..*");
+      Pattern.compile(
+          "io\\.evenkeel\\.(?!sim\\.|tools\\.corpus\\.).*|org\\.apache\\.datasketches\\..*");
 
   /** How often tables call these depends on identity hashes, which differ between runs. */
   private static final Set<String> UNMETERED_METHODS = Set.of("equals", "hashCode", "<clinit>");
