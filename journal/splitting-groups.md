@@ -50,7 +50,7 @@ could stand in for one of its halves. A refresh did not follow a half to its new
 
 Two more showed on real processes.
 
-- A round at first began whatever the disks held. It writes half of the data again, and at 88% that filled the disks in 20 s and got 65% of writes refused. It now neither begins nor goes on past 85%, which is [not enough](bugs/splits-fill-low-disks.md).
+- A round at first began whatever the disks held. It writes half of the data again, and at 88% that filled the disks in 20 s and got 65% of writes refused. Stopping at 85% was [not enough](bugs/splits-fill-low-disks.md) either, so a round now needs room to grow.
 - Members split at different positions, so each counts a move in flight in a different half. The scrub compared that count, and had sound copies replaced. The seeds passed all the same, since a replaced copy breaks no promise. The count is now left out.
 
 ## From 3 servers to 48
@@ -82,7 +82,14 @@ Twenty seconds after the last 228 joined, there were 1,536 groups and every serv
 because a simulated second then took ten real ones. `GroupPlannerTest` takes the same growth to its end, without data.
 
 At first each split was a version of the map, which made 37 a second, and every server reads all the groups for each. Letting up to 32 share a version brought that to 8 or 9 while a round is the main work.
-Handovers still make about 35 a second at this size.
+Handovers still made about 35 a second, since each join, retirement and dropped owner was urgent. They now wait for the beat of moves, unless the group cannot take writes without them.
+The sender says whether a command can wait, because its timeout depends on that. A split used to time out after 250 ms, and be sent again, while it waited for a beat of 500 ms.
 
-In that run the last step made writes wait for up to 17 s. Growing from 72 servers to 300 alone showed why: with these 4,500 listings the writes waited for balance, for up to 8 s, and with 15,000 their p99 stayed under 50 ms.
+| From 72 servers to 300, with 200 listings on each at first | Before | After |
+|---|--:|--:|
+| Versions a second, in the first 10 s and the next | 11.6, 26.4 | 2.1, 2.0 |
+| Groups after 10 s and 20 s, of 1,152 | 833, 1,152 | 555, 1,021 |
+| Write p99 in the second 10 s | 41 ms | 25 ms |
+
+In the run from 3 servers, the last step made writes wait for up to 17 s. Growing from 72 servers to 300 alone showed why: with these 4,500 listings the writes waited for balance, for up to 8 s, and with 15,000 their p99 stayed under 50 ms.
 Why so small an index waits so long was not found.

@@ -26,6 +26,8 @@ Commit `a21fff72`, which still had [the prefetch instruction](cache-misses.md#pr
 There were 144 virtual machines of 4 cores for the servers, 50 of 3 for the routers, nine clients and three coordinators. Each row is one run. A write's latency is its bulk's, of 64 writes or more.
 
 The 57.6M listings loaded in 507 s, or 113,600 a second, with 3,654 moves. One reading of balance, which missed a server, was 1.309x just after a green status.
+It came early in the load, when the listings grew by several percent a second, and its word had 43 on one server against a mean of 32.86. Servers count at their own moments, and the report waits up to 5 s for them.
+A mean 0.7% higher allows 43, so a server that counted a fraction of a second after the others would explain it. The logs cannot confirm that.
 
 | Searches a second, beside 5,760 writes | Answered | p99 ms | Write p99 s | A server's cores |
 |---|--:|--:|--:|--:|

@@ -236,6 +236,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`verify` took any 404 for success, and never sent some kinds of request](gaps-in-verify.md) | Fixed |
 | [Tests had been loosened, or ran too few seeds](loosened-tests.md) | Fixed |
 | [The simulator called a right total wrong](simulator-blames-a-later-map.md) | Fixed |
+| [Tests added up counts that were read while listings moved](counts-read-in-turn.md) | Fixed |
 
 ## Others
 
@@ -284,7 +285,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A large cluster's first load crawls](first-load-crawls.md) | Partly fixed |
 | [A server's overhead grew with servers](overhead-grows.md) | Fixed |
 | [Groups were given to full servers, and a full server never got its room back](plan-ignores-disks.md) | Fixed |
-| [A round of splits can fill disks that are just under 85%](splits-fill-low-disks.md) | Open |
+| [A round of splits filled disks that were just under 85%](splits-fill-low-disks.md) | Fixed |
 | [Many moments cannot be restored after faults](moments-refused-after-faults.md) | Open |
 | [A low `max_expansions` chose the wrong terms](expansions-came-from-statistics.md) | Fixed |
 | [Once the reserve was spent, servers' own writes failed their stores](spent-reserve-ends-searches.md) | Fixed |
