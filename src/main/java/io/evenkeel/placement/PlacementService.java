@@ -330,10 +330,10 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       }
     }
     boolean loading = loads.isLoading(planning.nowNanos());
-    if (loads.means().aims().isEmpty()) {
-      plans.sparinglyAfter(loading ? PLANNED_IN_A_LOAD_NANOS : 0);
-    } else {
+    if (loads.hasFullServer()) {
       plans.after(0);
+    } else {
+      plans.sparinglyAfter(loading ? PLANNED_IN_A_LOAD_NANOS : 0);
     }
   }
 

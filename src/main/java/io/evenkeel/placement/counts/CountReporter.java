@@ -33,8 +33,8 @@ public final class CountReporter {
   private static final long NANOS_PER_WATCHER = Duration.ofMillis(10).toNanos();
 
   /**
-   * It sends a fifth as many for a few changes, unless a word is stuck. Otherwise the reports on a
-   * small index cost more than its writes.
+   * It sends a fifth as many for a few changes, unless it is full of a stuck word. Otherwise the
+   * reports on a small index cost more than its writes.
    */
   private static final int UNHURRIED_TIMES = 5;
 
@@ -97,10 +97,15 @@ public final class CountReporter {
   }
 
   private long gapNanos() {
-    boolean hurried =
-        counter.changes() - changesSent > FEW_CHANGES || !means.get().aims().isEmpty();
+    boolean hurried = counter.changes() - changesSent > FEW_CHANGES || isFullOfAStuckWord();
     return Math.max(
         USUAL_GAP_NANOS, NANOS_PER_WATCHER * watchers.size() * (hurried ? 1 : UNHURRIED_TIMES));
+  }
+
+  private boolean isFullOfAStuckWord() {
+    // One listing less, so that the move which ends it is reported promptly too.
+    return means.get().aims().entrySet().stream()
+        .anyMatch(aim -> counter.counts().count(aim.getKey()) >= aim.getValue().full() - 1);
   }
 
   /** Whether a few more changes would not bring a report forward. Any thread may ask. */

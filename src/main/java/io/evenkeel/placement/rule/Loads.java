@@ -1,6 +1,7 @@
 package io.evenkeel.placement.rule;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.Influx;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -218,6 +219,18 @@ public final class Loads {
   /** The same for one server. It never does for one that is draining, and is in no mean. */
   public synchronized boolean binds(int server) {
     return promised && byServer.containsKey(server);
+  }
+
+  /** Whether a watched server is full of a stuck word. In a large cluster some server always is. */
+  public synchronized boolean hasFullServer() {
+    Levels now = levels();
+    for (int slot : now.aimed) {
+      Aim aim = now.aims[slot];
+      if (aim != null && watched.stream().anyMatch(view -> view.counts[slot] >= aim.full())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether the server is likely to grant room for a listing with these words. */
