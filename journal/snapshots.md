@@ -13,8 +13,8 @@ The only backup was an export: one file through one router, which would take two
 | Who runs it | Any router, named in the map, and another if that fails | A task is lost with its router, which would leave half an index. |
 | A router that was only paused | It can do no harm: no file is changed, the map picks one manifest, and its writes fail once the index is open | A lock in the repository cannot stop a paused process. |
 | Freeing room | A sweep with no lock. `Sweep` has the argument. | Counting references needs files that change. |
-| The log | Every member keeps recent writes in memory, and one router has the leaders ship them | The groups' own logs are short and have no wall time, and trimming them would wait on the repository. With servers shipping by themselves, a restore would open 2,000 files for each interval. |
-| Writes that left the memory | A scan finds them, and moments among them are refused | Rounding the moment would be a silent wrong answer. |
+| The log | Every member keeps recent writes [on disk](bugs/moments-refused-after-faults.md), and one router has the leaders ship them | The groups' own logs are short, and trimming them would wait on the repository. With servers shipping by themselves, a restore would open 2,000 files for each interval. |
+| Writes that no member has kept | A scan finds them, and moments among them are refused | Rounding the moment would be a silent wrong answer. |
 
 ## Figures
 

@@ -286,7 +286,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A server's overhead grew with servers](overhead-grows.md) | Fixed |
 | [Groups were given to full servers, and a full server never got its room back](plan-ignores-disks.md) | Fixed |
 | [A round of splits filled disks that were just under 85%](splits-fill-low-disks.md) | Fixed |
-| [Many moments cannot be restored after faults](moments-refused-after-faults.md) | Open |
+| [Many moments cannot be restored after faults](moments-refused-after-faults.md) | Fixed |
 | [A low `max_expansions` chose the wrong terms](expansions-came-from-statistics.md) | Fixed |
 | [Once the reserve was spent, servers' own writes failed their stores](spent-reserve-ends-searches.md) | Fixed |
 | [A load just after an index's deletion gave one server too few listings](deleted-index-skews-the-next-load.md) | Fixed |

@@ -18,7 +18,6 @@ public enum HeapShare {
   UNCOUNTED_CHANGES(12, Integer.MAX_VALUE, 24),
   UNLOGGED_WRITES(16, 32, 64),
   REPLACED_VERSIONS(16, 64, 64),
-  UNSHIPPED_WRITES(12, 256, 64),
 
   /** A cache that is always full, so its room is set aside. */
   KNOWN_WORDS(12, 48, 12),

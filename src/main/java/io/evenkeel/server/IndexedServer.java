@@ -6,11 +6,8 @@ import io.evenkeel.map.Replica;
 import io.evenkeel.placement.TreeBalanceClient;
 import io.evenkeel.redefine.Redefiner;
 import io.evenkeel.replication.server.Replication;
-import io.evenkeel.runtime.HeapShare;
-import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.blob.Storage;
 import io.evenkeel.snapshot.work.LocalCopies;
-import io.evenkeel.snapshot.work.RecentWrites;
 import io.evenkeel.snapshot.work.Shipper;
 import io.evenkeel.snapshot.work.Uploader;
 import io.evenkeel.snapshot.work.Work;
@@ -44,21 +41,22 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             host.store(),
             host.maps(),
             host.headroom());
-    var recent =
-        new RecentWrites(
-            self, host.maps()::current, time, HeapShare.UNSHIPPED_WRITES::limitWhileHolding);
     var wiring =
         new ServerWiring(
             cluster,
             self,
             host,
             new ServerWiring.Index(
-                new ServerWiring.Both(index, recent),
+                index,
                 index,
                 new ServedShares(index),
                 index::readHeld,
                 index::readServed,
                 index::position));
+    wiring
+        .replication()
+        .history()
+        .start(host.loop(), () -> Shipper.isNeededBy(host.maps().current()) ? time.millis() : 0);
     wiring.findTroublesWith(() -> new Troubles(index.unsearchable(), disks.get()));
     Redefiner.start(
         new Redefiner.Parts(
@@ -76,22 +74,17 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             index::build,
             index::position,
             edition -> wiring.replication().cutoffs(edition.indexId(), edition.number())));
-    serveSnapshots(host, wiring, storage, recent, time);
+    serveSnapshots(host, wiring, storage, time);
     return new IndexedServer(index, wiring);
   }
 
   private static void serveSnapshots(
-      ServerWiring.Host host,
-      ServerWiring wiring,
-      Storage storage,
-      RecentWrites recent,
-      InstantSource time) {
+      ServerWiring.Host host, ServerWiring wiring, Storage storage, InstantSource time) {
+
     Replication replication = wiring.replication();
     var copies =
         new LocalCopies(
-            new LocalCopies.Source(
-                replication::scan,
-                (group, indexId) -> Mark.of(replication.leasedState(group), indexId)),
+            new LocalCopies.Source(replication::scan, replication::leasedState),
             host.loop(),
             host.maps()::current,
             host.headroom(),
@@ -99,10 +92,21 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
     var workshop = new Workshop(host.loop(), host.calls(), storage);
     workshop.offer(
         Work.Upload.class, host.threads().backgroundPool("snapshot", 1), new Uploader(copies));
+    var shipper =
+        new Shipper(
+            copies,
+            replication.history(),
+            (server, recall, permit) ->
+                workshop.ask(
+                    host.maps().current().server(server).address(),
+                    recall,
+                    Work.Shipped.class,
+                    permit),
+            time);
+    workshop.offer(Work.Ship.class, host.threads().backgroundPool("log-shipping", 1), shipper);
+    // Two leaders may wait for each other, so this has a thread of its own.
     workshop.offer(
-        Work.Ship.class,
-        host.threads().backgroundPool("log-shipping", 1),
-        new Shipper(copies, recent, time));
+        Work.Recall.class, host.threads().backgroundPool("log-recall", 1), shipper::recall);
   }
 
   /** Stop replication first, and close the store afterwards. */

@@ -1,11 +1,32 @@
 package io.evenkeel.store;
 
+import io.evenkeel.wire.Since;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One step of a group's log, applied whole or not at all. */
-public record Entry(LogPoint point, Marks marks, List<Edit> edits, @Nullable Receipt receipt) {
+/**
+ * One step of a group's log, applied whole or not at all.
+ *
+ * @param millis when it was made, on its leader's wall clock, or 0 if it need not be kept in the
+ *     {@link EntryHistory}
+ */
+public record Entry(
+    LogPoint point,
+    Marks marks,
+    List<Edit> edits,
+    @Nullable Receipt receipt,
+    @Since(7) Long millis) {
   static final long BYTES_BESIDES_EDITS = 128;
+
+  public Entry {
+    millis = Objects.requireNonNullElse(millis, 0L);
+  }
+
+  /** An entry without a time. */
+  public Entry(LogPoint point, Marks marks, List<Edit> edits, @Nullable Receipt receipt) {
+    this(point, marks, edits, receipt, 0L);
+  }
 
   static long bytesWithoutSource(String id) {
     return 72L + id.length();

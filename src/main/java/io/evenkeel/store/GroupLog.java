@@ -6,6 +6,8 @@ import io.evenkeel.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -306,6 +308,11 @@ public final class GroupLog {
 
   /** Adds an entry after the committed ones, in place of any at its position or later. */
   public void append(LiveEntry live) {
+    append(live, () -> _ -> List.of());
+  }
+
+  /** {@code more} is asked when the log ends just before the entry, and adds steps from its row. */
+  void append(LiveEntry live, Supplier<Function<byte[], List<Disk.Step>>> more) {
     Entry entry = live.entry();
     long position = entry.position();
     if (position <= committed || position > last().position() + 1) {
@@ -316,20 +323,27 @@ public final class GroupLog {
     if (replaces) {
       truncateFrom(position);
     }
+    var keeping = more.get();
     hold(live);
     int truncationsThen = truncations;
     store
         .disk()
         .submit(
-            () -> batchFor(entry, replaces), true, onLoop(() -> synced(position, truncationsThen)));
+            () -> batchFor(entry, replaces, keeping),
+            true,
+            onLoop(() -> synced(position, truncationsThen)));
   }
 
-  private List<Disk.Step> batchFor(Entry entry, boolean replaces) {
+  private List<Disk.Step> batchFor(
+      Entry entry, boolean replaces, Function<byte[], List<Disk.Step>> keeping) {
     byte[] key = Keys.entry(slot, entry.position());
-    var put = new Disk.Step.Put(Disk.Table.LOG, key, RecordStore.ENTRY.encode(entry));
-    return replaces
-        ? List.of(new Disk.Step.DeleteRange(Disk.Table.LOG, key, Keys.slot(slot + 1)), put)
-        : List.of(put);
+    byte[] row = RecordStore.ENTRY.encode(entry);
+    var steps = new ArrayList<>(keeping.apply(row));
+    if (replaces) {
+      steps.add(new Disk.Step.DeleteRange(Disk.Table.LOG, key, Keys.slot(slot + 1)));
+    }
+    steps.add(new Disk.Step.Put(Disk.Table.LOG, key, row));
+    return steps;
   }
 
   private void synced(long position, int truncationsThen) {

@@ -262,7 +262,8 @@ public final class GroupSplit {
               whole.edits().stream()
                   .filter(edit -> isUpper(edit.hash()) == (to == childSlot))
                   .toList();
-          var half = new Entry(whole.point(), whole.marks(), edits, whole.receipt());
+          var half =
+              new Entry(whole.point(), whole.marks(), edits, whole.receipt(), whole.millis());
           steps.add(
               new Disk.Step.Put(
                   Disk.Table.LOG, Keys.movedTo(to, row.key()), RecordStore.ENTRY.encode(half)));

@@ -44,6 +44,9 @@ public final class Keys {
   /** Present once the files have no row that a release which forgot tombstones had deleted. */
   static final byte[] PURGED = {(byte) 0xFF, 2};
 
+  /** No group has this slot, and no other row this kind. */
+  private static final int HISTORY = -1;
+
   private Keys() {}
 
   public static byte[] slot(int slot) {
@@ -135,6 +138,10 @@ public final class Keys {
   /** The number at that place after the kind. */
   public static long number(byte[] key, int place) {
     return ByteBuffer.wrap(key).getLong(5 + 8 * place);
+  }
+
+  static byte[] history(long... numbers) {
+    return of(HISTORY, HISTORY, numbers);
   }
 
   public static byte[] entry(int slot, long position) {

@@ -43,7 +43,10 @@ class FormatTest {
                 + "mappingVersion: Integer, owner: Owner, stamps: Stamps), first: Boolean)}>, receipt: "
                 + "Receipt(request: RequestId(router: Long, number: Long), items: List<Item(fate:"
                 + " Fate[CREATED, UPDATED, DELETED, NOT_FOUND, CONFLICT, CONFLICT_ABSENT, DEFERRED], "
-                + "version: Long, seqNo: Long, term: Long)>)?)");
+                + "version: Long, seqNo: Long, term: Long)>)?, millis: Long)");
+    assertThat(EntryHistory.LINK.describe())
+        .startsWith("EntryLink(marks: Marks(")
+        .endsWith("previous: LogPoint(epoch: Long, position: Long), previousMarks: Marks)");
     assertThat(RecordStore.STATE.describe())
         .isEqualTo(
             "GroupState(applied: LogPoint(epoch: Long, position: Long), marks: "
@@ -67,7 +70,7 @@ class FormatTest {
     assertThat(hex(RecordStore.ENTRY.encode(ENTRY)))
         .isEqualTo(
             "0f0a1002010e0a1200000313020e0302c3a901027b7d0601080a0c0204120000000000000019dc0e020161"
-                + "04040030470e040162010204010106080a");
+                + "04040030470e040162010204010106080a00");
   }
 
   @ParameterizedTest
@@ -76,9 +79,11 @@ class FormatTest {
         "0a1002010e0a12000313020e0302c3a901027b7d0601080a0c0204120019dc0e02016104040030470e04"
             + "0162010204010106080a",
         "0b0a1002010e0a1200000313020e0302c3a901027b7d0601080a0c0204120000000000000019dc0e020161"
+            + "04040030470e040162010204010106080a",
+        "0d0a1002010e0a1200000313020e0302c3a901027b7d0601080a0c0204120000000000000019dc0e020161"
             + "04040030470e040162010204010106080a"
       })
-  void anEntryOfFormatFourOrFiveIsReadAsItIs(String row) {
+  void anEntryOfFormatFourToSixIsReadAsItIs(String row) {
 
     assertThat(RecordStore.ENTRY.decode(HexFormat.of().parseHex(row)))
         .usingRecursiveComparison()
@@ -101,6 +106,7 @@ class FormatTest {
         .isEqualTo("0000000305" + "0000000000000001" + "0000000000000002");
     assertThat(hex(Keys.of(Keys.besides(3), Keys.FLAW))).isEqualTo("4000000306");
     assertThat(hex(Keys.entry(3, 8))).isEqualTo("00000003" + "0000000000000008");
+    assertThat(hex(Keys.history(2))).isEqualTo("ffffffffff" + "0000000000000002");
     assertThat(Hashes.of("job-1")).isEqualTo(3317794744853640908L);
   }
 

@@ -77,7 +77,7 @@ public final class Follower {
           complain(append, Mismatch.NOWHERE);
           return;
         }
-        log.append(live);
+        member.host.history.append(log, live);
       }
     }
     matched = Math.max(matched, after + entries.size());

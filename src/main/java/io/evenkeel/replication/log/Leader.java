@@ -208,8 +208,9 @@ public final class Leader implements Leading {
   public void append(
       Marks marks, List<Edit> edits, @Nullable Receipt receipt, List<byte[]> analyses) {
     var point = new LogPoint(member.group().epoch(), log.last().position() + 1);
-    log.append(
-        new LiveEntry(new Entry(point, marks.withClock(clockNanos()), edits, receipt), analyses));
+    long millis = host.history.nowMillis();
+    var entry = new Entry(point, marks.withClock(clockNanos()), edits, receipt, millis);
+    host.history.append(log, new LiveEntry(entry, analyses));
     flushSoon();
   }
 

@@ -8,6 +8,7 @@ import io.evenkeel.replication.SlowWrites;
 import io.evenkeel.replication.leases.Neighbours;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Message;
+import io.evenkeel.store.EntryHistory;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
@@ -26,6 +27,7 @@ public final class Host {
   public final ReplicationParts parts;
   public final Loop loop;
   public final RecordStore store;
+  public final EntryHistory history;
   public final IndexProgress index;
   public final Neighbours neighbours;
 
@@ -41,6 +43,7 @@ public final class Host {
     this.parts = parts;
     this.loop = loop;
     store = parts.store();
+    history = new EntryHistory(store);
     index = parts.index();
     slowCommits = new SlowWrites("commit", loop);
     indexWaits = new IndexWaits(loop);

@@ -39,7 +39,9 @@ import io.evenkeel.replication.moves.Moves;
 import io.evenkeel.replication.reads.Reads;
 import io.evenkeel.replication.reads.Refreshes;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.store.EntryHistory;
 import io.evenkeel.store.Excerpt;
+import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.GroupState;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.wire.Codec;
@@ -133,10 +135,20 @@ public final class Replication implements ShareGuard, Mover {
   public GroupState leasedState(int group) {
     Member member = members.get(group);
     Standing standing = member == null ? null : member.standing();
-    if (standing == null || !standing.leased(host.now())) {
+    if (member == null || standing == null || !standing.leased(host.now())) {
       throw WriteErrors.unreadable(group);
     }
-    return standing.log().state();
+    // Applying is not synced, so after a power loss an acknowledged write may be only in the log.
+    GroupLog log = standing.log();
+    if (log.state().applied().epoch() < member.group().epoch()
+        && log.lastEdited() > log.applied()) {
+      throw WriteErrors.unreadable(group);
+    }
+    return log.state();
+  }
+
+  public EntryHistory history() {
+    return host.history;
   }
 
   /** Leaves every group and tells the neighbours, which then need not wait for a lease to end. */

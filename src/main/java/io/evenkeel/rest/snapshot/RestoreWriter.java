@@ -4,6 +4,7 @@ import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
@@ -28,16 +29,23 @@ import java.util.List;
  * <p>Invariant: no write from here lands once the index is open. Opening raises its mapping
  * version, and each write needs the newest one.
  */
-record RestoreWriter(Indexes indexes, DocumentClient documents, LayerReader reader)
+record RestoreWriter(
+    Coordination coordination, Indexes indexes, DocumentClient documents, LayerReader reader)
     implements Workshop.Worker<Work.Load> {
   /** Analysis can make a hundred times a listing's size. */
   private static final long WRITE_BYTES = 8 << 20;
 
+  private static final Duration MAP_WAIT = Duration.ofSeconds(1);
   private static final int TRIES = 10;
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   @Override
   public Work.Counted run(Work.Load load, Blobs blobs, Permit permit) {
+    // Nothing has made all servers hear of this index, so they can confirm a map that lacks it.
+    coordination.await(map -> map.version() >= load.indexId(), MAP_WAIT);
+    if (coordination.map().version() < load.indexId()) {
+      throw ApiException.unanswered("it has not heard of the index yet");
+    }
     OpenIndex index = indexes.withId("being restored", load.indexId());
     if (index.isWhole()) {
       throw ApiException.badRequest("[" + index.name() + "] is restored already");

@@ -123,6 +123,11 @@ record Restores(SnapshotParts parts, Repositories repositories) {
                 job,
                 client,
                 () -> {
+                  // Until the job was listed, nothing kept the snapshot from being deleted.
+                  var _ =
+                      archive
+                          .find(job.snapshot())
+                          .orElseThrow(() -> Snapshots.missing(repository, name));
                   parts
                       .restored()
                       .create(

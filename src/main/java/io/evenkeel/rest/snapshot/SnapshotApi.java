@@ -62,7 +62,7 @@ public record SnapshotApi(List<Route> routes, Supplier<Map<String, Long>> heldUp
     workshop.offer(
         Work.Load.class,
         threads,
-        new RestoreWriter(indexes, refresher.documents(), new LayerReader()));
+        new RestoreWriter(coordination, indexes, refresher.documents(), new LayerReader()));
     var jobs = new RepositoryJobs(coordination, host.calls);
     var parts =
         new SnapshotParts(

@@ -12,15 +12,16 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.HashRange;
 import io.evenkeel.snapshot.Mark;
+import io.evenkeel.store.GroupState;
 import io.evenkeel.store.Listing;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -50,18 +51,11 @@ public record LocalCopies(
   /** What replication provides. Both are called on the loop, and throw a 503 without the leases. */
   public record Source(
       Function<ClientMessage.ScanGroup, CompletableFuture<ScanPage>> scan,
-      BiFunction<Integer, Long, Mark> markOfGroupAndIndex) {}
+      IntFunction<GroupState> stateOfGroup) {}
 
-  /**
-   * Runs on the loop with the mark of the group that has the whole range, or throws a 503. Blocks.
-   */
-  <T> T withMark(long indexId, HashRange range, BiFunction<Integer, Mark, T> use) {
-    return CompletableFuture.supplyAsync(
-            () -> {
-              int group = groupOf(range);
-              return use.apply(group, source.markOfGroupAndIndex.apply(group, indexId));
-            },
-            loop)
+  /** The state of the group that has the whole range, or a 503. Blocks. */
+  GroupState stateOf(HashRange range) {
+    return CompletableFuture.supplyAsync(() -> source.stateOfGroup.apply(groupOf(range)), loop)
         .join();
   }
 
@@ -71,7 +65,7 @@ public record LocalCopies(
    * @return a mark before which it has shown every write
    */
   Mark scan(long indexId, HashRange range, Permit permit, Consumer<List<Listing>> reader) {
-    Mark mark = withMark(indexId, range, (_, now) -> now);
+    Mark mark = Mark.of(stateOf(range), indexId);
     long searched = searches.getAsLong();
     long quietFromNanos = loop.nowNanos();
     for (Long from = range.first(); from != null; ) {

@@ -1,5 +1,8 @@
 package io.evenkeel.snapshot.work;
 
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
@@ -7,66 +10,136 @@ import io.evenkeel.snapshot.Item;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.snapshot.blob.Blobs;
+import io.evenkeel.store.Edit;
+import io.evenkeel.store.Entry;
+import io.evenkeel.store.EntryHistory;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.LogPoint;
+import io.evenkeel.store.Marks;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * A server's part in a round of the log. It ships writes from memory, and any that are no longer
- * there from a scan of its record store.
+ * A server's part in a round of the log. It ships writes from its {@link EntryHistory}. If that
+ * lacks some, as in a new member, another member ships them, and if all lack them, a scan of the
+ * record store finds them.
  */
-public record Shipper(LocalCopies copies, RecentWrites recent, InstantSource time)
+public record Shipper(LocalCopies copies, EntryHistory history, Members members, InstantSource time)
     implements Workshop.Worker<Work.Ship> {
+  /** Has a server {@link #recall}. It blocks, and throws if that does not answer. */
+  @FunctionalInterface
+  public interface Members {
+    Work.Shipped ask(int server, Work.Recall recall, Permit permit);
+  }
+
+  /** How the keys start under which the map's registry lists the jobs that ship a log. */
+  private static final String LOG_JOBS = "job/LOG/";
+
   /** Follows every write, since a deleted index takes no more. */
   private static final Mark END = new Mark(Long.MAX_VALUE, 0);
 
-  private record Found(Mark mark, long throughMillis, Optional<List<Stretch.Write>> writes) {}
+  /** Whether some repository takes a log. */
+  public static boolean isNeededBy(ClusterMap map) {
+    return !map.registry().isEmpty()
+        && map.registry().keySet().stream().anyMatch(key -> key.startsWith(LOG_JOBS));
+  }
 
   @Override
   public Work.Shipped run(Work.Ship ship, Blobs blobs, Permit permit) {
     blobs.requireShared(ship.someFile());
     var out = new Stretch.Writer(blobs, ship.roundMillis());
-    // All are taken first, since writes leave the memory while a scan runs.
-    List<Found> found = Lists.map(ship.tails(), this::find);
-    var stretches = new ArrayList<Stretch>();
-    for (Work.Tail tail : ship.tails()) {
-      Found own = found.get(stretches.size());
-      own.writes.ifPresentOrElse(
-          writes ->
-              writes.stream()
-                  .filter(write -> tail.range().contains(write.item().hash()))
-                  .forEach(out::add),
-          () -> scan(tail, out, permit));
-      stretches.add(
-          out.end(
-              tail.range(),
-              tail.from(),
-              own.mark,
-              own.throughMillis,
-              own.writes.isPresent() ? 0 : time.millis()));
-    }
+    List<Stretch> stretches = Lists.map(ship.tails(), tail -> ship(ship, tail, out, permit));
     out.flush();
     return new Work.Shipped(stretches);
   }
 
-  private Found find(Work.Tail tail) {
+  private Stretch ship(Work.Ship round, Work.Tail tail, Stretch.Writer out, Permit permit) {
+    boolean deleted = copies.maps().get().hasDeleted(tail.indexId());
     // Read before the lease is checked. Another write may yet be applied in this millisecond.
-    long throughMillis = time.millis() - 1;
-    return copies.withMark(
-        tail.indexId(),
-        tail.range(),
-        (group, now) -> {
-          Optional<List<Stretch.Write>> writes =
-              recent.between(group, tail.indexId(), tail.from(), now);
-          if (!copies.maps().get().hasDeleted(tail.indexId())) {
-            return new Found(now, throughMillis, writes);
-          } else if (writes.isEmpty()) {
-            throw ApiException.notFound("an index was deleted before its last writes were shipped");
-          }
-          return new Found(END, Long.MAX_VALUE, writes);
-        });
+    long throughMillis = deleted ? Long.MAX_VALUE : time.millis() - 1;
+    var alone =
+        new Work.Ship(round.repository(), round.someFile(), round.roundMillis(), List.of(tail));
+    var wanted = new Work.Recall(alone, copies.stateOf(tail.range()), throughMillis);
+    Optional<Stretch> exact =
+        fromHistory(wanted, out, permit).or(() -> fromMembers(wanted, permit));
+    if (exact.isPresent()) {
+      return exact.get();
+    } else if (deleted) {
+      throw ApiException.notFound("an index was deleted before its last writes were shipped");
+    }
+    scan(tail, out, permit);
+    return end(wanted, out, time.millis());
+  }
+
+  /** Does what a leader asks of this member. */
+  public Work.Shipped recall(Work.Recall wanted, Blobs blobs, Permit permit) {
+    blobs.requireShared(wanted.ship().someFile());
+    var out = new Stretch.Writer(blobs, wanted.ship().roundMillis());
+    List<Stretch> found = fromHistory(wanted, out, permit).stream().toList();
+    out.flush();
+    return new Work.Shipped(found);
+  }
+
+  private Optional<Stretch> fromHistory(Work.Recall wanted, Stretch.Writer out, Permit permit) {
+    Work.Tail tail = wanted.tail();
+    Ranges ranges = copies.maps().get().ranges();
+    return history
+        .writesTo(
+            tail.indexId(),
+            wanted.state(),
+            depth -> ranges.atDepth(depth).groupOf(tail.range().first()),
+            (point, marks) -> mayFollow(tail, point, marks))
+        .map(
+            entries -> {
+              entries.forEach(entry -> add(entry, tail, out, permit));
+              return end(wanted, out, 0);
+            });
+  }
+
+  /** The round waits for a silent member, and while the members change. */
+  private Optional<Stretch> fromMembers(Work.Recall wanted, Permit permit) {
+    Group group = copies.maps().get().groupOf(wanted.tail().range().first());
+    if (wanted.state().applied().epoch() < group.epoch()) {
+      throw ApiException.unanswered("the members of group " + group.id() + " are changing");
+    }
+    return group.inSync().stream()
+        .flatMap(member -> members.ask(member.server(), wanted, permit).stretches().stream())
+        .findFirst();
+  }
+
+  private static Stretch end(Work.Recall wanted, Stretch.Writer out, long blurredUntilMillis) {
+    Work.Tail tail = wanted.tail();
+    Mark to =
+        wanted.throughMillis() == Long.MAX_VALUE ? END : Mark.of(wanted.state(), tail.indexId());
+    return out.end(tail.range(), tail.from(), to, wanted.throughMillis(), blurredUntilMillis);
+  }
+
+  /**
+   * Whether the log may have some of the tail's writes by that entry. Marks forget a deleted index,
+   * and its id is the version of the map that created it.
+   */
+  private static boolean mayFollow(Work.Tail tail, LogPoint point, Marks marks) {
+    return marks.has(tail.indexId())
+        ? tail.from().isBefore(new Mark(point.epoch(), marks.nextSeqNo(tail.indexId())))
+        : marks.mapVersion() >= tail.indexId();
+  }
+
+  private static void add(Entry entry, Work.Tail tail, Stretch.Writer out, Permit permit) {
+    permit.require();
+    for (Edit edit : entry.edits()) {
+      if (edit instanceof Edit.Write write) {
+        add(write.listing(), entry.millis(), tail, out);
+      }
+    }
+  }
+
+  private static void add(Listing write, long millis, Work.Tail tail, Stretch.Writer out) {
+    if (write.indexId() == tail.indexId()
+        && tail.range().contains(write.hash())
+        && tail.from().isBefore(Mark.after(write))) {
+      out.add(new Stretch.Write(millis, Item.of(write)));
+    }
   }
 
   private void scan(Work.Tail tail, Stretch.Writer out, Permit permit) {
@@ -75,12 +148,6 @@ public record Shipper(LocalCopies copies, RecentWrites recent, InstantSource tim
             tail.indexId(),
             tail.range(),
             permit,
-            listings -> {
-              for (Listing listing : listings) {
-                if (tail.from().isBefore(Mark.after(listing))) {
-                  out.add(new Stretch.Write(0, Item.of(listing)));
-                }
-              }
-            });
+            listings -> listings.forEach(listing -> add(listing, 0, tail, out)));
   }
 }

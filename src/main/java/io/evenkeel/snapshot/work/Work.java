@@ -7,6 +7,7 @@ import io.evenkeel.snapshot.Piece;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.snapshot.blob.Repository;
+import io.evenkeel.store.GroupState;
 import java.util.List;
 
 /** What one node does for another in a repository. */
@@ -32,6 +33,23 @@ public sealed interface Work {
   /** A server stores a stretch for each tail, if it sees a file that the repository has. */
   record Ship(Repository repository, String someFile, long roundMillis, List<Tail> tails)
       implements Work {}
+
+  /**
+   * A member stores a stretch for its leader, up to a state that the leader had at that time. It
+   * gives none unless it has kept every write.
+   *
+   * @param ship has one tail
+   */
+  record Recall(Ship ship, GroupState state, long throughMillis) implements Work {
+    @Override
+    public Repository repository() {
+      return ship.repository;
+    }
+
+    Tail tail() {
+      return ship.tails.getFirst();
+    }
+  }
 
   /** The writes to a range within one group, from a mark on. */
   record Tail(long indexId, HashRange range, Mark from) {}

@@ -5,7 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.http.SimHttp.Call;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.sim.HashOrder;
+import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.Log;
+import io.evenkeel.snapshot.Manifest;
+import io.evenkeel.snapshot.Replay;
+import io.evenkeel.snapshot.SnapshotId;
+import io.evenkeel.snapshot.Stretch;
+import io.evenkeel.snapshot.blob.Blobs;
+import io.evenkeel.snapshot.blob.Repository;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +30,9 @@ import java.util.concurrent.atomic.AtomicReference;
 final class SnapshotRun extends SeededRun {
   static final String RESTORED = "restores checked";
   static final String MOMENTS = "moments checked";
+  static final String REFUSING = "seeds with a refused moment";
+
+  private static final String REFUSED = "moments refused";
 
   private static final String REPOSITORY = "/_snapshot/r";
   private static final int IDS = 200;
@@ -66,6 +78,40 @@ final class SnapshotRun extends SeededRun {
         RECOVERY_LIMIT,
         () -> "jobs are left: " + cluster.map().registry());
     ok("GET", "/_alias", "").forEachEntry((index, _) -> check(index));
+    replayEveryMoment();
+  }
+
+  /** Reads the repository as a restore would, for the moment after each bulk. */
+  private void replayEveryMoment() {
+    Blobs blobs = cluster.whole.storage().open(new Repository("r", "fs", Map.of("location", "r")));
+    var archive = new Archive(blobs);
+    SnapshotId base =
+        archive.ids().stream().filter(id -> id.name().equals("base")).findAny().orElseThrow();
+    Manifest.Index index = archive.manifest(base).indexes().getFirst();
+    var log = new Log(blobs);
+    List<String> rounds = log.rounds();
+    for (State state : states.subList(2, states.size())) {
+      var stretches = new ArrayList<Stretch>();
+      try {
+        assertThat(new Replay(index, state.millis).run(log, rounds, stretches::addAll)).isPresent();
+      } catch (ApiException refusal) {
+        assertThat(refusal).hasMessageContaining("does not have the times");
+        tally.count(REFUSED);
+        continue;
+      }
+      var writes = new ArrayList<Stretch.Write>();
+      stretches.forEach(stretch -> stretch.read(blobs, writes::add));
+      var found = new TreeMap<>(states.get(1).versions);
+      writes.stream()
+          .filter(write -> write.millis() <= state.millis)
+          .map(Stretch.Write::item)
+          .forEach(
+              item ->
+                  found.put(item.id(), (item.source() == null ? -1 : 1) * (int) item.version()));
+      assertThat(found).as("at %d", state.millis).isEqualTo(state.versions);
+      tally.count("moments replayed");
+    }
+    tally.add(REFUSING, Math.min(1, tally.of(REFUSED)));
   }
 
   @Override

@@ -2,19 +2,16 @@ package io.evenkeel.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class SnapshotSimulationTest {
   private static final int FIRST = Integer.getInteger("sim.first", 0);
   private static final int SEEDS = Integer.getInteger("sim.seeds", 5);
 
-  private static final Tally tally = new Tally();
-
-  @BeforeAll
-  static void checkEveryRestore() {
+  @Test
+  void whatIsRestoredIsWholeWhateverFailsOrSplitsMeanwhile() {
+    var tally = new Tally();
     assertThat(IntStream.range(FIRST, FIRST + SEEDS))
         .allSatisfy(
             seed -> {
@@ -23,17 +20,8 @@ class SnapshotSimulationTest {
               tally.addAll(run.tally);
             });
     System.out.println(tally);
-  }
-
-  @Test
-  void whatIsRestoredIsWholeWhateverFailsOrSplitsMeanwhile() {
     assertThat(tally.of(SnapshotRun.RESTORED)).isGreaterThan(SEEDS / 2);
-    assertThat(tally.of(SnapshotRun.MOMENTS)).isPositive();
-  }
-
-  @Test
-  @KnownBug(value = "moments-refused-after-faults", sometimes = true)
-  void enoughMomentsCanBeRestored() {
     assertThat(tally.of(SnapshotRun.MOMENTS)).isGreaterThan(SEEDS);
+    assertThat(tally.of(SnapshotRun.REFUSING)).isLessThanOrEqualTo(1 + SEEDS / 20);
   }
 }

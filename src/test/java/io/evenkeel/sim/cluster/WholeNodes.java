@@ -83,8 +83,7 @@ final class WholeNodes implements AutoCloseable {
     node.threads()
         .within(
             () -> {
-              runs.put(
-                  node, IndexedServer.of(config, self, host, List::of, new Storage(root), time));
+              runs.put(node, IndexedServer.of(config, self, host, List::of, storage(), time));
               runs.get(node).wiring().start();
             });
     return new SimServer(node, self, store, null, runs.get(node).wiring().replication(), null);
@@ -97,9 +96,12 @@ final class WholeNodes implements AutoCloseable {
         new RouterApi.Host(
             node.threads(), node, node.network(), node.calls(), process.maps, memory);
     var api =
-        RouterApi.start(
-            config, process.toString(), host, new Departure(node), new Storage(root), time);
+        RouterApi.start(config, process.toString(), host, new Departure(node), storage(), time);
     return new SimHttp(node.threads(), api.routes(), memory);
+  }
+
+  Storage storage() {
+    return new Storage(root);
   }
 
   @Override

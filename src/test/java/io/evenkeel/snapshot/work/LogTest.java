@@ -58,12 +58,12 @@ class LogTest {
         switch (event) {
           case 0, 1, 2, 3 -> shipped = group.ship(shipped);
           case 4 -> group.ship(shipped); // By a router that was given up for dead.
-          case 5 -> group.epoch++;
-          case 6 -> group.memoryBytes = faulty ? 3000 : Long.MAX_VALUE;
-          case 7 -> group.recent.reset(faulty ? 0 : 1);
-          default -> group.memoryBytes = Long.MAX_VALUE;
+          case 5 -> group.beginEpoch();
+          case 6 -> group.keptBytes = faulty ? 3000 : Long.MAX_VALUE;
+          case 7 -> group.keepAtMost(faulty ? 0 : Long.MAX_VALUE);
+          default -> group.keptBytes = Long.MAX_VALUE;
         }
-        boolean forgets = group.memoryBytes < Long.MAX_VALUE || (faulty && event == 7);
+        boolean forgets = group.keptBytes < Long.MAX_VALUE || (faulty && event == 7);
         forgot |= forgets;
         if (event <= 3) {
           excused.addAll(forgot ? history.tailMap(shippedMillis).keySet() : Set.of());
@@ -94,7 +94,7 @@ class LogTest {
     try (var group = new OneGroup(1)) {
       group.write(100);
       SnapshotId id = group.snapshot("base");
-      group.recent.reset(0);
+      group.keepAtMost(0);
       group.epoch++;
       group.nextSeqNo = 50;
       group.write(10);

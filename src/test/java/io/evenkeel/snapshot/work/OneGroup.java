@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapState;
@@ -29,15 +28,21 @@ import io.evenkeel.snapshot.Replay;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.snapshot.blob.Repository;
-import io.evenkeel.store.Change;
+import io.evenkeel.store.Edit;
+import io.evenkeel.store.Entry;
+import io.evenkeel.store.GroupState;
+import io.evenkeel.store.KeptEntries;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
+import io.evenkeel.store.Marks;
 import io.evenkeel.store.Owner;
 import io.evenkeel.wire.Hashes;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -56,12 +61,13 @@ final class OneGroup implements AutoCloseable {
   private static final Replica SELF = new Replica(0, 1);
   private static final Repository REPOSITORY = new Repository("r", "fs", Map.of());
 
+  private record Logged(GroupState before, Entry entry, long bytes) {}
+
   final MemoryBlobs blobs = new MemoryBlobs();
   final Archive archive = new Archive(blobs);
   final NavigableMap<Long, Listing> listings = new TreeMap<>(Long::compareUnsigned);
-  final RecentWrites recent;
   long millis = 1_800_000_000_000L;
-  long memoryBytes = Long.MAX_VALUE;
+  long keptBytes = Long.MAX_VALUE;
   long epoch = 1;
   long nextSeqNo;
   Runnable betweenPages = () -> {};
@@ -72,6 +78,9 @@ final class OneGroup implements AutoCloseable {
   private final ThreadLoop loop = new ThreadLoop("replication");
   private final InstantSource time = () -> Instant.ofEpochMilli(millis);
   private final Random random;
+  private final Deque<Logged> logged = new ArrayDeque<>();
+  private KeptEntries kept = new KeptEntries();
+  private long position;
   private final LocalCopies copies;
 
   OneGroup(long seed) {
@@ -87,11 +96,9 @@ final class OneGroup implements AutoCloseable {
                     List.of(group),
                     List.of(new IndexInfo(1, "jobs", "{}", 1, 0)),
                     List.of())));
-    state.apply(List.of(new Command.SetEntry("job/LOG/r/", null, "{}")));
-    recent = new RecentWrites(SELF, state::map, time, _ -> memoryBytes);
     copies =
         new LocalCopies(
-            new LocalCopies.Source(this::page, (_, _) -> new Mark(epoch, nextSeqNo)),
+            new LocalCopies.Source(this::page, _ -> state()),
             loop,
             state::map,
             new Headroom(),
@@ -112,16 +119,48 @@ final class OneGroup implements AutoCloseable {
               source,
               7,
               random.nextBoolean(),
-              nextSeqNo++,
+              nextSeqNo,
               epoch,
               1,
               Owner.of(0));
       millis++;
-      recent.applied(
-          0,
-          new LogPoint(epoch, nextSeqNo),
-          List.of(new Change(listings.put(listing.hash(), listing), listing)));
+      listings.put(listing.hash(), listing);
+      GroupState before = state();
+      nextSeqNo++;
+      log(before, List.of(new Edit.Write(listing, false)), 128 + Item.of(listing).bytes());
+      keepAtMost(keptBytes);
     }
+  }
+
+  void beginEpoch() {
+    GroupState before = state();
+    epoch++;
+    log(before, List.of(), 0);
+  }
+
+  private void log(GroupState before, List<Edit> edits, long bytes) {
+    position++;
+    logged.add(
+        new Logged(
+            before, new Entry(state().applied(), state().marks(), edits, null, millis), bytes));
+    kept.add(before, logged.getLast().entry);
+  }
+
+  /** Makes the history forget its oldest entries. */
+  void keepAtMost(long bytes) {
+    int had = logged.size();
+    while (logged.stream().mapToLong(Logged::bytes).sum() > bytes) {
+      logged.removeFirst();
+    }
+    if (logged.size() < had) {
+      kept = new KeptEntries();
+      logged.forEach(each -> kept.add(each.before, each.entry));
+    }
+  }
+
+  private GroupState state() {
+    var marks = new Marks(1, List.of(new Marks.Counter(1, nextSeqNo)), 0, 0, 0L);
+    return new GroupState(new LogPoint(epoch, position), marks, 0, Map.of());
   }
 
   private CompletableFuture<ScanPage> page(ClientMessage.ScanGroup request) {
@@ -185,7 +224,9 @@ final class OneGroup implements AutoCloseable {
             ++millis,
             List.of(new Work.Tail(1, HashRange.ALL, from)));
     List<Stretch> stretches =
-        new Shipper(copies, recent, time).run(ship, blobs, Permit.ALWAYS).stretches();
+        new Shipper(copies, kept.history(), (_, _, _) -> new Work.Shipped(List.of()), time)
+            .run(ship, blobs, Permit.ALWAYS)
+            .stretches();
     new Log(blobs)
         .append(ship.roundMillis(), new Log.Round(List.of(new Log.Part(INDEX, "{}", stretches))));
     return stretches.getFirst().to();

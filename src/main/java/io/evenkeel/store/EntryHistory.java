@@ -1,0 +1,176 @@
+package io.evenkeel.store;
+
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent log entries that have a {@linkplain Entry#millis time}, kept for shipping to a
+ * repository. They are synced with the groups' logs, but stored apart, so they outlast a log's
+ * trimming, a split and a new copy of the group.
+ *
+ * <p>Each is linked to the one before it. A reader follows the links back from an applied entry, so
+ * it meets only committed ones, and knows if one is missing. Any thread may read. The rest is
+ * confined to the replication loop.
+ */
+public final class EntryHistory {
+  /** Entries are kept for this period and the next. One ends early if it has that many bytes. */
+  static final Duration PERIOD = Duration.ofMinutes(15);
+
+  private static final long PERIOD_BYTES = 1L << 30;
+  private static final int LINK_ROW = 0;
+  private static final int ENTRY_ROW = 1;
+
+  /** An entry's own marks, and the point and marks of the one before it. */
+  record EntryLink(Marks marks, LogPoint previous, Marks previousMarks) {}
+
+  static final RowCodec<EntryLink> LINK = new RowCodec<>(EntryLink.class);
+
+  private record Kept(byte[] key, EntryLink link) {}
+
+  private final RecordStore store;
+  private LongSupplier clock = () -> 0;
+  private volatile long period = 1;
+  private long lastUsedPeriod = -1;
+  private long periodBytes;
+
+  public EntryHistory(RecordStore store) {
+    this.store = store;
+  }
+
+  /**
+   * Takes over what an earlier run kept. Call it before any log is opened.
+   *
+   * @param millis gives the time for a new entry, or 0 while none need be kept
+   */
+  public void start(Loop loop, LongSupplier millis) {
+    clock = millis;
+    try (Disk.Cursor rows =
+        store.disk().cursor(Disk.Table.LOG, Keys.history(0), Keys.history(Long.MAX_VALUE))) {
+      Disk.Row oldest = rows.next();
+      if (oldest != null) {
+        period = Keys.number(oldest.key(), 0) + 1;
+        lastUsedPeriod = period;
+      }
+    }
+    endPeriodLater(loop);
+  }
+
+  /** What a leader gives a new entry as its time. */
+  public long nowMillis() {
+    return clock.getAsLong();
+  }
+
+  /** Appends an entry to a group's log, and keeps it in the same batch if it has a time. */
+  public void append(GroupLog log, LiveEntry live) {
+    log.append(
+        live,
+        () -> keep(log.group(), log.state().depth(), log.last(), log.lastMarks(), live.entry()));
+  }
+
+  /** Gives the steps that keep an entry, from its row in the group's log. */
+  Function<byte[], List<Disk.Step>> keep(
+      int group, int depth, LogPoint previous, Marks previousMarks, Entry entry) {
+    if (entry.millis() == 0 || store.space().isFull()) {
+      return _ -> List.of();
+    }
+    if (periodBytes >= PERIOD_BYTES) {
+      endPeriod();
+    }
+    periodBytes += entry.bytes();
+    lastUsedPeriod = period;
+    byte[] key = key(period, group, depth, entry.point());
+    var link = new EntryLink(entry.marks(), previous, previousMarks);
+    return row ->
+        List.of(
+            new Disk.Step.Put(Disk.Table.LOG, Keys.followedBy(key, LINK_ROW), LINK.encode(link)),
+            new Disk.Step.Put(Disk.Table.LOG, Keys.followedBy(key, ENTRY_ROW), row));
+  }
+
+  private void endPeriodLater(Loop loop) {
+    long begun = period;
+    loop.schedule(
+        PERIOD,
+        () -> {
+          if (period == begun) {
+            endPeriod();
+          }
+          endPeriodLater(loop);
+        });
+  }
+
+  private void endPeriod() {
+    long ended = period;
+    if (lastUsedPeriod >= ended - 1) {
+      var earlier = new Disk.Step.DeleteRange(Disk.Table.LOG, Keys.history(0), Keys.history(ended));
+      store.disk().write(List.of(earlier), () -> {});
+    }
+    period = ended + 1;
+    periodBytes = 0;
+  }
+
+  /**
+   * The entries that wrote to an index, oldest first, up to a group's applied one. It is empty if
+   * some are not kept. The stream reads as it goes, and throws a 503 if it is too late for one.
+   *
+   * @param groupAtDepth gives the group, or the one that it was split from, for each depth
+   * @param isWanted says of an entry's point and marks whether to go back past it
+   */
+  public Optional<Stream<Entry>> writesTo(
+      long indexId,
+      GroupState state,
+      IntUnaryOperator groupAtDepth,
+      BiPredicate<LogPoint, Marks> isWanted) {
+    var keys = new ArrayDeque<byte[]>();
+    LogPoint point = state.applied();
+    Marks marks = state.marks();
+    while (isWanted.test(point, marks)) {
+      Kept kept = find(point, state.depth(), groupAtDepth);
+      // Marks that differ were changed by a repair, which no entry tells of.
+      if (kept == null || !kept.link.marks.equals(marks)) {
+        return Optional.empty();
+      }
+      if (kept.link.previousMarks.nextSeqNo(indexId) < marks.nextSeqNo(indexId)) {
+        keys.addFirst(kept.key);
+      }
+      point = kept.link.previous;
+      marks = kept.link.previousMarks;
+    }
+    return Optional.of(keys.stream().map(this::entryAt));
+  }
+
+  private @Nullable Kept find(LogPoint point, int deepest, IntUnaryOperator groupAtDepth) {
+    long newest = period;
+    for (int depth = deepest; depth >= 0; depth--) {
+      for (long each = newest; each >= newest - 1; each--) {
+        byte[] key = key(each, groupAtDepth.applyAsInt(depth), depth, point);
+        byte[] link = store.disk().get(Disk.Table.LOG, Keys.followedBy(key, LINK_ROW));
+        if (link != null) {
+          return new Kept(key, store.decode(LINK, link));
+        }
+      }
+    }
+    return null;
+  }
+
+  private Entry entryAt(byte[] key) {
+    byte[] row = store.disk().get(Disk.Table.LOG, Keys.followedBy(key, ENTRY_ROW));
+    if (row == null) {
+      throw ApiException.unanswered("some writes are no longer kept");
+    }
+    return store.decode(RecordStore.ENTRY, row);
+  }
+
+  private static byte[] key(long period, int group, int depth, LogPoint point) {
+    return Keys.history(period, group, depth, point.epoch(), point.position());
+  }
+}

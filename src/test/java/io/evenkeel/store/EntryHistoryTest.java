@@ -1,0 +1,61 @@
+package io.evenkeel.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class EntryHistoryTest {
+  private final KeptEntries kept = new KeptEntries();
+
+  private static GroupState at(long epoch, long position) {
+    var marks = new Marks(1, List.of(new Marks.Counter(1, position)), 0, 0);
+    return new GroupState(new LogPoint(epoch, position), marks, 0, Map.of());
+  }
+
+  private void add(GroupState before, GroupState after, long millis) {
+    kept.add(before, new Entry(after.applied(), after.marks(), List.of(), null, millis));
+  }
+
+  private Optional<List<Long>> times(long afterPosition, GroupState state) {
+    return kept.history()
+        .writesTo(1, state, _ -> 0, (point, _) -> point.position() > afterPosition)
+        .map(entries -> entries.map(Entry::millis).toList());
+  }
+
+  @Test
+  void anEntryThatWasReplacedIsPassedOver() {
+    add(at(1, 0), at(1, 1), 10);
+    add(at(1, 1), at(1, 2), 20);
+    add(at(1, 1), at(2, 2), 30);
+    assertThat(times(0, at(2, 2))).contains(List.of(10L, 30L));
+  }
+
+  @Test
+  void anEntryWithoutATimeIsNotKeptAndLeavesAGap() {
+    add(at(1, 0), at(1, 1), 0);
+    assertThat(kept.hasRows()).isFalse();
+    add(at(1, 1), at(1, 2), 20);
+    assertThat(times(0, at(1, 2))).isEmpty();
+    assertThat(times(1, at(1, 2))).contains(List.of(20L));
+  }
+
+  @Test
+  void entriesOutlastAnyOutageAndAreDeletedAfterTwoPeriodsOfRunning() {
+    add(at(1, 0), at(1, 1), 10);
+    kept.pass(EntryHistory.PERIOD);
+    add(at(1, 1), at(1, 2), 20);
+    kept.restartAfter(Duration.ofDays(1));
+    kept.pass(EntryHistory.PERIOD.minusSeconds(30));
+    assertThat(times(0, at(1, 2))).contains(List.of(10L, 20L));
+
+    kept.pass(Duration.ofMinutes(1));
+    assertThat(times(0, at(1, 2))).isEmpty();
+    assertThat(times(1, at(1, 2))).contains(List.of(20L));
+    kept.pass(EntryHistory.PERIOD);
+    assertThat(kept.hasRows()).isFalse();
+  }
+}
