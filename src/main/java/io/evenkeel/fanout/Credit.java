@@ -87,12 +87,6 @@ public final class Credit {
     return routers.routers() > 0 ? routers : new Demand(1 + (long) offered.perSecond(nowNanos), 1);
   }
 
-  /** The searches a second that all routers are offered and the servers have time for. */
-  synchronized double served() {
-    return Math.min(
-        load.capacity(), (double) demand(clock.nowNanos()).plus(load.others()).perSecond());
-  }
-
   synchronized void heard(Load newest) {
     load = newest;
     activeAtNanos = clock.nowNanos();

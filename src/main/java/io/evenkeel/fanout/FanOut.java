@@ -181,6 +181,10 @@ public final class FanOut {
   void submit(JobQueue.Kind kind, JobQueue.Ticket ticket) {
     int before = backlog.add(kind, ticket);
     Frame relayed = ticket.relayed();
+    if (relayed != null && role == Role.RELAY) {
+      pace.setStride(Math.max(relayed.tick().stride(), peers.ownStride.ticks()));
+    }
+
     if (relayed != null && !relayed.demand().equals(Demand.NONE) && completes(relayed.tick())) {
       loop.execute(() -> sendWhatWaits(relayed.tick().number()));
     } else if (relayed != null && relayed.isDrill()) {
@@ -195,9 +199,7 @@ public final class FanOut {
   }
 
   private boolean completes(Tick tick) {
-    if (role == Role.RELAY) {
-      pace.setStride(tick.stride());
-    }
+
     return pace.completesTick(
         topology.sharedNanos(), lastTiers, tick.number(), peers.credit.relayed.count(tick));
   }
@@ -285,7 +287,10 @@ public final class FanOut {
     long ticks = (long) Rota.FRAMES_PER_OUTLOOK * tick.stride();
     long from = (Math.floorDiv(tick.number(), ticks) + 1) * ticks;
     Rota.Outlook last = outlook;
-    if (last == null || last.fromTick() != from) {
+    // What has been announced stands until it is due, unless the clock has been set back.
+    if (last == null
+        || last.fromTick() <= tick.number()
+        || last.fromTick() > from + Rota.FRAMES_PER_OUTLOOK * Stride.LONGEST) {
       outlook =
           new Rota.Outlook(
               from,
@@ -315,7 +320,7 @@ public final class FanOut {
     List.copyOf(out).forEach(Gather::check);
     peers.updateCredit(lastTiers > 0, lastTiers > 0 ? topology.routers() - 1 : Integer.MAX_VALUE);
     if (role != Role.RELAY) {
-      pace.setStride(Math.min(peers.stride(), Stride.longestAt(peers.credit.served())));
+      pace.setStride(peers.stride());
     }
     sendSoon();
     out.stream().filter(gather -> gather.done).forEach(log::ended);

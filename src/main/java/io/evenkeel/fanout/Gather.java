@@ -221,10 +221,14 @@ final class Gather {
     if (++firstAnswers == Math.ceilDiv(firstRequests, 2)) {
       medianTravelNanos = exchange.travelNanos;
       peers.usualNanos += (tookNanos - peers.usualNanos) / FRAMES_AVERAGED;
+      long travelNanos = Math.min(tookNanos, medianTravelNanos);
       long turnNanos =
-          medianTravelNanos + (tookNanos - medianTravelNanos) / peers.credit.load().threads();
-      peers.usualTurnNanos +=
-          (Math.min(tookNanos, turnNanos) - peers.usualTurnNanos) / FRAMES_AVERAGED;
+          Stride.countedNanos(
+              travelNanos,
+              tookNanos - travelNanos,
+              peers.credit.load().threads(),
+              frame.searches());
+      peers.usualTurnNanos += (turnNanos - peers.usualTurnNanos) / FRAMES_AVERAGED;
       reachMedian(tookNanos);
     }
   }

@@ -174,10 +174,7 @@ final class RangeAsk {
       return false;
     } else if (stalled) {
       exchange.holdAgainstReceiver();
-    } else if (tried.size() > 1
-        || peers.areSaturated()
-        || (gather.isStrained() && !stuck)
-        || !(stuck || isMostlyQuiet(exchange))) {
+    } else if (tried.size() > 1 || peers.areSaturated() || !seemsCutOff(exchange, stuck)) {
       return false;
     } else if (!gather.isOvertaken() || isMostlyQuiet(exchange)) {
       return beginsTrial(exchange.to);
@@ -197,6 +194,12 @@ final class RangeAsk {
     boolean begins = now - link.trialEndsNanos >= 0;
     link.trialEndsNanos = begins ? now + TRIAL_NANOS : link.trialEndsNanos;
     return begins || link.beaten;
+  }
+
+  private boolean seemsCutOff(Exchange exchange, boolean stuck) {
+    return gather.isStrained()
+        ? stuck && isMostlyQuiet(exchange)
+        : stuck || isMostlyQuiet(exchange);
   }
 
   /** One that keeps replying is waiting for a server, as a spare would be. */

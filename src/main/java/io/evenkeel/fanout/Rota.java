@@ -69,7 +69,7 @@ final class Rota {
     List<Outlook> due = outlooksAt(tick.number());
     Stream<Shift> shifts = due.stream().flatMap(each -> each.shifts.stream());
     // A relay catches up by joining many ticks' frames, so their covers must then stay the same.
-    return due.stream().anyMatch(Outlook::behind)
+    return tick.stride() == Stride.LONGEST || due.stream().anyMatch(Outlook::behind)
         ? covers(map, cut, shifts.map(Shift::allOrNothing).toList(), 0)
         : covers(map, cut, shifts.toList(), tick.number() / tick.stride());
   }

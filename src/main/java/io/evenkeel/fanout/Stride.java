@@ -1,7 +1,6 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.runtime.Clock;
-import java.time.Duration;
 
 /**
  * How many {@linkplain Tick ticks} apart one node needs frames to be. It is about as long as the
@@ -11,11 +10,11 @@ import java.time.Duration;
 final class Stride {
   static final int LONGEST = 4;
 
-  /** A frame itself costs as much as 15 to 20 searches, so a larger one saves little. */
-  private static final int SEARCHES_PER_FRAME = 192;
+  /** In searches. A frame itself costs a server as much as 15 to 20. */
+  private static final int LARGE_FRAME = 96;
 
-  /** Nodes disagree for a moment at each change, so it shortens only after this. */
-  private static final long HELD_NANOS = Duration.ofMillis(200).toNanos();
+  /** Nodes disagree for a moment at each change, so a stride lasts this many frames at least. */
+  private static final int HELD_FRAMES = 15;
 
   private final Clock clock;
   private int ticks = 1;
@@ -25,10 +24,12 @@ final class Stride {
     this.clock = clock;
   }
 
-  /** The longest that is worth its wait at that many searches a second. */
-  static int longestAt(double perSecond) {
-    double ticks = SEARCHES_PER_FRAME / perSecond * 1e9 / Tick.NANOS;
-    return Integer.highestOneBit(Math.clamp((long) ticks, 2, LONGEST));
+  /**
+   * What counts of a request's time. A server's threads take frames in turn, and a frame that is
+   * already large would gain little by growing.
+   */
+  static long countedNanos(long travelNanos, long heldNanos, int threads, int searches) {
+    return travelNanos + heldNanos / threads * LARGE_FRAME / Math.max(LARGE_FRAME, searches);
   }
 
   /** Notes that the servers now take that long over a frame. */
@@ -41,6 +42,6 @@ final class Stride {
   }
 
   synchronized int ticks() {
-    return ticks > 1 && clock.nowNanos() - neededAtNanos < HELD_NANOS ? ticks : 1;
+    return clock.nowNanos() - neededAtNanos < HELD_FRAMES * Tick.NANOS * ticks ? ticks : 1;
   }
 }
