@@ -20,6 +20,17 @@ class CompilerPriorityTest {
   }
 
   @Test
+  void itAlsoGivesWayByTheEndOfARehearsalThatRunsOutOfTime() {
+    CompilerPriority.lowerOnceWarm(
+        world.boot(new Address("server", 1)), () -> searches, () -> lowered++);
+
+    run(10, 300);
+    assertThat(lowered).as("half way").isZero();
+    run(10, 300);
+    assertThat(lowered).isOne();
+  }
+
+  @Test
   void theCompilerGivesWayOnceAndByTheEndOfARehearsal() {
     CompilerPriority.lowerOnceWarm(
         world.boot(new Address("server", 1)), () -> searches, () -> lowered++);
