@@ -4,6 +4,7 @@ import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.MemoryBudget;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -21,18 +22,14 @@ class BusyIdTest {
             .toList();
     rig.run(1);
     routers.forEach(router -> rig.await(router.write(List.of(rig.op("a", "alone")))));
-    var attempts = new AtomicInteger();
-    rig.world.filter(
-        (_, _, message) -> {
-          attempts.addAndGet(message instanceof ClientMessage.WriteAttempt ? 1 : 0);
-          return false;
-        });
+    Duration alone = rig.time(() -> rig.put("a", "alone"));
 
     var edits = routers.stream().map(each -> each.write(List.of(rig.op("a", "edit")))).toList();
+    Duration together = rig.time(() -> edits.forEach(rig::await));
 
-    assertThat(edits.stream().map(edit -> written(rig.await(edit).getFirst()).version()))
+    assertThat(edits.stream().map(edit -> written(edit.join().getFirst()).version()))
         .doesNotHaveDuplicates();
-    assertThat(attempts.get()).isBetween(100, 400);
+    assertThat(together).as("in simulated time").isLessThan(alone.multipliedBy(10));
   }
 
   @Test

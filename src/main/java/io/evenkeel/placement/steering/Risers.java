@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The words that are frequent in recent writes. Each is steered for a term from when it is seen.
+ * Servers sample no steered word, so its sum must show whether it needs another term.
  */
 final class Risers {
   private static final int MAX_RISERS = 1_000;
@@ -17,6 +19,7 @@ final class Risers {
   private static final double LEAST_SHARE = 0.015;
 
   private static final int LEAST_SIGHTINGS = 6;
+  private static final int RISEN_ONE_IN = 100;
   private static final long TERM_NANOS = Duration.ofSeconds(60).toNanos();
 
   /** Sightings are pooled over this long, but only until there are enough writes to judge by. */
@@ -27,10 +30,14 @@ final class Risers {
 
   private record Round(long nanos, News news) {}
 
-  // When each word's term began, oldest first.
-  private final LinkedHashMap<Long, Long> terms = new LinkedHashMap<>();
+  /** {@code sum} is the word's as it began, or 0 for its first. */
+  private record Stint(long sinceNanos, long sum) {}
+
+  // Oldest first.
+  private final LinkedHashMap<Long, Stint> terms = new LinkedHashMap<>();
   private final Deque<Round> window = new ArrayDeque<>();
   private long pooledAtNanos;
+  private long notedAtNanos;
 
   Set<Long> words() {
     return terms.keySet();
@@ -46,12 +53,26 @@ final class Risers {
     if (news.writes() > 0 && due) {
       pooledAtNanos = nowNanos;
       for (long word : spot()) {
-        terms.putLast(word, nowNanos);
+        terms.putLast(word, new Stint(nowNanos, 0));
       }
     }
-    while (terms.size() > MAX_RISERS
-        || (!terms.isEmpty() && nowNanos - terms.firstEntry().getValue() > TERM_NANOS)) {
+    while (terms.size() > MAX_RISERS) {
       terms.pollFirstEntry();
+    }
+    notedAtNanos = nowNanos;
+  }
+
+  /**
+   * Ends the terms that had run out by the last round, and renews those of words that still rise.
+   */
+  void retire(LongUnaryOperator sumOf) {
+    while (!terms.isEmpty()
+        && notedAtNanos - terms.firstEntry().getValue().sinceNanos > TERM_NANOS) {
+      var ended = terms.pollFirstEntry();
+      long sum = sumOf.applyAsLong(ended.getKey());
+      if (sum > ended.getValue().sum + ended.getValue().sum / RISEN_ONE_IN) {
+        terms.putLast(ended.getKey(), new Stint(notedAtNanos, sum));
+      }
     }
   }
 

@@ -38,6 +38,11 @@ public final class WordList {
   /** The words that need be steered no more, ascending. The tally is by their list. */
   public LongStream unwanted(Means means, WordTally tally) {
     long[] words = means.words().hashes();
+    risers.retire(
+        word -> {
+          int slot = means.words().slotOf(word);
+          return slot < 0 ? 0 : tally.sums()[slot];
+        });
     BitSet common = common(words, tally, means.floors());
     return IntStream.range(1, words.length)
         .filter(slot -> !common.get(slot))

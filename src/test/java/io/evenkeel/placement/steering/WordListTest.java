@@ -66,6 +66,21 @@ class WordListTest {
   }
 
   @Test
+  void aRiserStaysSteeredWhileItsCountRisesThoughNoServerSamplesIt() {
+    review(6, 200);
+    for (int count = 5; count <= 20; count += 5) {
+      counts.put(RARE, count);
+      seconds += 61;
+      review(0, 200);
+      assertThat(isSteered(RARE)).isTrue();
+    }
+
+    seconds += 61;
+    review(0, 200);
+    assertThat(isSteered(RARE)).isFalse();
+  }
+
+  @Test
   void aWordWhoseListingsAreDeletedRetiresAndAnUnpinnedOneToo() {
     pinned.add(RARE);
     review(0, 0);
