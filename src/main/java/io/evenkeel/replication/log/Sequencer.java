@@ -253,7 +253,7 @@ final class Sequencer {
 
   private @Nullable Listing stored(WriteOp op, long hash) {
     Listing listing = written.get(op.id());
-    return listing != null ? listing : versions.latest(leader, hash, op.id());
+    return listing != null ? listing : versions.latest(hash, op.id());
   }
 
   private boolean isOvertaken(ListingId id) {

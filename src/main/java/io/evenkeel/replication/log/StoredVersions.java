@@ -61,14 +61,11 @@ final class StoredVersions {
     return live;
   }
 
-  /** The id's version at the end of the present leader's log. */
-  @SuppressWarnings("ReferenceEquality") // Each reign and each copy has an object of its own.
-  @Nullable Listing latest(Leader present, long hash, String id) {
-    GroupLog now = present.member.log();
-    return present == leader
-            && now == log
-            && kept.containsKey(id)
-            && log.uneditedAfter(applied, hash)
+  /** The id's version at the end of the log. */
+  @SuppressWarnings("ReferenceEquality") // Each copy has an object of its own.
+  @Nullable Listing latest(long hash, String id) {
+    GroupLog now = leader.member.log();
+    return now == log && kept.containsKey(id) && log.uneditedAfter(applied, hash)
         ? kept.get(id)
         : now.listingAt(Long.MAX_VALUE, part.indexId(), hash, id);
   }
