@@ -15,6 +15,8 @@ import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.snapshot.blob.Storage;
 import io.evenkeel.store.RecordStore;
+import io.evenkeel.vitals.DiskReport;
+import io.evenkeel.wire.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -43,6 +45,8 @@ final class WholeNodes implements AutoCloseable {
 
   /** The search index maps real files. They are kept in memory if possible, to spare the syncs. */
   WholeNodes(SimWorld world) {
+    // A real server answers this in ServerNode, which is not simulated.
+    Codec.accept(DiskReport.AskWaiting.class);
     time = () -> START.plusNanos(world.nowNanos());
     root =
         newFolder(
