@@ -14,7 +14,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Making writes wait for balance](waiting-for-balance.md), and [the one rule](one-rule-for-waiting.md) that replaced it
 - [Claims on each server's room](claims-on-room.md), which replaced that, and what a move costs
 - [Ending the collapse of writes](ending-the-collapse-of-writes.md), and [refusing only those that do not fit](write-queues.md)
-- [A bank in place of the census](the-bank.md)
+- [A bank in place of the census](the-bank.md), and [pacing a first load](pacing-a-first-load.md)
 - [What checks each promise](what-checks-what.md)
 - [Orders that must not follow the groups](order-of-ties.md)
 - [A slow server serves less](shedding-listings.md)
@@ -28,6 +28,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Laying out the record store](record-store.md)
 - [Storing each id's dates, and headers for moves](stamps.md)
 - [Noticing damage, and the scrub](damage-and-scrub.md)
+- [One id that many routers write](busy-ids.md)
 - [What a write costs](write-cost.md)
 - [When a write is acknowledged](acknowledging-writes.md)
 - [Leases, and evicting without storms](leases-and-eviction.md)

@@ -219,6 +219,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [Writes waited for seconds when servers joined a tiny index](tiny-index-growth-holds-writes.md) | Fixed |
+| [Newly listed words passed for a load, which took the deletes' credit](listing-words-looks-like-a-load.md) | Fixed |
+| [A trending word was dropped from the steered list every minute](riser-is-dropped.md) | Partly fixed |
 | [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Fixed |
 | [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Partly fixed |
 | [Edits crawl if their word can only just be levelled](uneven-edits-crawl.md) | Not a bug |

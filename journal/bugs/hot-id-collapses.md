@@ -12,6 +12,6 @@ Kind: other
 **Fix.** The single writes that wait for one id go as one part, in order (`Convoys`). It is sent only while all their clients are there, and is formed again without one that leaves.
 Sending each write as soon as the one before was logged was considered, but a new leader may lack that one.
 
-**Cost.** If one client leaves while the part's last attempt is unanswered, and it stays so for 2 s, the others get a 500 too. Bulks that share an id still go one after another.
+**Cost.** If one client leaves while the part's last attempt is unanswered, and it stays so for 2 s, the others get a 500 too. Bulks, and writes through many routers, were [fixed later](../busy-ids.md).
 
 **Test.** `ConvoysTest`. `theyShareTheirSyncsAndKeepTheirOrder` failed as a known bug before.

@@ -1,0 +1,41 @@
+# One id that many routers write
+
+In [the run for rate](the-run-for-rate.md), bulks took up to 10 s at 20 writes a second for each server, and 32 s under herding. We suspected the bank. Three things pointed elsewhere:
+
+- The servers' logs from the steps of searches have no wait for balance.
+- Latency rose through each step and drained after it, on all clients at once, as behind one full queue.
+- Under herding, seconds with only new listings took 0.5 s, between seconds that took 19 s.
+
+`bench` sends a fifth of its edits to 100 listings. The first gets 89 a second out of 5,760 writes, and 617 out of 40,000.
+A leader declined any attempt that was sent before the id's last write was logged, [in case its client had given up](bugs/late-write-follows-a-newer-one.md).
+So each write overtook all the others on their way, and an id took one write for each round trip.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Exempt external versions | Rejected. It narrows the promise, and leaves plain writes as they were. |
+| Compare with when the other request reached its router | Rejected. It leaves a router less time to notice a close. |
+| **Compare with when the other part first reached the leader** | Chosen. That part could have been logged then, so the margin is the same. Parts that wait together no longer overtake each other. |
+| Keep the retries in strict order | Rejected by reasoning: they come back in any order, so few would pass in each round trip. A part now waits only for those that it would overtake. |
+
+Two more queues stood behind that one.
+
+- **A bulk with the id seven times took seven commits,** since each edit claims room against the last. Now only the last edit of a run is placed and stored.
+  Our first version also folded a creation into its edit. The fault simulator caught that: it was logged as a new listing, and acknowledged as an edit before it was searchable.
+- **A router's bulks with the id took a commit each.** They now share one, as single writes did.
+
+## What each change gained
+
+These are write p99s in the scale simulator, on 24 servers, for successive steps of one seed. In the last three rows the busy ids get their part of 40,000 writes a second, and most other writes are left out.
+
+| Setting | Change | Before, ms | After, ms |
+|---|---|---|---|
+| 50 routers, 5,760 writes a second | Overtaking and runs | 272; 1,049; 1,663 | 89, in the first step |
+| 50 routers | The same | Not run | 151; 141; 139 |
+| 32 routers, syncs of 100 ms | Bulks share commits | 528; 819; 1,180 | 301; 330; 334 |
+| 125 routers, and 72 servers of 0.6 core and 3,000 listings | Overtaking and runs | Not run | 602; 1,196; 1,827 |
+
+The last row still falls behind, and was not run again with shared commits. One id's writes all fall on three servers, and no change here spreads them.
+
+`BusyIdTest` and `ConvoysTest` fail without the changes. Nodes now [log their slowest write](../docs/operations.md#finding-a-slow-write), which would have named the group at once.
