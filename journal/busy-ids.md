@@ -32,10 +32,11 @@ These are write p99s in the scale simulator, on 24 servers, for successive steps
 | Setting | Change | Before, ms | After, ms |
 |---|---|---|---|
 | 50 routers, 5,760 writes a second | Overtaking and runs | 272; 1,049; 1,663 | 89, in the first step |
-| 50 routers | The same | Not run | 151; 141; 139 |
+| The same | All three | The same | 75; 46; 70 |
+| 50 routers | Overtaking and runs | Not run | 151; 141; 139 |
 | 32 routers, syncs of 100 ms | Bulks share commits | 528; 819; 1,180 | 301; 330; 334 |
-| 125 routers, and 72 servers of 0.6 core and 3,000 listings | Overtaking and runs | Not run | 602; 1,196; 1,827 |
+| 125 routers, and 72 servers of 0.6 core and 3,000 listings | Bulks share commits | 602; 1,196; 1,827 | 428; 905; 1,352 |
 
-The last row still falls behind, and was not run again with shared commits. One id's writes all fall on three servers, and no change here spreads them.
+**The last row still falls behind,** to 2.3 s after 6 s. Its cause was not traced, but its busiest server took over two of its machine's four cores. One id's writes all fall on three servers, and no change here spreads them.
 
 `BusyIdTest` and `ConvoysTest` fail without the changes. Nodes now [log their slowest write](../docs/operations.md#finding-a-slow-write), which would have named the group at once.

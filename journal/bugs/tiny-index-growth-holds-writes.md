@@ -9,6 +9,6 @@ Kind: balance
 
 **Cause.** Filling ended at once if the mean was under 32 listings, since no word is then tracked. But the old servers had 62 of a common word against a cap of 41, and the new ones had no groups to move listings to.
 
-**Fix.** It ends at once only if no server is over that cap. The same run's write p99 stayed at 30 ms or less for 32 s.
+**Fix.** It ends at once only if no server is over that cap. The same run's write p99 stayed at 50 ms or less, and filling ended within a minute.
 
 **Test.** `FillsTest.unlessItsOldServersAreOverTheLeastCap`.
