@@ -32,7 +32,7 @@ Intersecting a set with a cold bitmap of 25 kB took 4.3 µs, 3.2 after a loop of
 Java has no prefetch, and [reading ahead had failed](best-first.md#what-failed), because a read holds up what follows it. A native library would need a C compiler in the build.
 So we tried mapping 28 bytes of machine code, and calling them as critical functions, at 7 ns a call. With one call for each scattered line, a line took 24 ns, so `Lines` lists the addresses first.
 
-That gained 8%, and **we took it out again**: the system is to be written in Java, even where another language is faster. `Prefetch` reads the lines instead. The rows below were measured with the instruction.
+That gained 8%, and **we took it out again**: the system is to be written in Java, even where another language is faster. `Prefetch` reads the lines instead. The rows below were measured with the instruction, and [most reading ahead gains nothing without it](a-real-server.md#reading-ahead-without-the-instruction).
 
 ## What each change gains by itself
 

@@ -23,7 +23,7 @@ final class CacheFill {
     Prefetch.keep(sum);
   }
 
-  /** Fetches a bitmap's words for a wide set. Those for a narrow one are fetched among others. */
+  /** Fetches a bitmap's words for a wide set. For a narrow one that gains nothing. */
   static void ifWide(long bitmap, Slots set) {
     for (long left = set.isWide() ? set.runs : 0; left != 0; left &= left - 1) {
       int run = Slots.lowest(left);

@@ -1,6 +1,7 @@
 package io.evenkeel.index.shelf;
 
 import io.evenkeel.index.base.Base;
+import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Postings;
@@ -50,7 +51,7 @@ public final class Shelf implements AutoCloseable {
   /** Catching up on so many listings holds up new ones for about 60 ms. */
   private static final int INVERTED_AT_ONCE = 2048;
 
-  /** Copying so many listings holds up new ones for about 10 ms. */
+  /** Copying so many listings holds up new ones for 10 to 20 ms. */
   private static final int ABSORBED_AT_ONCE = 64;
 
   /** A fuller delta would soon be folded into a small base again. */
@@ -283,7 +284,7 @@ public final class Shelf implements AutoCloseable {
   }
 
   /** Moves some of a small base's listings to the delta, if that is due, and says if it did. */
-  private boolean absorbSome() {
+  private boolean absorbSome() throws IOException {
     List<LiveSegment> bases = sealed.stream().map(Held::live).toList();
     if (absorbingFailed
         || !folds.isEmpty()
@@ -291,27 +292,33 @@ public final class Shelf implements AutoCloseable {
         || !policy.absorbsSmallest(open().live(), bases, rate.perSecond())) {
       return false;
     }
-    LiveSegment small = bases.getLast();
-    int before = delta.size();
-    int slot = small.slots().next(0);
-    for (;
-        slot >= 0 && delta.size() - before < ABSORBED_AT_ONCE;
-        slot = small.slots().next(slot + 1)) {
+    Held small = sealed.getLast();
+    int firstKept = copySome(small.live());
+    if (small.segment() instanceof Base base && !base.isIntact(new Cancellation())) {
+      throw new IOException(base.path() + " is damaged");
+    }
+    if (firstKept < 0) {
+      drop(small);
+    } else {
+      small.kill(slot -> slot < firstKept);
+    }
+    return true;
+  }
+
+  /** Copies the first live slots to the delta, and returns the next, or -1. */
+  private int copySome(LiveSegment from) {
+    int slot = from.slots().next(0);
+    for (int copied = 0; slot >= 0 && copied < ABSORBED_AT_ONCE; copied++) {
       if (delta.fullness() >= FULLEST_ABSORBING
           || room.isTooLarge()
-          || !delta.copy(small.segment(), slot)) {
+          || !delta.copy(from.segment(), slot)) {
         absorbingFailed = true;
         break;
       }
       weighDeltas();
+      slot = from.slots().next(slot + 1);
     }
-    int firstKept = slot;
-    if (firstKept < 0) {
-      drop(sealed.getLast());
-    } else {
-      sealed.getLast().kill(each -> each < firstKept);
-    }
-    return true;
+    return slot;
   }
 
   private boolean isDue() {

@@ -1,8 +1,11 @@
 package io.evenkeel.index.shelf;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.index.base.Base;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Uninverted;
@@ -12,7 +15,9 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,6 +134,17 @@ class ShelfTest {
     assertThat(shelf.segments()).hasSize(3);
     assertThat(shelf.segments().get(1).liveCount()).isGreaterThan(1024);
     assertEachListingOnce(numbers(shelf.segments()));
+  }
+
+  @Test
+  void absorbingStopsAtDamageToAnId() throws IOException {
+    add(6750 + 1024, CALM);
+    restart();
+    Path small = ((Base) shelf.segments().get(1).segment()).path();
+    String damaged = Files.readString(small, ISO_8859_1).replace("id7000", "xx7000");
+    Files.writeString(small, damaged, ISO_8859_1, StandardOpenOption.WRITE);
+
+    assertThatThrownBy(() -> add(50, CALM)).hasMessage(small + " is damaged");
   }
 
   /** Afterwards, a delta of 50 listings begins to absorb a small base. */
