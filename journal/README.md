@@ -49,7 +49,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [One base and one delta](one-base-and-one-delta.md)
 - [The Vector API in the kernel](vector-api.md)
 - [Packed plans and best-first ranking](best-first.md)
-- [What a cold search waits for](cache-misses.md)
+- [What a cold search waits for](cache-misses.md), and [what only a real server shows](a-real-server.md)
 - [Finding phrases](phrases.md)
 - [Facets, places and ranges in the kernel](columns.md)
 - [Reading mapped memory](reading-mapped-memory.md)
