@@ -60,3 +60,5 @@ had closed their records, so **those four were not checked**.
 | Some writes take seconds | Cause unknown. A few machines lost up to 29% of their time to their hosts while idle. |
 | At low rates, slow frames wait 42 to 66 ms for edits | Probably covers that await clearance |
 | The last relay sets the median | At 6,000 a second, 60 ms against the median relay's 25 |
+
+[The causes of those in searches](a-longer-tick.md#what-the-runs-logs-showed) were found later.

@@ -30,7 +30,7 @@ While covers lowered their server's capacity, a few neighbours made each other s
 | **The neighbour's relay, by a rota** | Chosen. On 288 servers at 20,000 a second, the busiest router's traffic fell from 169 MB/s to 105. |
 
 The rota's price is that a frame which is a tick late cannot be joined to the next. Servers get 10 to 60% more frames than ticks.
-Relief also [begins later](bugs/slow-server-is-relieved-late.md). And a slow server now sits out however busy the others are, which an earlier test forbade.
+At first relief also [began later](bugs/slow-server-is-relieved-late.md). And a slow server now sits out however busy the others are, which an earlier test forbade.
 
 ## Slow routers
 
@@ -51,7 +51,7 @@ On machines, a general slowdown of some seconds had all 50 routers acting as roo
 | All machines six times as slow for 4 s: time to recover | Over 4 s | Under 2 s |
 | Answered meanwhile, of 2,500 a second | 27 to 83 | 60 to 82 |
 
-The last row is not fixed. Credit takes seconds to follow the servers down, so a second's searches are admitted and then take several.
+The last row took [a longer tick](a-longer-tick.md). Credit takes seconds to follow the servers down, so a second's searches are admitted and then take several.
 
 ## Faults
 

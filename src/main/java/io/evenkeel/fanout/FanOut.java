@@ -199,7 +199,6 @@ public final class FanOut {
   }
 
   private boolean completes(Tick tick) {
-
     return pace.completesTick(
         topology.sharedNanos(), lastTiers, tick.number(), peers.credit.relayed.count(tick));
   }
@@ -310,7 +309,8 @@ public final class FanOut {
             .mapToLong(Gather::ageNanos)
             .findFirst()
             .orElse(0);
-    return Math.max(role == Role.RELAY ? peers.usualTurnNanos : 0, oldestNanos / (2 << lastTiers));
+    return Math.max(
+        role == Role.RELAY ? peers.usualCountedNanos : 0, oldestNanos / (2 << lastTiers));
   }
 
   private void check() {

@@ -222,13 +222,13 @@ final class Gather {
       medianTravelNanos = exchange.travelNanos;
       peers.usualNanos += (tookNanos - peers.usualNanos) / FRAMES_AVERAGED;
       long travelNanos = Math.min(tookNanos, medianTravelNanos);
-      long turnNanos =
+      long countedNanos =
           Stride.countedNanos(
               travelNanos,
               tookNanos - travelNanos,
               peers.credit.load().threads(),
               frame.searches());
-      peers.usualTurnNanos += (turnNanos - peers.usualTurnNanos) / FRAMES_AVERAGED;
+      peers.usualCountedNanos += (countedNanos - peers.usualCountedNanos) / FRAMES_AVERAGED;
       reachMedian(tookNanos);
     }
   }

@@ -6,10 +6,10 @@ import java.time.Duration;
  * When the next frame may leave. See journal/frame-pacing.md.
  *
  * <p>Much of a small frame's cost is waking every server, and frames that left at once would shrink
- * until that had used up all spare CPU. So they leave a gap apart, which follows the servers' load
- * and never their latency: a longer gap makes slower frames. Where there are relays, all routers
- * send on one tick instead, so that a server gets their searches in one frame. While no search
- * overlaps another, none waits.
+ * until that had used up all spare CPU. So they leave a gap apart, which follows the servers' load.
+ * Their latency counts only through the {@link Stride}, because a longer gap makes slower frames.
+ * Where there are relays, all routers send on one tick instead, so that a server gets their
+ * searches in one frame. While no search overlaps another, none waits.
  *
  * <p>Only a few frames are out that most servers have yet to answer, so searches queue at the
  * asker, where they make larger frames and can be dropped. One stalled server holds nothing up.
@@ -87,7 +87,7 @@ final class Pace {
     int routers = load.others().routers() + 1;
     double busy = Math.min(1.0, load.busyThreads());
     double byLoad = busy * Tick.NANOS * Math.max(routers, busy * TICKS_WHEN_SATURATED);
-    byLoad = Math.max(byLoad, (stride - 1.0) * Tick.NANOS);
+    byLoad = Math.max(byLoad, Stride.gapNanos(stride, load.capacity()));
     long gapNanos =
         Math.min(Math.max((long) byLoad, servers * GAP_PER_REQUEST_NANOS), LONGEST_GAP_NANOS);
     return Math.max(0, sentAtNanos + Math.min(gapNanos, longestNanos) - nowNanos);

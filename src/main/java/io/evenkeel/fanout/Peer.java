@@ -13,6 +13,7 @@ final class Peer {
   private static final long OVERDUE_REMEMBERED_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LOAD_REMEMBERED_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A slow server that owes this many overdue answers sits out all that it may. */
   private static final int OWED_FOR_FULL_REST = 3;
 
   long asked;

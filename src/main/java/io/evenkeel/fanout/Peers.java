@@ -58,8 +58,8 @@ final class Peers {
   /** A moving average of the time until most requests of a frame are answered. */
   long usualNanos;
 
-  /** The same, with a server's time divided among its threads. */
-  long usualTurnNanos;
+  /** The same, as far as it {@linkplain Stride#countedNanos counts} for the stride. */
+  long usualCountedNanos;
 
   final Rota rota = new Rota();
 

@@ -135,10 +135,10 @@ final class Relief {
   }
 
   private double affordable() {
-    if (asRelay && gather.isStrained()) {
-      return 0;
+    if (!asRelay) {
+      return 1;
     }
-    return asRelay ? Math.clamp((FULL - peers.medianBusy) / (FULL - EASY), 0, 1) : 1;
+    return gather.isStrained() ? 0 : Math.clamp((FULL - peers.medianBusy) / (FULL - EASY), 0, 1);
   }
 
   /**

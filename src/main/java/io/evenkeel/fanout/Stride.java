@@ -32,6 +32,11 @@ final class Stride {
     return travelNanos + heldNanos / threads * LARGE_FRAME / Math.max(LARGE_FRAME, searches);
   }
 
+  /** The least gap of a router without relays, which need not wait for more than a large frame. */
+  static double gapNanos(int ticks, double searchesPerSecond) {
+    return Math.min((ticks - 1.0) * Tick.NANOS, LARGE_FRAME * 1e9 / searchesPerSecond);
+  }
+
   /** Notes that the servers now take that long over a frame. */
   synchronized void need(long frameNanos) {
     int needed = Integer.highestOneBit(Math.clamp(frameNanos / Tick.NANOS, 1, LONGEST));

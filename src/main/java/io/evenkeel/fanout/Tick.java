@@ -11,8 +11,6 @@ import java.time.Duration;
 record Tick(long number, int stride) {
   static final long NANOS = Duration.ofMillis(10).toNanos();
 
-  static final Tick FIRST = new Tick(0, 1);
-
   /** The time from one frame to the next. */
   long periodNanos() {
     return stride * NANOS;

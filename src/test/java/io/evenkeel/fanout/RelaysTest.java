@@ -232,7 +232,7 @@ class RelaysTest {
             jobs.size(),
             Demand.NONE,
             1,
-            Tick.FIRST,
+            new Tick(0, 1),
             Jobs.plain(new byte[0]),
             ids,
             true);
