@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The two nodes that this one watches for new versions of the map.
  *
  * <p>The first {@value #ROOTS} live servers watch coordinators. The server of rank r watches two at
- * random between ranks r/16 and r/8, which makes a tree with no cycle, about 22 watchers per inner
- * server, and at most four levels at 2,000 servers. A router watches any two servers. A silent
+ * random between ranks r/8 and r/4, which makes a tree with no cycle, about 11 watchers per inner
+ * server, and at most five levels at 2,000 servers. A router watches any two servers. A silent
  * upstream is replaced, and now and then a talking one is, since it may be cut off from above.
  */
 final class Upstreams {
@@ -144,7 +144,7 @@ final class Upstreams {
       return new Choices(coordinators, live);
     }
     return new Choices(
-        live.subList(rank / 16, rank / 8 + 1), failures < 3 ? live.subList(0, rank) : coordinators);
+        live.subList(rank / 8, rank / 4 + 1), failures < 3 ? live.subList(0, rank) : coordinators);
   }
 
   /** A random one, other than this node and those already watched where there is a choice. */
