@@ -296,3 +296,5 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
 | [A `_cleanup` or a delete failed a snapshot that was beginning](cleanup-fails-a-new-snapshot.md) | Fixed |
 | [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |
+| [The servers of one starved machine were evicted while they answered](starved-machine-is-evicted.md) | Fixed |
+| [2,000 simulated servers were never laid out](layout-outlasts-the-lead.md) | Fixed |

@@ -19,7 +19,7 @@ The scale simulator, with 100 bulks in flight, fell from 40,000 listings a secon
 | With 600,000 listings in flight, each leader had some 1,400 parts waiting, and routers renew each every 0.8 s. The replication loop took 23% of a server's CPU. | Fixed by the waitlist. |
 | A bulk ends with its slowest listing, and parts take turns. So all bulks near their ends together, and then nothing raises the means. | Partly fixed. The rest of a part keeps its place. |
 | The root's thread was full with merging news, and took its own backlog for late servers. A later run on 288 machines showed it. | Fixed, but not yet seen on machines |
-| On starved simulated machines, a few healthy servers are evicted for silence after 50 s of a load. | Open |
+| On starved simulated machines, a few healthy servers are evicted for silence after 50 s of a load. | [Fixed](starved-machine-is-evicted.md) |
 
 [The journal](../the-bank.md#a-load-on-starved-machines) has the figures.
 
