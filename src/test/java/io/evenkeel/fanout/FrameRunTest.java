@@ -60,6 +60,26 @@ class FrameRunTest {
   }
 
   @Test
+  void plansNearOnePlaceRunTogetherAndAreAnsweredInTheFramesOrder() {
+    List<Plan> plans =
+        IntStream.range(0, 30)
+            .mapToObj(
+                n -> Plan.of(new Node.Distance("at", 40, -70 - 10 * (n % 3), 1000 + n), n + 1))
+            .toList();
+    List<Integer> places = new ArrayList<>();
+
+    PackedAnswers answers =
+        new BareFrames().answer(BareFrames.pack(plans), new Numbered(n -> places.add(n % 3)));
+
+    assertThat(IntStream.range(1, 30).filter(i -> !places.get(i).equals(places.get(i - 1))))
+        .containsExactly(10, 20);
+    int[] offsets = answers.offsets(30);
+    for (int n = 0; n < 30; n++) {
+      assertThat(answers.read(offsets[n], plans.get(n)).total()).isEqualTo(n + 1);
+    }
+  }
+
+  @Test
   void aFrameDoesNotWaitForThreadsThatNeverCome() {
     List<Runnable> queued = new ArrayList<>();
     var searched = new AtomicInteger();
