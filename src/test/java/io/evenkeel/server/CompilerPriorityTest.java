@@ -24,9 +24,13 @@ class CompilerPriorityTest {
     CompilerPriority.lowerOnceWarm(
         world.boot(new Address("server", 1)), () -> searches, () -> lowered++);
 
-    run(10, 300);
-    assertThat(lowered).as("half way").isZero();
-    run(10, 300);
+    for (int tenth = 1; tenth <= 200; tenth++) {
+      searches += 30;
+      world.runFor(Duration.ofMillis(100));
+      if (tenth == 100) {
+        assertThat(lowered).as("half way").isZero();
+      }
+    }
     assertThat(lowered).isOne();
   }
 
