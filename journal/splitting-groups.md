@@ -68,6 +68,19 @@ Real processes, with 24,000 listings, under `verify --url --clients 1`. They wer
 So that run shows right answers, and not the limit of 3 s. The cores were full throughout. The partial searches and the 169 writes of unknown outcome came after the last split, when the two cores were taken away.
 [The manual](../docs/splits.md#cost) has the cost of a split with some time to spare.
 
+To trace the partial searches, 37 servers were grown in the same way on three cores, and then squeezed onto two and one. Each of the 12 partial searches had reached its deadline of 30 s, and had named a map that the servers had dropped by then.
+
+| Fault | Now | Test |
+|---|---|---|
+| A frame that had to start again on a newer map first waited for its slowest server. | It ends at once. | `LateRefusalsTest` |
+| A search started again three times at most, which quicker rounds would use up. | It goes on until its deadline. | `RunningSearchTest` |
+| The patience for a refused share counted from the frame's start, so a frame that had queued had none. This was found by reading. | It counts from the refusal, unless a member is lost. | `LateRefusalsTest` |
+
+After that, one run from 3 servers to 12 and 37 on four cores had no partial search in 11,042, and every promise held. It was not squeezed, so it does not show what the fixes gain. A search that gets no CPU for 30 s is still partial.
+
+Writes took up to 26 s in that run, and 4 of 7,390 had an unknown outcome. All 103 logged commits of over 3 s waited for the index of one of the three founders. They start with most of the work, but their threads get no more CPU than any others.
+The first one's indexer ran for 9 s in all, and waited 137 s for a core. Each server's least headroom is 1/16 of a core, which for 37 comes to over half of the four. Whether a lower one would help was not tried.
+
 A folder of release ed300521, with 12 groups, was grown from 3 servers to 5 in the same way. One server was killed after the second split, and another later came back on its disk from before the upgrade.
 The export, tombstones included, was the same before and after. No search was partial and no write was refused. A word was at up to 1.50x for 2 s at the servers' returns, which is a known issue.
 

@@ -39,6 +39,9 @@ a third too high for an index that it lacked, and it could grant moves up to 1.5
 
 Twenty more runs of that command in a row, at loads of 19 to 166 on 32 cores, had 21 excesses at a return. Each lasted for one look, and no other promise was broken. At the old rate of 1 in 33, twenty runs would miss a standstill half of the time, so this is no proof either.
 
+Five later runs shared four cores with other tests. Six of their seven excesses lasted under 1 s. The other, after an emptied disk, lasted 2.99 s of the 3 s allowed.
+That was no standstill: 1,276 listings moved meanwhile, and the worst word fell from 1.68x to 1.31x. So a starved machine alone can pass the limit.
+
 `VerifyIT.promisesHoldWhileRealProcessesAreKilledAndFrozen` fails if it comes again, and the run's folder is kept.
 
 It costs writes a short wait just after a return.
