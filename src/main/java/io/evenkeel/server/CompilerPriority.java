@@ -17,28 +17,10 @@ final class CompilerPriority {
 
   private static final Duration PERIOD = Duration.ofMillis(500);
 
-  /**
-   * On a slow machine a rehearsal runs out of time first, after 20 s. So a server is also warm once
-   * it has been searched busily for this many periods.
-   */
-  private static final int WARM_PERIODS = 30;
-
-  private static final long SEARCHES_IN_BUSY_PERIOD = 20;
-
   /** A process has one compiler, however many runs of the server it sees. */
   private static final AtomicBoolean LOWERED = new AtomicBoolean();
 
-  private final Loop loop;
-  private final LongSupplier searches;
-  private final Runnable lower;
-  private long answeredBefore;
-  private int busyPeriods;
-
-  private CompilerPriority(Loop loop, LongSupplier searches, Runnable lower) {
-    this.loop = loop;
-    this.searches = searches;
-    this.lower = lower;
-  }
+  private CompilerPriority() {}
 
   static void lowerOnceWarm(Loop loop, LongSupplier searches) {
     lowerOnceWarm(
@@ -52,17 +34,10 @@ final class CompilerPriority {
   }
 
   static void lowerOnceWarm(Loop loop, LongSupplier searches, Runnable lower) {
-    new CompilerPriority(loop, searches, lower).review();
-  }
-
-  private void review() {
-    long answered = searches.getAsLong();
-    busyPeriods += answered - answeredBefore >= SEARCHES_IN_BUSY_PERIOD ? 1 : 0;
-    answeredBefore = answered;
-    if (answered >= WARM_SEARCHES || busyPeriods >= WARM_PERIODS) {
+    if (searches.getAsLong() >= WARM_SEARCHES) {
       lower.run();
     } else {
-      loop.schedule(PERIOD, this::review);
+      loop.schedule(PERIOD, () -> lowerOnceWarm(loop, searches, lower));
     }
   }
 }

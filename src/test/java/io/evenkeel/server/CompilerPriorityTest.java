@@ -20,21 +20,6 @@ class CompilerPriorityTest {
   }
 
   @Test
-  void itAlsoGivesWayByTheEndOfARehearsalThatRunsOutOfTime() {
-    CompilerPriority.lowerOnceWarm(
-        world.boot(new Address("server", 1)), () -> searches, () -> lowered++);
-
-    for (int tenth = 1; tenth <= 200; tenth++) {
-      searches += 30;
-      world.runFor(Duration.ofMillis(100));
-      if (tenth == 100) {
-        assertThat(lowered).as("half way").isZero();
-      }
-    }
-    assertThat(lowered).isOne();
-  }
-
-  @Test
   void theCompilerGivesWayOnceAndByTheEndOfARehearsal() {
     CompilerPriority.lowerOnceWarm(
         world.boot(new Address("server", 1)), () -> searches, () -> lowered++);
