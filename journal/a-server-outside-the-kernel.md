@@ -57,3 +57,45 @@ Fetching through relays was not built. By a count of messages at 288 servers and
 A search allocated 8.5 kB: 5.3 in the kernel's clauses, 1.3 for the plan, 1.2 for reading hits and 0.6 for copies of the frame and the
 reply. The target is none, and it is missed. The young collections that it causes take 0.6 µs a search. To decode nothing, the kernel's compiler
 would have to read plans as bytes, which is a second reader of every kind of node, for at most 1.6 µs of 60. It was not built.
+
+## Every microsecond in a cluster
+
+**Method.** Three servers of 200,000 listings, a router and `bench` shared five cores, without TLS, on a machine at a load average of about 65. There were 10,000 searches a second, so 1% of a core is 1 µs a search, and 20 writes a second for each server.
+Threads' CPU is from `/proc`, and is divided by async-profiler's samples. The floors are estimates for this protocol.
+
+| A server | µs | Floor |
+|---|--:|---|
+| The kernel, with fetching its terms ahead | 38 | [Its own](kernel-as-index.md) |
+| Decoding plans | 1.0 | 0.5 |
+| Checking each share's lease and edits, four times a frame | 1.4 | 0.4, in one pass |
+| The rest of a frame: sockets, three wake-ups, the codec | 4 | 2, or less with fewer frames |
+| Reading hits | 0.7 | 0.5 |
+| Writes: the store's thread | 3.6 | 1.5: 120 batches, 60 syncs and 40 cold reads a second |
+| Writes: messages and the loop | 4 | 1.5 |
+| Writes: reading ahead, placing and counting words | 2.5 | 0.7 |
+| Writes: the indexer and folds | 1.8 | 1 |
+| Compilers, after two minutes | 1.7 | 0 |
+| The collector | 1.0 | 0.2, as after a restart |
+| Heartbeats, the scrub and timers | 0.9 | 0.7 |
+| **In all** | **62** | **About 47** |
+
+A quarter of the time outside the kernel is Linux's, and over half of that is waking and sleeping. Another quarter is RocksDB's and the JVM's. No method in Java has over 2%.
+**Writes cost 12% of a core, and the target of 4% is missed.** It is below their floor: at one write in 50 ms there is nothing to batch, so every step runs on cold caches.
+
+The router took 113 µs: 25 in Linux, 28 to parse, plan and pack, 17 to render, 12 for frames and merging, 8 for cached hits, and 23 for HTTP and the rest. **Its target of 50 is missed,** and nothing [new](router-cpu.md#a-fourth-pass-b3457e1a) was over 3%.
+
+| Change | Alone |
+|---|---|
+| [A class for each record's codec](message-codec.md) | 9% less compiling in a server's first two minutes |
+| No search of a share's edits in an empty range, a plain hash of addresses, and two loops for streams (8833c492) | Those places were 0.8 µs of the profile. With the row above, the network thread fell by 0.7% of a core, and by 0.4% once all was compiled. |
+| Frames 5, 10, 20 or 30 ms apart, switched while running | Without compilers, collector and folds, a server took 48.9, 43.9, 42.2 and 39.9 µs, and the router 100, 92, 87 and 87. Each is a median of nine. See [pacing](frame-pacing.md). |
+
+| Tried and dropped | Result |
+|---|---|
+| Each server pinned to a core | 6% less on servers and 5% more on the router. Twelve servers on twelve cores leave the router none. |
+| Only its search thread pinned, or all its threads as `SCHED_BATCH` | Within 2% |
+| Huge pages for `malloc`, or for class data and all other private memory | Nothing |
+| The serial collector | 2 to 7% less, but it collects the old generation in [one long pause](jvm-options.md#the-collector). |
+| No concurrent refinement in G1 | 0.06% of a core |
+| The optimizing compiler only for the index, counts and libraries' loops | On twelve small servers with TLS, a first load took 40 s of a server's CPU and not 45, but the network thread and the planning of moves were slower. |
+| No optimizing compiler | That load took 31 s, but the search thread then took twice the CPU. |

@@ -31,7 +31,7 @@ whatever the hedging budget.
 
 A record was first written by a loop over its getters and layouts, which boxed every number and made two
 calls that the JIT could not inline for each component. That was about 6% of a server's CPU under search.
-Each direction is now one composed method handle (7da246f), with the same bytes. These are nanoseconds a
+Each direction then became one composed method handle (7da246f), with the same bytes. These are nanoseconds a
 search in frames of ten, from two alternating runs, with 4 MiB read between frames:
 
 | | Loop | Composed |
@@ -41,3 +41,19 @@ search in frames of ten, from two alternating runs, with 4 MiB read between fram
 | Decoding an answer | 3,021, 2,236 | 1,731, 1,374 |
 
 The first use of these types takes 15 to 40 ms longer. Hand-written codecs were not tried.
+
+## One class for each record (ad14c818)
+
+Java makes a class for each shape in a composed handle, and another for each handle that has been called 127 times. A server had 1,859 such classes, other uses of handles included.
+Most messages are sent a few dozen times a second, so those stayed half compiled for minutes. The codec was 1.7% of a core at 10,000 searches and 20 writes a second.
+
+`RecordCode` now makes one plain class for each record, with the JDK's class-file API. The bytes are the same. Making the classes in the build would need an annotation processor, and was not tried.
+One server had handles and two had classes, in one cluster at 8,000 searches a second. The two also had [cheaper look-ups](a-server-outside-the-kernel.md#every-microsecond-in-a-cluster), which account for part of the last row.
+
+| | Handles | Classes |
+|---|--:|--:|
+| Classes loaded in the first 110 s | 9,392 | 7,990 |
+| Both compilers' CPU in that time, s | 32.7 | 29.7; 29.7 |
+| The network thread in the next 30 s, % of a core | 6.0 | 5.2; 5.4 |
+
+Two minutes later the network threads differed by only 3 to 8%.

@@ -122,3 +122,27 @@ The vector module need not rule that cache out. Its classes can go on `-Xbootcla
 A server's own rehearsal is now 5 s and not 8, so that a start of about 4 s fits in 10. That sum has not been timed on an idle machine. In a small run at a load
 average of 160 to 200, under 1,000 searches and 60 writes a second, a server was in sync in all its groups 25, 18.5 and 16.7 s after `kill -9`, a clean stop and `kill -9`. It was 65 s before, on 12 servers.
 No answer was wrong, stale or partial. That cluster had itself just started, with only 3,343 searches rehearsed, and in its first 13 s it refused half of the searches and let one time out.
+
+## What the first seconds are spent on
+
+Three servers of 60,000 or 200,000 listings and a router were killed and started again, on three to five cores of a machine at a load average of 50 to 190.
+From green they got 2,500 to 7,000 searches a second. **The goal is still missed:** p99 was 0.7 to 2.3 s in the first second. With 4,500 a second on four cores, it was under 100 ms from the fourth to sixth.
+
+| The first 2 s at 7,000 a second, without writes | Cores, of five | When warm |
+|---|--:|--:|
+| Compilers | 1.4 | 0.1 |
+| Servers reading hits, since the router's cache is empty | 1.05 | 0.05 |
+| Servers' search threads | 0.85 | About 1 |
+| The rest, mostly the router | 1.5 | 1.2 |
+
+So the start is an overload, and the queue that it leaves takes seconds to drain. A router also threw away about 120 compiled methods at its first real requests, though it had rehearsed. Most were Netty's, Jackson's and the JDK's.
+
+**A wrong guess: the first writes.** On an idle cluster the first edit took 187 and 234 ms, but no search beside it took over 29 ms. Without any writes, the first second's p99 was still 0.7 and 1.4 s. So no rehearsal of writes was built.
+
+| Tried and dropped | Result |
+|---|---|
+| 512 connections in the rehearsal, not 64 | Up to 26,000 searches in its 20 s, not 7,000, but as few as 6,400 in other runs. Many were shed, as a client's search would then be. |
+| A rehearsal of 58,000 searches | Green about 10 s later, and frames still took up to 400 ms. |
+| The compiler gives way after 15 s of searches, if the rehearsal has not reached 25,000 | Lowered by hand at green, it ended shedding of up to 70%. But admission was changed meanwhile, and in six pairs neither build shed. This one's p99 was worse in five, by up to 70%. |
+
+`bench` on a single core is no judge of this: its own compiling gave a warm cluster a p99 of 2 s. The figures for p99 come from a minimal client that replayed its searches.

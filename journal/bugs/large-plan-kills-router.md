@@ -12,3 +12,9 @@ Kind: crash or hang
 **Fix.** `PlanCodec` stops at 16 MiB with a 400. That leaves room for the longest body with ten lists of `inner_hits`.
 
 **Test.** `HybridIT.aQueryThatIsRepeatedPastTheLimitIsRefused`.
+
+## Ten just under the limit
+
+Ten searches of 15 MB at once all got a 503. Frames were cut only by their number of plans, so they made a message past the network's 128 MiB, or more than the 32 MiB that a server queues.
+A frame now ends at 8 MiB, and the next waits until most servers have answered that much. A waiting plan of over 64 KiB counts against the router's memory, so too many get a 429.
+Large plans from several routers at once can still fill a server's queue; its shares are then covered or asked for again. The test is `LargePlansTest`.
