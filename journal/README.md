@@ -95,7 +95,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Twelve and forty-eight machines](forty-eight-machines.md)
 - [Forty-eight machines again](forty-eight-machines-again.md)
 - [288 servers and 50 routers](two-hundred-and-eighty-eight-servers.md), [again](two-hundred-and-eighty-eight-servers-again.md), [a third time](two-hundred-and-eighty-eight-servers-a-third-time.md), and [the run for rate](the-run-for-rate.md)
-- [The run for rate](the-run-for-rate.md)
+- [The run for width](the-run-for-width.md): 2,000 servers
 - [A forecast for 2,000 servers](forecast.md)
 - [A simulator that charges for control](scale-simulator.md)
 - [What the benchmark is made of](bench-corpus.md)

@@ -1,6 +1,6 @@
 # Forty-eight machines again
 
-These are the runs behind [Large clusters](../docs/scale.md), after [the work on slow machines](routing-round-slow-machines.md). [The first runs](forty-eight-machines.md) held 9,000 searches a second on 12 servers and 6,000 on 48.
+These runs, [summed up at the end](#summary), came after [the work on slow machines](routing-round-slow-machines.md). [The first runs](forty-eight-machines.md) held 9,000 searches a second on 12 servers and 6,000 on 48.
 
 Build A is the code of `46bd99a`, B that of `ea7af589`, and C is `78ecbd66`. The clusters shared hosts with each other and with other guests, and the same step's p99 varied by half from one quarter of an hour to the next.
 
@@ -107,3 +107,47 @@ Each ran build A on one machine of 8 cores.
 | `verify --seed 1901`, 203 random faults | Every promise held but balance: 339 of 3,399 healthy looks were above 1.3x, in 95 spells of up to 3.9 s, with a peak of 7.0x |
 | `verify --faults drain-server,add-server --seed 1601`, 27 of them | Likewise: 88 of 4,372 looks, for up to 8.8 s, with a peak of 3.1x. No search failed. |
 | `bench` at 2,704 a second, 70% of its peak, on 6 servers that shared 6 cores with the router | The median minute's p99 was 97 ms and the worst's 623, and 0.1% got 429s. None was wrong. A server's CPU for a search was 208 µs, against 137 at the peak before, so either the host or the index got slower. |
+
+## Summary
+
+### Rates
+
+| | 12 servers | 48 servers |
+|---|---|---|
+| Searches/s with p99 under 100 ms, at `46bd99a` | 8,000, in one step of two | 8,000, in one step of two |
+| p99 at 7,000 a second, an hour later at `78ecbd66` | 109 ms | 105 ms |
+| Through relays, which are off at these sizes | 111 ms at 5,000 | 98 ms at 5,000 |
+| The most answered, at any latency | 13,900 | 11,600 |
+| A server's search threads, for each search | 90 µs | 78 µs |
+| The routers, for each search | 250 µs | 390 µs |
+| First load, listings/s; its worst word | 7,560; 1.28x | 25,300; 1.28x |
+
+Measured from outside, the median machine was 49% busy at 8,000 to 9,000 a second on 48 servers, and the busiest server 74%. The tail sets the peak.
+
+### Each fault on 48 servers
+
+No search failed or was incomplete, except for the 429s and timeouts shown. Without a fault, a second's p99 at 6,000 searches a second was about 85 ms.
+
+| Searches/s | Event | Searches | Writes |
+|---|---|---|---|
+| 6,000 | A server is cut off, frozen or killed for 10 s | A second's p99 reached 181, 124 and 164 ms. None took over 250 ms, but for 387 as the first returned. | Resume in 2.6 s |
+| 4,000 | The same for a relay | A second's p99 reached 216, 221 and 184 ms. None took over 250 ms during the faults. | Resume in 2.5 s |
+| 6,000 | Two busy loops share one machine | The median second's p99 was 94 ms, and the worst 159 | |
+| 4,200 | A zone is cut off for 20 s | All answered in full. The slowest took 844 ms. | Resume in 2.6 s |
+| 17,000; 42,500 | Twice and five times the peak | 10,200 a second answered, and the rest got 429s. p99 was 1.5 s for two seconds, then about 170 ms, and normal within 1 s of the end. | |
+| The same | With `timeout=50ms` | [Almost none answered](#overload) at `78ecbd66`, for a leak in admission that is now mended. Since then, 12 servers answered 7,000 a second. | |
+| 4,250 | Four highlighted pages of 5,000; 300 clients' wildcards | A second's p99 went from 65 ms to about 135; to 175 | |
+| 6,300 | Two machines are destroyed | 40 to 69% got 429s for 80 s, with p99 about 500 ms. Three copies in 152 s; worst word 1.06x. | Up to 2.6 s |
+| 6,300 | 14 servers are added, and 12 drained | p99 doubled, and 2.5% got 429s. 6.2M listings moved, and none was seen doubled or dropped. | p99 400 ms |
+
+On 12 servers a failure is felt more, and a server's return stalled searches for up to 3.3 s. Leave well over 30% of the peak spare if searches must not be refused in a rebuild.
+
+### Method
+
+| | |
+|---|---|
+| Servers | One on each virtual machine of 2 cores and 8 GiB, in three zones, with 200,000 listings of 400 words and 20 writes a second |
+| Routers | Three, each sharing a machine of 8 cores with a coordinator and a part of `bench` |
+| Machines | The same search costs up to four times as much on one as on another, and that changes by the minute. Tunnels use the same cores, with round trips of 3 ms. |
+| Load | [`bench`](../docs/bench.md)'s `job` mix over TLS, with seeds 1511 and 1512, in steps of 15 s. It checked every answer's hits. `verify` ran beside the drain. |
+| Build | `46bd99a` for the rates, loads and the last two faults, and `78ecbd66` for the other faults |

@@ -1,6 +1,6 @@
 # Twelve and forty-eight machines
 
-These are the runs behind [Large clusters](../docs/scale.md), which has the method. They were the first on separate machines since the index, the fan-out and
+These runs had the method of [the later ones](forty-eight-machines-again.md#method). They were the first on separate machines since the index, the fan-out and
 placement were rewritten. The two clusters ran side by side for about 40 minutes. We left out one router machine that lost 40% of its time to other guests, and no server.
 
 ## Every ladder

@@ -169,7 +169,7 @@ What has been tried is in the journal: [the kernel](search-kernel.md),
 
 These runs put four servers on each 2-core virtual machine, with TLS and 20,000 listings of 80 words a
 server. Writes alone keep such machines half to three quarters busy, so the rates are far below those
-above. [Large clusters](../docs/scale.md) has the method, and the rest of the run at 2,000 servers.
+above. [Its own entry](two-thousand-servers.md) has the method, and the rest of the run at 2,000 servers.
 
 | Servers | Fan-out | Writes/s a server | Searches/s | p50 ms | p99 ms | Write p99 ms | Cores a server | Cores a machine, of 2 |
 |---|---|---|---|---|---|---|---|---|

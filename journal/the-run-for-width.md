@@ -37,3 +37,41 @@ So the run can load only 1,000 listings a server, and must try writes and search
 | A loss | Every search is complete, no healthy server is evicted, and write p99 is 4.6 s |
 
 So we expect no collapse, and expect to **miss the targets for speed**.
+
+**The answers.** The cluster formed, stayed level and lost 20 servers with every promise kept. **No rate had p99 under 100 ms, and 40,000 writes a second did not hold.**
+The load gave up just before its end, and the first searches timed out. The simulator had forecast neither.
+
+### Method
+
+Commit `be6cc4a6`. `bin/scale` with `per_machine=20 listings=1000 words=80 flat=0 brief=0 seed=4403`, and TLS. There were 100 virtual machines of 8 cores for the servers, 42 of 3 for the routers, three clients and three coordinators.
+The one setting that was not the default gave each router two network threads. We took 42 routers, since the simulator showed that with 32 a relay's tunnel would be up to 88% busy.
+Each row is one run. `bench` checked every answer's hits, but no totals or facets. `verify` checked those on its own listings, around the loss.
+
+### The start and the load
+
+All 8,000 groups were whole about 45 s after the start command. The slowest machine's servers were then marked down 15 times, and health was red until about 105 s.
+The load then ran at 14,000 listings a second, with the servers' cores half idle. With over nine tenths of the 2M stored, each client gave up, since one of its bulks had waited for 180 s.
+The steps below ran on that index. One reading of balance in the load was 1.32x, for a word with a mean of 33, on the slowest machine. Health was yellow.
+
+### Rates
+
+| Searches; writes a second | Seconds | Answered | p50 / p99 ms | Write p99 s | A server's cores |
+|---|--:|--:|--:|--:|--:|
+| 200; 2,000, with no warm-up | 10 | 16% | Over 10,000 | 8.0 | |
+| 1,000; 2,000 | 10 | 76% | 649 / 2,024 | 1.1 | |
+| 2,000; 2,000 | 10 | All | 534 / 1,331 | 1.0 | |
+| 4,000; 2,000 | 10 | 89% | 772 / 1,707 | 1.0 | |
+| 500; 2,000, through the loss | 100 | All | 140 / 411 | 2.5 | 0.19 |
+| 100; 10,000 | 15 | All | 252 / 487 | 1.2 | 0.23 |
+| 50; 40,000 | 10 | All | 3,273 / 8,471 | 12.9 | 0.28 |
+
+In the first row the other searches timed out or got a 429, and in later rows they got a 429. The first four steps began late, so their cores were not read.
+At 40,000 writes the machines were 90% busy. Every write was acknowledged, but the queue grew for as long as the step lasted.
+
+At rest afterwards, a server used 0.032 of a core, against 0.039 in [the run on 288](the-run-for-rate.md), whose servers had 200 times as many listings. We have no such pair under equal load. A server took 600 MiB, and a router 1,450.
+
+### The loss
+
+One machine, with 20 servers, was destroyed. No search of `bench`'s 50,023 failed or was partial, and the worst second's p99 was 684 ms. Its slowest write took 4.0 s, and `verify` saw a stall of 6.3 s.
+All 237 groups had three copies again within 75 s, of which 60 are the grace, and health was green at 82 s. The worst word stayed under 1.23x, and an audit of five words in 1,980 real indexes agreed.
+Three `verify` clients recorded 5,281 writes and 4,685 searches, of which two failed. Every promise that they checked held.
