@@ -57,7 +57,7 @@ had closed their records, so **those four were not checked**.
 | Finding | Evidence |
 |---|---|
 | Relays send 200 frames a second, not 100 | The routers' logs. Probably roots disagree about the rota, so their frames cannot join. |
-| Some writes take seconds | Cause unknown. A few machines lost up to 29% of their time to their hosts while idle. |
+| Some writes take seconds | It was [one busy id](busy-ids.md) |
 | At low rates, slow frames wait 42 to 66 ms for edits | Probably covers that await clearance |
 | The last relay sets the median | At 6,000 a second, 60 ms against the median relay's 25 |
 
