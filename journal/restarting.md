@@ -141,7 +141,7 @@ So the start is an overload, and the queue that it leaves takes seconds to drain
 
 | Tried and dropped | Result |
 |---|---|
-| 512 connections in the rehearsal, not 64 | Up to 26,000 searches in its 20 s, not 7,000, but as few as 6,400 in other runs. Many were shed, as a client's search would then be. |
+| 512 connections in the rehearsal, not 64 | Up to 26,000 searches in its 20 s, not 7,000, but as few as 6,400 in other runs. So many pass admission's pool of 256, and could get a client's search shed. |
 | A rehearsal of 58,000 searches | Green about 10 s later, and frames still took up to 400 ms. |
 | The compiler gives way after 15 s of searches, if the rehearsal has not reached 25,000 | Lowered by hand at green, it ended shedding of up to 70%. But admission was changed meanwhile, and in six pairs neither build shed. This one's p99 was worse in five, by up to 70%. |
 
