@@ -36,10 +36,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NettyNetworkTest {
+  @AutoClose private static final FreeAddresses ADDRESSES = new FreeAddresses();
   private static final Duration PATIENT = Duration.ofSeconds(60);
 
   record Echo(byte[] bytes, boolean bulky) implements NodeRequest<Echo> {}
@@ -55,8 +57,8 @@ class NettyNetworkTest {
 
   @Test
   void smallAndLargeMessagesArriveWhole() throws IOException {
-    Calls asker = start("c", freeAddress());
-    Address other = freeAddress();
+    Calls asker = start("c", ADDRESSES.next());
+    Address other = ADDRESSES.next();
     start("c", other);
     byte[] large = new byte[20 << 20];
     new SplittableRandom(1).nextBytes(large);
@@ -69,10 +71,10 @@ class NettyNetworkTest {
   @Test
   void messagesAndTheirBytesAreCountedByWhatTheyCarry() throws IOException {
     record Question(byte[] bytes) implements NodeRequest<Echo> {}
-    Calls asked = start("c", freeAddress());
+    Calls asked = start("c", ADDRESSES.next());
     asked.serve(Question.class, Runnable::run, _ -> completedFuture(new Echo(new byte[0], false)));
 
-    start("c", freeAddress()).call(asked.self(), new Question(new byte[5_000]), PATIENT).join();
+    start("c", ADDRESSES.next()).call(asked.self(), new Question(new byte[5_000]), PATIENT).join();
 
     for (String direction : List.of("sent", "received")) {
       Labels labels = Labels.of("direction", direction, "type", "net.Question");
@@ -91,9 +93,9 @@ class NettyNetworkTest {
 
   @Test
   void peersThatStopReadingShareOneLimitAndCostTheOthersNothing() throws IOException {
-    Calls asker = start("c", freeAddress());
+    Calls asker = start("c", ADDRESSES.next());
     NettyNetwork network = networks.getFirst();
-    Address healthy = start("c", freeAddress()).self();
+    Address healthy = start("c", ADDRESSES.next()).self();
     var message = new Echo(new byte[1 << 20], true);
     InetAddress here = InetAddress.getLoopbackAddress();
     try (var one = new ServerSocket(0, 1, here);
@@ -114,7 +116,7 @@ class NettyNetworkTest {
 
   @Test
   void aHandlersErrorReachesTheCaller() throws IOException {
-    Address self = freeAddress();
+    Address self = ADDRESSES.next();
     assertThatThrownBy(start("c", self).call(self, new Echo(new byte[0], false), PATIENT)::join)
         .cause()
         .isInstanceOf(ApiException.class)
@@ -123,8 +125,8 @@ class NettyNetworkTest {
 
   @Test
   void aCallToNobodyFailsAndTheNextGetsThroughOnceSomebodyListens() throws IOException {
-    Calls asker = start("c", freeAddress());
-    Address other = freeAddress();
+    Calls asker = start("c", ADDRESSES.next());
+    Address other = ADDRESSES.next();
     assertThatThrownBy(asker.call(other, new Echo(new byte[1], false), PATIENT)::join)
         .hasMessageContaining("cannot be reached");
 
@@ -135,8 +137,8 @@ class NettyNetworkTest {
   @Test
   void idleConnectionsCloseWithoutEitherEndReportingAFailure() throws Exception {
     var idle = Duration.ofMillis(300);
-    var asking = NettyNetwork.open("c", config(freeAddress(), "127.0.0.1"), idle, 1);
-    var asked = NettyNetwork.open("c", config(freeAddress(), "127.0.0.1"), idle, 1);
+    var asking = NettyNetwork.open("c", config(ADDRESSES.next(), "127.0.0.1"), idle, 1);
+    var asked = NettyNetwork.open("c", config(ADDRESSES.next(), "127.0.0.1"), idle, 1);
     List<Address> reported = new CopyOnWriteArrayList<>();
     asking.onUnreachable(Runnable::run, reported::add);
     asked.onUnreachable(Runnable::run, reported::add);
@@ -187,10 +189,11 @@ class NettyNetworkTest {
 
   @Test
   void aNodeOfAnotherClusterIsTurnedAway() throws IOException {
-    Address other = freeAddress();
+    Address other = ADDRESSES.next();
     start("theirs", other);
     assertThatThrownBy(
-            start("ours", freeAddress()).call(other, new Echo(new byte[1], false), PATIENT)::join)
+            start("ours", ADDRESSES.next()).call(other, new Echo(new byte[1], false), PATIENT)
+                ::join)
         .hasMessageContaining("cannot be reached");
   }
 
@@ -228,9 +231,9 @@ class NettyNetworkTest {
   /** Only a probe tells an end that awaits a reply that the other end has given up. */
   @Test
   void theKernelProbesBothEndsOfASilentConnection() throws IOException {
-    Address other = freeAddress();
+    Address other = ADDRESSES.next();
     start("c", other);
-    start("c", freeAddress()).call(other, new Echo(new byte[1], false), PATIENT).join();
+    start("c", ADDRESSES.next()).call(other, new Echo(new byte[1], false), PATIENT).join();
 
     assertThat(Wait.until(PATIENT, () -> endsWithAProbeDue(other.port()) == 2)).isTrue();
   }
@@ -250,7 +253,7 @@ class NettyNetworkTest {
 
   @Test
   void aStrangerIsCutOffAtItsFirstBytes() throws IOException {
-    Address address = freeAddress();
+    Address address = ADDRESSES.next();
     start("c", address);
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
       socket.setSoTimeout((int) PATIENT.toMillis());
@@ -261,7 +264,7 @@ class NettyNetworkTest {
 
   @Test
   void listeningBeyondLoopbackNeedsCertificates() throws IOException {
-    NodeConfig node = config(freeAddress(), "0.0.0.0");
+    NodeConfig node = config(ADDRESSES.next(), "0.0.0.0");
     assertThatThrownBy(() -> NettyNetwork.open("c", node))
         .hasMessageContaining("without certificates");
   }
@@ -291,18 +294,12 @@ class NettyNetworkTest {
     var tls = new TlsFiles(dir.resolve("ca.pem"), dir.resolve("node.pem"), dir.resolve("node.key"));
     trusted.identity().write(tls.authority(), dir.resolve("ca.key"));
     own.write(tls.certificate(), tls.key());
-    Address address = freeAddress();
+    Address address = ADDRESSES.next();
     return NettyNetwork.open(
         "c", new NodeConfig("node", dir, address, address.host(), "machine", "zone", tls));
   }
 
   private static NodeConfig config(Address address, String bindHost) {
     return new NodeConfig("node", Path.of("unused"), address, bindHost, "machine", "zone", null);
-  }
-
-  private static Address freeAddress() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Address("127.0.0.1", socket.getLocalPort());
-    }
   }
 }

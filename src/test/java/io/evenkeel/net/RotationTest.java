@@ -10,18 +10,18 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.tools.local.Wait;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RotationTest {
+  @AutoClose private static final FreeAddresses ADDRESSES = new FreeAddresses();
   private static final Duration PATIENT = Duration.ofSeconds(20);
 
   record Ping() implements NodeRequest<Ping> {}
@@ -66,10 +66,7 @@ class RotationTest {
             dir.resolve(name + "-ca.pem"), dir.resolve(name + ".pem"), dir.resolve(name + ".key"));
     Authority.writeTrusted(files.authority(), trusted);
     issuer.issueForNodes().write(files.certificate(), files.key());
-    Address address;
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = new Address("127.0.0.1", socket.getLocalPort());
-    }
+    Address address = ADDRESSES.next();
     return NettyNetwork.open(
         "c", new NodeConfig(name, dir, address, address.host(), name, "zone", files));
   }
