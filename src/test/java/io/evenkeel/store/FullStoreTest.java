@@ -204,7 +204,12 @@ class FullStoreTest {
   private static void leave(long freeBytes, Path dir) throws IOException {
     try (var out = Files.newOutputStream(Files.createTempFile(dir, "filler", ""))) {
       while (DiskSpace.of(dir).freeBytes() > freeBytes) {
-        out.write(new byte[4096]);
+        try {
+          out.write(new byte[4096]);
+        } catch (IOException e) {
+          // The store's own threads can take the last page first.
+          assertThat(e).hasMessageContaining("No space left");
+        }
       }
     }
   }

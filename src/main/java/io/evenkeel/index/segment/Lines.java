@@ -27,8 +27,6 @@ public final class Lines {
   public void fetch() {
     int listed = count;
     count = 0;
-    if (listed > 0) {
-      Prefetch.each(addresses, listed);
-    }
+    Prefetch.each(addresses, listed);
   }
 }
