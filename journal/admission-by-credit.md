@@ -67,3 +67,15 @@ With 50 direct routers a frame holds two searches, so capacity looks low, and a 
 - Until routers shed, they take 256 searches in all. With 4 ms searches, the first second of an overload is therefore slow.
 - A search with no `timeout` still lives for 30 s. A default of 1 s would turn a pause into failed searches, and admission already keeps queues under that.
 - The loser of a hedge is not cancelled. Nor is a frame that waits for a paused server: in `LoadRig`, routers shed for up to 3 s after all servers had paused for 10 s.
+
+## How much is admitted
+
+| When | All routers together have in hand |
+|---|---|
+| Normally | Up to 500 ms of the servers' time, or 256 searches if that is more |
+| Demand passes 1.5 times the capacity, and not by one instant's burst; or the servers have had no time to spare for 2 s | 100 ms, or 256 searches |
+| The servers have no time to spare, and over 2% of searches are being shed | 100 ms, or 32 searches |
+
+A search is also in hand while it travels. So while a router sheds and the slower servers are under 95% busy, its 100 ms and 32 searches grow, to five times as much at most.
+
+Costly searches have their own credit, with ten times those times, and one search in place of 32. A router holds 4,096 of each kind at most, and always takes one. While it sheds, it holds no more than it answers in 150 ms, or 200 to 256.

@@ -85,3 +85,8 @@ The worst gap left on real text is long phrases of boilerplate, at 320 µs witho
 - **Spreading a list by stores alone:** 1.03. **A heap without branches:** 1.00. **Four or sixteen plans' lookups at a time:** 0.99.
 - **JVM options.** No unrolling, no vector bounds checks and other allocation prefetching were each 0.99 to 1.00, and the parallel collector 0.98.
 - **Flat plans that run in place** were not built. Reading and binding a plan are 13% of a search, and removing them takes a second kernel. Nor was reuse of answers, which gave the prototype 6% on this mix.
+
+## Other costs
+
+These go with [the kernel's figures](../docs/kernel.md#cost). A frame costs about 0.3 ms to refill the caches. A search allocates 3.6 kB. Searches without a radius are three tenths of the mix and over half of its cost.
+A delta of 4,000 listings adds a fifth to the cost of searching a base of 200,000. A listing of 400 words takes about 8 kB in a delta, 3.3 kB in a served base and 2.8 kB in a standby one.

@@ -73,3 +73,16 @@ I had not looked for the larger gains, which showed only in a file of what resul
 There are 128 bins for 64, spaced as a cosine, so that the edge of "the last week" holds 0.8% of listings and not 1.9%. Reading edges fell from 1.3% of the kernel to 0.7%.
 A sort now looks first within the range that its search asks for, which with fetching a range's bitmaps ahead, since dropped, gained 5% on searches with a radius and no words,
 and nothing that could be seen in the whole mix.
+
+## Built on demand
+
+A thread of low priority builds the first and the last of these, while searches go on without them. The second fills up as texts are read.
+
+| Structure | A segment gets it once | Heap for 200,000 listings |
+|---|---|---|
+| A *joint column* holds the values or ranges of a page's small facets side by side, and each also as a bitmap for each bit | The facet has counted as many matches as a base has slots | About 0.7 MB, and three at most |
+| Postings for a longer phrase that is common, such as "paid time off" | The phrase has read half as many texts as the segment has | 100 kB, and 128 at most for each field |
+| The letters of a field's terms | It has had a fuzzy search, which Lucene ran | 8 bytes for each term |
+
+All start again after a fold, and Java takes the first two back if the heap runs short.
+A search for a prefix or a range of terms first sorts the terms that are new in the delta since the last such search.

@@ -96,3 +96,8 @@ a fixed gap of at most 4 ms cut p50 to 0.84 and p99 to 0.82, for 8% more server 
 
 So the gap now follows how busy the servers' search threads say they are. We first averaged that over 2 s, as the capacity is. After a step in load, a simulated server then got 517 frames
 in the first second, so it is now averaged over 250 ms. The new rule has not been timed by itself on real processes.
+
+## The gap of a router without relays
+
+It is 10 ms for each router, times the part of a core that a server spends on searching. It is at least 30 ms times the square of that part, and at least 0.15 ms for each server.
+At [strides](../docs/fan-out.md#relays) of two and four it is at least 10 and 30 ms, or the servers' time for 96 searches if that is less.

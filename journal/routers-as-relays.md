@@ -84,3 +84,13 @@ The next runs had compression, two network threads on routers of four cores, and
 | 125 | 100 | 24 | 30,042; 80 / 114 | 0.91; 1.1, 2.2 |
 
 The rate holds for the 3 s that were run, but p99 is over 100 ms. Merging takes a relay half a core, on one thread.
+
+## When a duty changes hands
+
+Routers report to the coordinators each second, hear of each other and the time, and work out the same duties. One that has gone is dropped within 6 s, and a new one is passed over for its first 30 s.
+So, for ten minutes, is one that adds over 1.4 times as much to a frame as the median router does, plus 1 ms. Only the slowest quarter can be, and none is judged while the median one adds 15 ms.
+
+Each duty has two spares. One is asked at once if a connection breaks, and after about 40 ms of silence, within [the budget](../docs/fan-out.md#late-and-dead-servers). While the cluster is strained, frames usually take 250 ms, or many live peers miss pings,
+that waits until the relay has been silent for 0.3 to 1.6 s. Only when all three have been does the asker do the work itself. A relay that answers nothing but pings has one frame in 500 ms tried at a spare, once it has taken
+three times as long as is overdue, or 750 ms, and never while the servers are full. Servers keep their last second of answers, up to 4 MiB, and give a spare those for the same search, map and shares, if their leases still hold.
+So the range is not searched again. Every 32nd frame, once answered, goes through the first spares as well, to keep them warm. Whatever a relay leaves out, its asker tries directly.

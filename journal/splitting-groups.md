@@ -106,3 +106,25 @@ The sender says whether a command can wait, because its timeout depends on that.
 
 In the run from 3 servers, the last step made writes wait for up to 17 s. Growing from 72 servers to 300 alone showed why: with these 4,500 listings the writes waited for balance, for up to 8 s, and with 15,000 their p99 stayed under 50 ms.
 Why so small an index waits so long was not found.
+
+## What is under way at a split
+
+The steps are those of [the manual](../docs/splits.md#how).
+
+Step 4 works on any copy at any position. A server that was away, or returns with an old disk, does steps 1 and 4 when it sees the map. The kept log is dropped, so a member that was behind then needs a whole copy.
+A copy with holes gives two [untrusted](../docs/storage.md#a-damaged-store) ones.
+
+| Under way | What happens |
+|---|---|
+| A write | No leader admits a part that was cut for the whole. If an attempt may have been logged, the router asks each half for its receipt, and sends only what is missing again. |
+| A search that names an earlier map | A server answers for the whole if it may answer for both halves. |
+| A read by id | It is refused while step 4's batch is written, and tried again. |
+| A batch of moves | Each half publishes its own part. |
+| A write by query | Its date holds on both halves' clocks. |
+| An export | It keeps to the ranges that it began with. Scrolls and `search_after` do not depend on groups. |
+| A [rollback](../docs/coordinator.md#when-every-copy-of-a-group-is-old) | Both halves are held to what the whole was known to have committed. |
+| Coordinators that [lost the split](../docs/coordinator.md#when-the-coordinators-map-is-old-or-lost) | They take it from the servers. Changes that they made to the whole meanwhile apply to both halves. |
+
+The search index rewrites nothing. A listing's role names the range that it was indexed in, and where a search wants only one half of that, the listing's hash decides. Each server counts both halves' words again from its index.
+
+In [the run under `bench`](../docs/splits.md#cost), each member had its halves 60 to 170 ms after the map did.
