@@ -18,7 +18,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [What checks each promise](what-checks-what.md)
 - [Orders that must not follow the groups](order-of-ties.md)
 - [A slow server serves less](shedding-listings.md)
-- [Placement's runs at the first release](placement-runs-0.1.md)
+- [Placement's runs at the first release](placement-runs-0.1.md), and [at the second](placement-runs.md)
 - [The promise in a first load, and while a server fills](bulk-load-and-filling.md)
 - [Making fills and rebuilds cheap, and making them wait](yielding.md)
 - [Copies first, one budget, and ownerless tombstones](rebuilding.md)

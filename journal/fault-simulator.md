@@ -184,3 +184,33 @@ With slow indexes a seed at first no longer replayed. We suspected the waking of
 | The words that an edit loses, and so the one that it waits for | A counter in HPPC, which the whole process shares | The simulator sets it after each event |
 | The indexes that a server wakes | `Map.copyOf`, which differs between processes | A plain hash map |
 | The ids that a bulk's updates settle | Identity hashes | Their order in the bulk |
+
+## What a run of replication checks
+
+| When | Check |
+|---|---|
+| After every event | Nodes that hold a version of the map hold the same one, and it keeps the map's rules. One server's index of one group, taken in turn, shows every write acknowledged 2 s ago if that server would answer for it. |
+| Each write's reply | It is on two copies, was applied once, and fits a possible earlier state. So does a conflict. Every server that would answer for the id has it. |
+| Each read | It is no older than anything acknowledged or read before it began, and never shows a refused write. Some reads chase writes that are in flight. |
+| Each search | Its shares are answered at different moments by any server that is willing, as of a current or an old map. No listing appears twice, is missing, or is more than 2 s stale. |
+| Afterwards | The faults are those that [need no operator](../docs/guarantees.md#what-failures-cost), except to add a machine if too few are left. The cluster turns green within 3 minutes. Every id reads and writes, and all copies agree. |
+| Last, with relays | If every group has three members, one server is killed or frozen. For 4.5 s every search and read must be complete within 500 ms. Or its messages to other servers are lost, and the limit is 2 s. |
+
+Each id has one write in flight at a time.
+
+## What a run of whole nodes checks
+
+Writers race on 2 to 12 ids. They index, create, update, update with no change, delete and delete by query, singly and in bulks, with
+`if_seq_no` or external versions. One in six has a time limit, and hangs up at it. Another 90 listings for each server make four words tracked, and edits and
+deletes try to crowd those onto one server. The load also runs for 4 s of green health before the faults, and after them.
+
+| [Promise](../docs/guarantees.md) | Check |
+|---|---|
+| 1 | An acknowledged write has two copies, is applied once, and is in every later get, hit, total and facet. Only a new listing may take 2 s to reach searches. |
+| 2 | Replies and the order of requests in time never put two versions before one another. A facet has a bucket for each version, so what it counts binds later answers as a hit does. A delete must explain each absence. |
+| 3 | No listing is shown or counted twice. The hits, the total and two facets agree. An answer that names no server lacks nothing. |
+| 4 | No refused write is ever seen. None follows a write sent after its client hung up or got a 500, or replaces what a request 0.25 s later wrote or found unchanged. Conditions hold, and no update undoes a write. |
+| 5 | Ten times a second while the cluster is healthy, the leaders' record stores are counted. No tracked word is above 1.3x. |
+
+Afterwards every request has had a reply, health turns green within 3 minutes, and a search counts every listing.
+An export, read in slow pages, has each lasting listing once. These clients use no scrolls, aliases or redefinitions.

@@ -65,3 +65,33 @@ The store is a thin layer over `Disk`, which is only sorted keys and atomic batc
 runs the real key layout, log and copies, and one test holds the real disk and the simulated one to
 the same answers. Writing and syncing can run at once, since applying an entry must not queue
 behind another group's fsync.
+
+## The keys
+
+The store has two column families. The key `ff` holds the
+[format version](../docs/formats.md) and the cluster's id. A store with another of either is refused. The key `ff01` holds the server's name and
+[its map](../docs/coordinator.md#when-the-coordinators-map-is-old-or-lost). `ff02` says that the files have no dead rows of an earlier release. Every other key starts with the group, in 4 bytes. Successive copies of a group
+have bit 30 of that set and clear in turn. Numbers are big-endian.
+
+| Family | Key after the group | Value |
+|---|---|---|
+| default | `00` | The applied position, the clock, running totals, how often its range was halved, and each index's next sequence number and shares. A half-made copy has none. |
+| default | `01` | Where the kept log starts. |
+| default | `02`, index id, hash, id | A listing or tombstone, with its owner and stamps. |
+| default | The same, then `ff` | A **header**: the listing's owner and stamps, if a move or a noop has changed them since it was written. |
+| default | `03` or `04`, index id, sequence number | The id of a tombstone that still has an owner: `04` if it ever had an external version. |
+| default | `05`, request id | A receipt. |
+| default | `06` | Present if the copy has holes or is untrusted. |
+| default | `07`, index id, hash, id | A spare of such a copy. |
+| default | `08` | Which of its keys could not be read, in a cluster that an earlier release made. Elsewhere, an old listing that it lacks was deleted. |
+| default | `08`, index id, hash, id | Empty. Such a copy had that listing, and could read only its key. |
+| default | `09` | Present if such a copy fell behind under an earlier release, so that its own listings are unconfirmed. |
+| default | `09`, index id, hash, id | A spare that no readable key confirms. |
+| log | position | An entry. |
+
+While a repository [takes a log](../docs/snapshots.md#restoring-to-a-moment), the family `log` also has each recent entry after five bytes of `ff`, by period, group, depth, epoch and position, with a link to the entry before it.
+
+Listings of 256 bytes or more are in blob files, compressed with LZ4. Blob files
+are rewritten, oldest first, once a quarter of their bytes are garbage, or a thirty-second after a group was dropped. A copy sends the listings, tombstones and receipts as they are.
+Listings, states and entries start with their format, so those of an earlier release are read as they are.
+`FormatTest` pins the keys and the layouts.

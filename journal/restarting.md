@@ -146,3 +146,12 @@ So the start is an overload, and the queue that it leaves takes seconds to drain
 | The compiler gives way after 15 s of searches, if the rehearsal has not reached 25,000 | Lowered by hand at green, it ended shedding of up to 70%. But admission was changed meanwhile, and in six pairs neither build shed. This one's p99 was worse in five, by up to 70%. |
 
 `bench` on a single core is no judge of this: its own compiling gave a warm cluster a p99 of 2 s. The figures for p99 come from a minimal client that replayed its searches.
+
+## The steps of a start
+
+| Step | What happens |
+|---|---|
+| The search index opens | It goes on from [a checkpoint](restarting.md), after a crash too. A group whose log no longer reaches that far, as after a power loss or a crash in a bulk load, is compared with the record store, at 9 µs a listing. |
+| A server warms up | With 20,000 listings or more, it runs made-up searches for up to 5 s while its neighbours cover for it. If none can, it answers at once. |
+| A router warms up | Once an index has that many on each server, it sends 30,000 made-up searches through the cluster, for up to 20 s, unless clients come first. After a start it answers meanwhile, and is yellow. Its metrics call them `rehearsal`. |
+| Java goes on compiling | For a minute or more. After 25,000 searches, a server's compiler gives way to its other threads. Writes are not rehearsed, so the first take up to a quarter of a second on idle servers. Until a router's cache of hits has filled, servers also read most hits from their stores. |

@@ -96,3 +96,27 @@ Each index had its own deltas, folds and sixteen versions of its term statistics
 
 The first reading of the dump was wrong: it missed the largest arrays. Read properly, the 467 MB are about 140 of deltas, 120 of exact word counts, 38 of known listings and 38 of
 statistics. The word counts grow with the distinct words of all indexes together, and nothing bounds them. They have since [left the heap](bugs/word-counts-fill-the-heap.md).
+
+## One budget
+
+Each large use of a server's heap has a limit, for all its indexes together. They also share one budget of three quarters of the heap. When that is spent, those with a second figure shrink towards it.
+
+| Use | Most | When that is full |
+|---|---|---|
+| [Folds](../docs/kernel.md) | A quarter, up to 128 MiB, and 32 MiB more | The next waits |
+| Deltas | A fifth; a sixteenth. They are mostly outside the heap, where four bytes count as one | The largest are folded, and writes to them wait |
+| [Analyzers](../docs/limits.md#analysis) | A fifth | The rest may be dropped, and are built again at their next use |
+| Changes that wait for the search index | A third, up to 144 MiB, and 48 MiB for one index; a tenth | Their group is compared with the record store |
+| Changes that wait for the word counts | A twelfth; a 24th | Their group is counted again from the search index |
+| Writes that are not yet logged | A sixteenth, up to 32 MiB; a 64th | They [wait at their routers](../docs/replication.md#overload) |
+| [Replaced versions](../docs/fan-out.md) | A sixteenth, up to 64 MiB; a 64th | The oldest are forgotten |
+| The words of recent listings | A twelfth, up to 48 MiB | The oldest are forgotten |
+| [Large answers](../docs/limits.md#large-answers) | A sixteenth | Their searches get a 429 |
+| Keywords that facets have met | A sixteenth | They are forgotten |
+| A version of the [counts for scoring](../docs/fan-out.md) | 3.2 MB of terms for one index, and 16 times that for all | The rarest terms share one value |
+| [Steered words](../docs/placement.md), at about 400 bytes each | The tracked ones, and 100,000 more | Those with the lowest counts are held only by the cap on all other words |
+| Listings of over 16 KiB that are being indexed | Sources of 1/400 of the heap, or one listing | The next waits |
+| Listings whose analysis makes far more than their size, as with n-grams | One listing | The next waits |
+| Listings read to apply deletes, edits and moves | 16 MiB | The next entries wait |
+
+A server's counts of its distinct words are outside the heap, at about 60 bytes a word. Past 96 MiB they go to files in its data folder, which have no names and end with the process.

@@ -39,3 +39,7 @@ Search p99 is that of each second, at 300 job searches a second, with full snaps
 
 The guess that a nice thread and that budget would do was wrong: the budget gives each server a whole core until the machine is four fifths busy. The two changes of the second row were not measured apart, and each row is one run.
 Nothing was measured on many machines, or against a distant S3.
+
+## How long a chain grows
+
+Every seventh snapshot uploads all that changed since the first, and a group is stored afresh once half of what is stored for it is out of date.

@@ -100,3 +100,31 @@ The changes in that table have not been run on machines. `WideBankTest` runs the
 - **Keeping the last three listings of room,** and not one, had 70% of claims refused and halved the load.
 - **Wider ties in the rule,** of six listings, changed nothing.
 - **Credit that stayed with a server for a second after its refusal** made `simulate employer` (6 servers of 6,000) take 11.2 s to delete, and asking for more made it 18.8 s. Giving unused credit back at once makes it 5.6 to 7.5 s in three seeds. The census took about 3 s.
+
+## The rules as built
+
+Each word has a **cap**, which no server may pass. Each server pays most of its count into a **bank** at one server, the root, and keeps the rest as **credit**, which deletes spend.
+A cap is within 1.29x of the bank over the number of servers. A word that is well below the tracked ones, or has 41 listings or fewer on every server, needs no bank.
+
+| Write | How it gets room |
+|---|---|
+| Up to six to a group at once | From a **pass**. A server lends each leader a little room for every word, and the leader uses it again once the write is counted. Nothing is asked. |
+| More, or one with a word that is short of room, or one after 8 s without a write | The leader asks, in one round trip for all of a request's writes to a group. A new listing that is refused tries the other two members. |
+| New listings in bulk | They also take turns. A leader has at most 4% of a server's share of the index in flight, or 12 listings. The more claims are refused, and the longer new caps take, the longer each counts as in flight. |
+
+Servers send the words that have changed by 1% up a tree: once a second, or as often as every 20 ms while writes wait or many listings change, if the servers keep up. The root raises a cap as soon as the bank covers it.
+It lowers one by announcement, and pays out the freed credit when all servers have acknowledged that. Nobody pauses meanwhile.
+
+| Event | What happens |
+|---|---|
+| A group's leader changes | Nothing is handed over. The old one's room lapses within 20 s. |
+| A server starts, stops, joins or is drained, or the root changes | The accounts are drawn up again from the servers' counts. Servers keep their room meanwhile, but one that has just started has none. |
+| A server is slow | Caps still rise. They fall only as it answers, which sets the pace of a mass delete. |
+| It is **late**: silent for 3 s, or 7 s behind | Health is yellow, and names it, until it is back and the words are level. Once deletes have waited for 2 s it is left out of the means. With up to 16 servers, any write that waits has that effect. |
+| It passes on other servers' figures | Another takes that over, once it is late. |
+
+No write waits while the cluster is not healthy:
+
+- A member of the leader's own groups is away, or of any group with up to 24 servers.
+- Filling servers lack 3% of their neighbourhood's listings. Once they have their groups, they must also lack more than 2,000.
+- A neighbour has been counting its words again for 3 s, or at all while it is filling.

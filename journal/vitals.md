@@ -37,3 +37,26 @@ name the cause more surely, but a frame is timed as a whole, to save two system 
 
 Health came from the map alone. Without the coordinators the map cannot change, so a server lost then left it yellow while that
 server's groups refused writes. A router that cannot reach the coordinators now asks the servers itself, once a second.
+
+## The stages in the logs
+
+While over 1% of a router's frames take 25 ms, it logs `As a router`, `As a root` or `As a relay` every 10 s. The line names the peers that were most often last, gives the servers' [capacity and demand](../docs/fan-out.md#overload), and times these:
+
+| Stage | Time |
+|---|---|
+| `wait` | From a frame's first search until it leaves |
+| `median`, `last` | From then until the median answer, and the last |
+| `merge` | Merging the answers and handing them on |
+| `travel` | A round trip, less the time for which the peer had the request |
+| `fetch` | Fetching one search's hits |
+
+A server that takes 40 ms or more over frames of cheap searches logs `Slow frames` at most every 10 s, with their time by cause. `evenkeel_slow_frame_seconds_total` has the same.
+
+| Cause | The frame was |
+|---|---|
+| `map` | Waiting for a version of the map |
+| `edits` | Waiting for the index to show an edit, or for a neighbour's word on one |
+| `queue` | Behind other frames |
+| `searching` | Using CPU |
+| `collector` | Stopped by Java's collector |
+| `core` | Waiting for a core, or for a page of the index |

@@ -16,7 +16,7 @@
 | A saved write counts its copies, even if its refresh timed out | `WriteResponseTest` |
 | A delete or update by query keeps later edits, and counts what it did. Any router shows or cancels it. | `verify` (deletes), `LongOperationsIT` |
 | A change of mapping or alias holds for every router once it is acknowledged | `verify`, `TwoRoutersIT`, `SeveralIndexesIT` |
-| A [redefinition](../docs/mappings.md#changing-a-live-index) switches all searches at once, or changes nothing. Words that it makes are levelled afterwards. | `RedefinitionIT`, `EditionsOnAServerTest` |
+| A [redefinition](../docs/mappings.md#changing-a-live-index) switches all searches at once, or changes nothing. Words that it makes are levelled first. | `RedefinitionIT`, `EditionsOnAServerTest` |
 | **Searches** | |
 | Matches, scores, sorts, aggregations and highlights are OpenSearch's, but for [the differences](../docs/search.md#differences-from-opensearch) | `OpenSearchAnswersTest`, `InnerHitsIT`, `RestSpecIT`, `DateFormatTest` |
 | The kernel answers as Lucene and a plain scan do, also during writes and folds | `KernelAgreementTest`, `PlanAnswersTest`, [`bench`](../docs/bench.md) |
@@ -35,4 +35,10 @@
 | `load` loads or reports every row, makes no duplicates when run again, and refuses a cut or mismatched export | `LoadAndExportIT`, `ListingFileTest`, `IdsTest`, `DefinitionsTest` |
 | The official clients work unchanged | `JavaClientIT`, and `clients/javascript` by hand |
 | Speeds and sizes | No test. [Performance](../docs/performance.md) gives each figure's command. |
-| A rolling restart, replacing a leaked key, the systemd unit, Python's client, Arm and RISC-V | No test |
+| That one failure leaves answers complete, and writes resume within 3 s in a cluster that has not been slow | `FailoverTest`, `OutageTest`, the simulator |
+| Snapshots, and restoring to a moment | `SnapshotsIT`, `SnapshotFaultsIT`, `SnapshotSimulationTest` |
+| Changing keys and passwords | `RotationIT` |
+| Faults at each step of a [split](../docs/splits.md) | `SplitsTest`, the simulator |
+| A rolling upgrade | `FeatureLevelTest`, `LevelRaiserTest`, and [`bin/try-upgrade`](../docs/formats.md#changing-a-message) by hand |
+| A pinned word on real processes, a rolling restart, the systemd unit | No test. All but the last were [tried once](verification.md#tried-once). |
+| Python's client, Arm and RISC-V | No test |

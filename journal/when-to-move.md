@@ -108,3 +108,9 @@ after a zone's loss. On 102 to 108 real servers with a 6,000-word list: bursts 1
 
 The first test of what balance buys used an exact phrase and ten hits, and found no difference at any
 size. The kernel caches a phrase's matches, so the work did not depend on their number.
+
+## When moves hold off
+
+A leaving or lost server's listings move once its successor has its copy, so that each moves once. Others cover for a lost one until then.
+While a lost server's listings are placed, or a load adds 0.5% to the listings every 2 s (15 s beyond 24 servers), placing levels the words, and only a stuck word starts other moves. So it is for the words of a burst of new listings.
+An id that comes back before its delete is published, or within 6 s of a move, keeps its owner, since a search may still find the old listing.

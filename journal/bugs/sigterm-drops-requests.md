@@ -3,7 +3,7 @@
 A trial of ed300521 under 90 requests a second had 18 reset by one SIGTERM, 5 of them writes. The router closed its sockets at once, and had no
 health check that a load balancer could use without a password.
 
-`Departure` is now [the timetable of a stop](../../docs/operations.md#restarting). The tests are `DepartureTest` and `StoppingRouterIT`.
+`Departure` is now [the timetable of a stop](../../docs/operations.md#stopping-without-losing-requests). The tests are `DepartureTest` and `StoppingRouterIT`.
 
 - Closing the listener first is simpler, but fails the liveness check, and gives a balancer no time.
 - A fixed wait for the balancer would slow every `down`. So the notice ends after half a second without a request.
