@@ -86,3 +86,11 @@ figures are rough, and the client's own time is in them. Each cell has three alt
 
 A lone write can be about a millisecond slower, with a longer tail, because it takes a second round trip. It is acknowledged only once
 every copy has applied it, which [keeps searches complete](acknowledging-writes.md) while a leader is frozen.
+
+## The REST tests that do not pass
+
+- **573 are refused**: a step got a 400 that names something as unsupported, even if the test expected a 400. Mostly it is a field
+  type such as `ip` or `unsigned_long`, often in a set-up that a whole file shares, or a query or aggregation.
+- **66 differ**: the words or type of an error, counts of shards and replicas, default settings, `_cat` columns, the order of tied hits, and scrolls that must be
+  snapshots or be gone once cleared.
+- **84 are skipped**: the test is for other versions, needs a feature that the runner lacks, or turns refreshes off.

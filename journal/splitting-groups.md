@@ -127,4 +127,7 @@ A copy with holes gives two [untrusted](../docs/storage.md#a-damaged-store) ones
 
 The search index rewrites nothing. A listing's role names the range that it was indexed in, and where a search wants only one half of that, the listing's hash decides. Each server counts both halves' words again from its index.
 
-In [the run under `bench`](../docs/splits.md#cost), each member had its halves 60 to 170 ms after the map did.
+## Two splits under load
+
+Two groups of 50,000 listings were split under `bench --rate 200 --writes-per-second 50`, with five servers, a router and the client on three cores.
+Each member had its halves 60 to 170 ms after the map did. The slowest search took 0.58 s and the slowest write 0.62 s. None was refused, partial or wrong.

@@ -1,6 +1,9 @@
 # A low `max_expansions` chose the wrong terms
 
-**Fixed.** Tests: `boards/expansions.txt` in `JobBoardsIT`, and `PagingIT.aScrollKeepsItsExpansionsWhileOtherSearchesFollowTheWrites`.
+Status: fixed
+Kind: other
+
+Tests: `boards/expansions.txt` in `JobBoardsIT`, and `PagingIT.aScrollKeepsItsExpansionsWhileOtherSearchesFollowTheWrites`.
 
 In a timing run, 42 of 1,250 totals with `max_expansions: 2` were below OpenSearch's. The likely cause of those is OpenSearch's three shards, each of which takes its own two terms: the first row shows the same.
 But looking for it showed a real fault. The terms came from the published statistics, which lack rare and new words and still have deleted ones.

@@ -1,5 +1,8 @@
 # `load` lost or misread rows, and exited 0
 
+Status: fixed
+Kind: lost data
+
 Found by trying ed300521 on files of the kinds that job feeds have. The tests are in `ListingFileTest`, `InferenceTest`, `FeedsIT` and `LoadAndExportIT`.
 
 | What showed | Cause | Fix |

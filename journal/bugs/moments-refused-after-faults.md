@@ -1,6 +1,9 @@
 # Many moments cannot be restored after faults
 
-**Fixed.** Test: `SnapshotSimulationTest`, which now also replays the moment after every bulk.
+Status: fixed
+Kind: other
+
+Test: `SnapshotSimulationTest`, which now also replays the moment after every bulk.
 
 Writes were shipped from their leader's memory, with the time at which it had applied them. A restart, a split or a fast load emptied that memory. A scan then found each id's last version, and moments in that period were refused.
 

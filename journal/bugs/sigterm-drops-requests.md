@@ -1,5 +1,8 @@
 # A router dropped its requests on SIGTERM
 
+Status: fixed
+Kind: other
+
 A trial of ed300521 under 90 requests a second had 18 reset by one SIGTERM, 5 of them writes. The router closed its sockets at once, and had no
 health check that a load balancer could use without a password.
 
