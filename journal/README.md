@@ -15,9 +15,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Claims on each server's room](claims-on-room.md), which replaced that, and what a move costs
 - [Ending the collapse of writes](ending-the-collapse-of-writes.md), and [refusing only those that do not fit](write-queues.md)
 - [A bank in place of the census](the-bank.md), and [pacing a first load](pacing-a-first-load.md)
-- [What checks each promise](what-checks-what.md)
 - [Orders that must not follow the groups](order-of-ties.md)
-- [A slow server serves less](shedding-listings.md)
 - [Placement's runs at the first release](placement-runs-0.1.md), and [at the second](placement-runs.md)
 - [The promise in a first load, and while a server fills](bulk-load-and-filling.md)
 - [Making fills and rebuilds cheap, and making them wait](yielding.md)
@@ -40,6 +38,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Routers that have missed a change to the index](trailing-routers.md)
 - [The fault simulator](fault-simulator.md)
 - [Checking the promises from outside](verification.md)
+- [What checks each promise](what-checks-what.md)
 - [Noticing that all of a group's disks went back in time](noticing-rollbacks.md)
 
 ## Searches
@@ -74,6 +73,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Asking each server for few hits](few-hits-per-server.md)
 - [Hedging on and off](hedging.md)
 - [Servers that are alive but cannot keep up](slow-servers.md)
+- [A slow server serves less](shedding-listings.md)
 - [Admission by credit from the servers](admission-by-credit.md), and [a limit for each router](overload.md) before it
 - [Routers as relays, on one tick](routers-as-relays.md), and [servers as relays](relays.md) before it
 - [Uneven machines](uneven-machines.md)
@@ -88,6 +88,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 ## Measuring
 
 - [The benchmark's corpus and method](benchmark-method.md)
+- [What the benchmark is made of](bench-corpus.md)
 - [Measurements at the first release](performance-0.1.md)
 - [The first version](first-version.md)
 - [Climbing to 2,000 servers](climbing-to-2000.md)
@@ -98,7 +99,6 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [The run for width](the-run-for-width.md): 2,000 servers
 - [A forecast for 2,000 servers](forecast.md)
 - [A simulator that charges for control](scale-simulator.md)
-- [What the benchmark is made of](bench-corpus.md)
 
 ## Plumbing and tools
 

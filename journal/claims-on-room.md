@@ -51,7 +51,7 @@ Six servers and 60,000 listings, one run each, at load averages from 85 to 105. 
 We expected the round trip to be the cost. It was waste: room granted to writes behind a refused one was given back unused, two thirds of it in the tail of a delete, and meanwhile
 other groups were refused.
 
-[Placement](../docs/placement.md#on-real-processes) has the final figures, from 8 cores. No run had cores to spare, and the old gate was not run beside this one. It had measured 13 to 24 s, 1.0 to 1.7 s, 5.6 s, 1.7 to 4.3 s and 4.8 s under less load, so the proof probably costs time in all five.
+[Placement's runs](placement-runs.md#on-real-processes) have the final figures, from 8 cores. No run had cores to spare, and the old gate was not run beside this one. It had measured 13 to 24 s, 1.0 to 1.7 s, 5.6 s, 1.7 to 4.3 s and 4.8 s under less load, so the proof probably costs time in all five.
 On separate machines the first tenth of a load of 200,000 listings a server took about 100 s, a third of the whole.
 
 Every delete is bound by rounds. Passing from a mean of 830 to 32 at 15% a round takes 20, and the last run above took about 90, because 150 words share the near-copies and the tightest decides. A round is a count and a deal:

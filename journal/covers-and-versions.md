@@ -75,3 +75,13 @@ In 600 seeds with the real search service chasing writes, no search went back. W
 
 Four seeds failed because a frozen relay was not replaced within 500 ms. Earlier faults had left the budget for hedges in debt, and in one a cover's 50 ms had raised the frame's median too.
 Letting every silent peer draw on the reserve at once made more false alarms (230 covers in `StutteringTest`, which allows 200). So it does after 250 ms, and the reserve's debt is counted apart.
+
+## The rules as built
+
+| The member's index | An owner | A cover |
+|---|---|---|
+| Lacks a logged edit | Answers. Once the edit is 50 ms old, it first asks a peer whether others have shown it, and refuses if so. | Learns from a peer whether the edit is committed, and if so waits for its index, for up to 4 s. |
+| Has an edit that another's may lack | Answers. | Holds its answer, as in [rule 3](../docs/replication.md#reads). |
+
+An owner follows the cover's rules for edits of an earlier epoch, for a listing that has moved away, and when it hears no peer. A leader knows what is committed without asking, and so does either of a pair.
+A member that cannot find out refuses that share alone.

@@ -66,7 +66,7 @@ Real processes, with 24,000 listings, under `verify --url --clients 1`. They wer
 | The slowest write | 3.2 s on the way to 12 servers, 13 s with 48 on five cores, and 49 s once they had three |
 
 So that run shows right answers, and not the limit of 3 s. The cores were full throughout. The partial searches and the 169 writes of unknown outcome came after the last split, when the two cores were taken away.
-[The manual](../docs/splits.md#cost) has the cost of a split with some time to spare.
+[A smaller run](#two-splits-under-load) has the cost of a split with some time to spare.
 
 To trace the partial searches, 37 servers were grown in the same way on three cores, and then squeezed onto two and one. Each of the 12 partial searches had reached its deadline of 30 s, and had named a map that the servers had dropped by then.
 

@@ -42,3 +42,11 @@ A load into four servers under an overload of searches had none of 29,100 writes
 
 In one of three overloads the router gave up 65 bulks, with 503s and one 500, as it does when it has been out of touch for 2 s. No server was evicted. Its young collections averaged 113 ms
 on the crowded cores, copying the queued bulks, and are the likeliest cause. That was not proved.
+
+## What each queue holds
+
+| Where | Holds at most |
+|---|---|
+| At work in a leader, for each group | 128 small requests and 1 MiB of bulks, or 16 and 512 KiB once one has taken 250 ms |
+| Waiting at a leader, oldest first. Their routers renew them. | 512 small parts for each server, and 16 MiB. A server keeps 32 MiB of unlogged writes in all. |
+| Under way from a router, to each group | 512 KiB of each kind. The router queues the rest. |

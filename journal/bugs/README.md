@@ -1,13 +1,12 @@
 # Bugs
 
 One page for each bug: who found it, how it showed, its cause, its fix and the test that shows it. Those that users can still meet are also among the
-[known issues](../../README.md#known-issues).
+[known issues](../../README.md#known-issues). In each table, the fixed ones come last.
 
 ## Lost data
 
 | Bug | Status |
 |---|---|
-| [`load` lost or misread rows, and exited 0](load-misreads-in-silence.md) | Fixed |
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | Partly fixed |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
@@ -40,12 +39,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [The steps for a damaged group threw away its only copy](last-holder-is-not-waited-for.md) | Fixed |
 | [A damaged last copy was thrown away if nobody had pooled it](last-holder-still-thrown-away.md) | Fixed |
 | [A write that was delayed on its way could follow a newer one](late-write-follows-a-newer-one.md) | Fixed |
+| [`load` lost or misread rows, and exited 0](load-misreads-in-silence.md) | Fixed |
 | [`load` stored salaries as dates, or divided them by 1,000](load-misreads-numbers.md) | Fixed |
 | [`load` merged or doubled rows through their ids](load-picks-wrong-ids.md) | Fixed |
 | [`load` took a damaged gzip member for the end of the file](load-stops-at-damaged-gzip.md) | Fixed |
 | [A reindex that was reported lost went on writing](lost-task-runs-on.md) | Fixed |
 | [The steps for a damaged group emptied the sound groups of the same server](manual-steps-empty-sound-groups.md) | Fixed |
 | [A restored map could fork if most of a group was as old as the backup](maps-fork-behind-stale-servers.md) | Fixed |
+| [Hibernate Search's mass indexer emptied the index](mass-indexer-empties-index.md) | Fixed |
 | [`max_docs` in the URL overrode the body's](max-docs-in-the-url-overrides-the-body.md) | Fixed |
 | [The backup of an index with a `$oid` field did not restore](mongo-fields-backup-does-not-restore.md) | Fixed |
 | [A move from OpenSearch left out a shard that was away](move-drops-a-shard.md) | Fixed |
@@ -80,26 +81,21 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Over HTTPS, a write was applied after its client had closed](tls-close-revives-deleted.md) | Fixed |
 | [A router that could not confirm its map denied indexes, and used the one that an alias had left](unconfirmed-map.md) | Fixed |
 | [An upgrade with little spare disk called sound stores damaged](upgrade-calls-sound-stores-damaged.md) | Fixed |
+| [A normalizer removed a wildcard's stars, so a delete by query removed the wrong listing](wildcard-loses-its-stars.md) | Fixed |
 | [A write was applied after its client had hung up and deleted the listing](write-outlives-its-client.md) | Fixed |
 | [A write followed an index, and not the name that its client gave](writer-forgets-the-alias.md) | Fixed |
-| [A normalizer removed a wildcard's stars, so a delete by query removed the wrong listing](wildcard-loses-its-stars.md) | Fixed |
-| [Hibernate Search's mass indexer emptied the index](mass-indexer-empties-index.md) | Fixed |
 
 ## Wrong answers
 
 | Bug | Status |
 |---|---|
 | [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | No fix is possible |
-| [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Fixed |
-| [Under an expiry feed, a search came back short and named healthy servers](expiry-empties-a-page.md) | Fixed |
-| [A delete by query that was held up counted earlier writes as conflicts](held-by-query-reports-false-conflicts.md) | Fixed |
-| [Health advised `declare-lost` for a server that was running](declare-lost-advised-for-a-running-server.md) | Fixed |
-| [A search that no server answered was a 200 with no hits](unanswered-search-is-a-200.md) | Fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
-| [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Fixed |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
+| [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |
 | [Five small faults of aliases and tasks](aliases-and-tasks-small-cases.md) | Fixed |
+| [Searches under custom analysis differed from OpenSearch's](analysis-differs-from-opensearch.md) | Fixed |
 | [A boost of 0 on a function_score changed its matches](boost-and-min-score.md) | Fixed |
 | [A large bulk refused a listing that fits](bulk-refuses-a-listing-that-fits.md) | Fixed |
 | [A collapsed search with no match emptied its global facets](collapse-empties-global-facets.md) | Fixed |
@@ -111,14 +107,19 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A terms facet was no longer exact while a server was away](cover-cuts-terms-facet.md) | Fixed |
 | [Paging by a very large long skipped listings or never ended](cursor-near-the-largest-long.md) | Fixed |
 | [A first server that reached no other gave a new index no statistics](cut-off-root-flattens-scores.md) | Fixed |
+| [Health advised `declare-lost` for a server that was running](declare-lost-advised-for-a-running-server.md) | Fixed |
 | [Six small wrong answers about aliases and definitions](definition-wrong-answers.md) | Fixed |
 | [Small differences from OpenSearch in the document API](document-api-small-differences.md) | Fixed |
 | [`drain --wait` said that a full server held nothing, and never ended for a dead one](drain-wait.md) | Fixed |
+| [A low `max_expansions` chose the wrong terms](expansions-came-from-statistics.md) | Fixed |
+| [Under an expiry feed, a search came back short and named healthy servers](expiry-empties-a-page.md) | Fixed |
 | [Facets showed an older version than the hits, and than the client's own edit](facets-show-older-versions.md) | Fixed |
+| [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Fixed |
 | [Health was green while a whole zone was down](green-with-a-zone-down.md) | Fixed |
 | [Health was green when every group had lost its third copy](green-with-two-copies.md) | Fixed |
 | [A cluster that grew to three machines and lost one was green with two copies](grown-cluster-green-with-two-copies.md) | Fixed |
 | [A text cut inside an emoji could not be found](half-emoji-hides-listing.md) | Fixed |
+| [A delete by query that was held up counted earlier writes as conflicts](held-by-query-reports-false-conflicts.md) | Fixed |
 | [A collapsed search showed one version of a listing and counted another](inner-hits-disagree-with-facets.md) | Fixed |
 | [A large page with facets named a healthy server under steady edits](large-page-outrun-by-edits.md) | Fixed |
 | [`load` reported success although servers had not confirmed its refresh](load-ignores-its-refresh.md) | Fixed |
@@ -131,11 +132,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A backup from before the upgrade brought back a deleted index](old-backup-revives-deleted-index.md) | Fixed |
 | [After a group went on from an older disk, a third of its listings were in no search](orphans-after-rollback.md) | Fixed |
 | [One index's outage made another's searches partial](outage-of-another-index.md) | Fixed |
+| [A partial answer passed for a complete one while a router waited for a spare](own-relay-left-shares-unnamed.md) | Fixed |
 | [Scrolls and search_after skipped or repeated unchanged listings](pages-lose-their-weights.md) | Fixed |
 | [Pages of two indexes skipped listings if unmapped_type was not the other's type](paging-with-another-unmapped-type.md) | Fixed |
 | [A router that was paused through a restore of the map kept a map of its own for good](paused-router-forks-its-map.md) | Fixed |
+| [A radius that just missed the other pole matched it](radius-to-the-other-pole.md) | Fixed |
 | [A range facet from 1e19 counted the largest long](range-facet-beyond-the-longs.md) | Fixed |
 | [A reindex copied listings that its query excluded](reindex-copies-what-its-query-excludes.md) | Fixed |
+| [A restore put an alias on an index and on its replacement, or failed on its filter](restore-gives-wrong-aliases.md) | Fixed |
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
 | [A scroll skipped or repeated listings when its sort field was mapped meanwhile](scroll-by-a-field-mapped-meanwhile.md) | Fixed |
@@ -143,11 +147,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A search showed a hit whose new field its query excludes](search-shows-excluded-listing.md) | Fixed |
 | [Searches of several indexes were refused as mapped differently when they were not](several-indexes-falsely-refused.md) | Fixed |
 | [A terms facet gave low counts with an error bound of 0](terms-error-bound-zero.md) | Fixed |
+| [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
+| [A search that no server answered was a 200 with no hits](unanswered-search-is-a-200.md) | Fixed |
 | [`declare-lost` of a coordinator succeeded although no coordinator ran](unheard-declaration.md) | Fixed |
-| [Searches under custom analysis differed from OpenSearch's](analysis-differs-from-opensearch.md) | Fixed |
-| [A partial answer passed for a complete one while a router waited for a spare](own-relay-left-shares-unnamed.md) | Fixed |
-| [A restore put an alias on an index and on its replacement, or failed on its filter](restore-gives-wrong-aliases.md) | Fixed |
-| [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |
+| [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Fixed |
 
 ## Security
 
@@ -162,12 +165,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [A node that restarted among those of the next release would never have joined](restarted-node-never-learns-the-level.md) | Fixed |
-| [A server that reached no other server kept its groups of two, which refused writes](cut-off-server-keeps-its-pairs.md) | Fixed |
 | [After every coordinator's disk was lost, a leader that missed the running servers never got their map](all-lost-leader-cut-off.md) | Fixed |
 | [Small bulks of updates ran a router out of heap](bulk-updates-kill-router.md) | Fixed |
 | [Edits were refused for good when a word's mean was 33 and a third](cap-rounded-below-its-limit.md) | Fixed |
 | [A search of a few large listings ran past its limit of CPU time](costly-search-never-ends.md) | Fixed |
+| [A server that reached no other server kept its groups of two, which refused writes](cut-off-server-keeps-its-pairs.md) | Fixed |
 | [A store with an unreadable sector, or on its own mount point, was never repaired](damage-never-repaired.md) | Fixed |
 | [Optional fields ran servers out of heap](deltas-weighed-too-light.md) | Fixed |
 | [`export` waits for ever if a router goes silent in the middle of a reply](export-hangs.md) | Fixed |
@@ -176,7 +178,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Full disks ended all searches, and health advised `declare-lost`](full-disks-end-searches.md) | Fixed |
 | [One highlighted search ended a router](highlight-kills-router.md) | Fixed |
 | [A rebuild of many indexes with large listings ran a server out of heap](indexes-analyse-large-listings-at-once.md) | Fixed |
+| [One search ran its router out of memory](large-plan-kills-router.md) | Fixed |
 | [Many large updates at once stalled a router](large-updates-stall-router.md) | Fixed |
+| [2,000 simulated servers were never laid out](layout-outlasts-the-lead.md) | Fixed |
 | [A leading coordinator that was cut off from the servers kept the lead](leader-cut-off-from-the-servers.md) | Fixed |
 | [A leading coordinator that heard only its own machine's servers kept the lead](leader-hears-only-its-own-machine.md) | Fixed |
 | [Servers that missed only the leading coordinator could not evict a failed peer](leader-misses-a-few-servers.md) | Fixed |
@@ -191,18 +195,23 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One cut link made a green cluster refuse writes](one-cut-link-refuses-writes.md) | Fixed |
 | [One search could run every server out of heap](one-search-kills-servers.md) | Fixed |
 | [One cut link stopped the writes of a group of two for as long as it lasted](pair-link-cut-refuses-for-good.md) | Fixed |
+| [Groups were given to full servers, and a full server never got its room back](plan-ignores-disks.md) | Fixed |
 | [The coordinators could hang in an election after all their disks were lost](readmitted-coordinator-ends-itself.md) | Fixed |
 | [After the loss of every coordinator, the new ones never took the map from running servers](refounding-ignores-running-servers.md) | Fixed |
 | [One bad byte on a disk that was over half full kept its server out for good](rescue-fills-the-disk.md) | Fixed |
+| [A node that restarted among those of the next release would never have joined](restarted-node-never-learns-the-level.md) | Fixed |
 | [One restored definition stopped every server for over 20 s](restored-definition-stops-all-writes.md) | Fixed |
 | [One small edit in each of many indexes ended every server](roomy-deltas-kill-servers.md) | Fixed |
 | [A router that could not reach the first server ranked nothing](router-cut-off-from-the-root.md) | Fixed |
+| [Routers ran out of memory in an overload](routers-run-out-of-memory.md) | Fixed |
 | [Listings that shared many values stopped every index's writes](shared-values-stop-writes.md) | Fixed |
 | [One phrase with slop ended every server, or a router](sloppy-phrases-fill-the-heap.md) | Fixed |
 | [After a restart of every server, one slow index kept all the others from answering](slow-index-stops-others-at-restart.md) | Fixed |
 | [Deleting many listings that are slow to analyse held up other indexes' writes](slow-listings-hold-other-writes.md) | Fixed |
 | [A slow redefinition stopped new indexes from answering, while green](slow-redefine-blocks-new-indexes.md) | Fixed |
 | [Deletes and moves of large listings ran servers out of heap](small-entries-read-large-listings.md) | Fixed |
+| [Once the reserve was spent, servers' own writes failed their stores](spent-reserve-ends-searches.md) | Fixed |
+| [The servers of one starved machine were evicted while they answered](starved-machine-is-evicted.md) | Fixed |
 | [A million equally common words ran servers out of heap](steered-list-fills-the-heap.md) | Fixed |
 | [Two definitions with many stop filters ended every server, at every start](stop-filters-kill-nodes.md) | Fixed |
 | [A word at its limit held up writes for ever, or stayed above it unnamed](stuck-words.md) | Fixed |
@@ -213,55 +222,62 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A hundred large listings ended a router while they waited for a turn at analysis](waiting-listings-kill-router.md) | Fixed |
 | [A server that only one following coordinator reached was never marked down](walled-off-server-stays-up.md) | Fixed |
 | [Many distinct words ran servers out of heap, at every start too](word-counts-fill-the-heap.md) | Fixed |
-| [One search ran its router out of memory](large-plan-kills-router.md) | Fixed |
 
 ## Balance
 
 | Bug | Status |
 |---|---|
-| [Writes waited for seconds when servers joined a tiny index](tiny-index-growth-holds-writes.md) | Fixed |
-| [Newly listed words passed for a load, which took the deletes' credit](listing-words-looks-like-a-load.md) | Fixed |
+| [A large cluster's first load crawls](first-load-crawls.md) | Partly fixed |
 | [A trending word was dropped from the steered list every minute](riser-is-dropped.md) | Partly fixed |
-| [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Fixed |
 | [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Partly fixed |
 | [Edits crawl if their word can only just be levelled](uneven-edits-crawl.md) | Not a bug |
-| [A word that a redefinition makes is above 1.3x just after the switch](unlevel-after-a-redefinition.md) | Fixed |
 | [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | No fix is possible |
+| [The balance report counted too few listings just after a rebuild](balance-undercounts-after-a-loss.md) | Fixed |
+| [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Fixed |
 | [Health is green with a word above 1.3x after a lost server is replaced](green-after-loss-above-limit.md) | Fixed |
+| [Newly listed words passed for a load, which took the deletes' credit](listing-words-looks-like-a-load.md) | Fixed |
+| [Deleting many near-copies could stall on small servers](near-copy-deletes-stall.md) | Fixed |
 | [A recount left out the words of nested fields](nested-words-uncounted.md) | Fixed |
 | [A listing whose id was once deleted skipped the two-choice rule](relisted-ids-skip-placement.md) | Fixed |
-| [Deleting many near-copies could stall on small servers](near-copy-deletes-stall.md) | Fixed |
+| [A replaced root gave high caps to a server that had just started](replaced-root-gives-caps.md) | Fixed |
+| [Writes waited for seconds when servers joined a tiny index](tiny-index-growth-holds-writes.md) | Fixed |
+| [A word that a redefinition makes is above 1.3x just after the switch](unlevel-after-a-redefinition.md) | Fixed |
 
 ## Tests
 
 | Bug | Status |
 |---|---|
+| [Tests added up counts that were read while listings moved](counts-read-in-turn.md) | Fixed |
 | [`verify` took any 404 for success, and never sent some kinds of request](gaps-in-verify.md) | Fixed |
 | [Tests had been loosened, or ran too few seeds](loosened-tests.md) | Fixed |
 | [The simulator called a right total wrong](simulator-blames-a-later-map.md) | Fixed |
-| [Tests added up counts that were read while listings moved](counts-read-in-turn.md) | Fixed |
 
 ## Others
 
 | Bug | Status |
 |---|---|
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
-| [A restored map lost the pins that were made after its backup](restored-map-loses-pins.md) | Fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
 | [A bulk got 429s for ids that no other request wrote](bulk-refused-for-another-id.md) | Fixed |
+| [A router that once fell behind on a busy id refused all writes to it](busy-id-stays-in-429s.md) | Fixed |
 | [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Fixed |
+| [A `_cleanup` or a delete failed a snapshot that was beginning](cleanup-fails-a-new-snapshot.md) | Fixed |
+| [A load just after an index's deletion gave one server too few listings](deleted-index-skews-the-next-load.md) | Fixed |
 | [An export through an alias failed when the alias moved](export-leaves-its-index.md) | Fixed |
 | [A facet of several indexes was refused if one lacked its field](facet-on-a-field-that-one-index-lacks.md) | Fixed |
 | [`load` gives up when one of the routers in `--url` is frozen](frozen-router-in-url.md) | Fixed |
 | [Green came and went while groups changed hands](green-comes-and-goes.md) | Fixed |
 | [With `--placement hash` a drain never ends](hash-placement-never-drains.md) | Fixed |
 | [One id that is written hundreds of times a second times out](hot-id-collapses.md) | Fixed |
+| [An idle router's write was refused for a request that had ended before it began](idle-router-gets-false-429.md) | Fixed |
 | [The official Java client threw on a finished redefinition's task](java-client-cannot-read-redefinition.md) | Fixed |
 | [A router never told the keepers a mark again](keepers-not-told-again.md) | Fixed |
 | [Bulks got 429s for a later request that there had not been](later-request-falsely-seen.md) | Fixed |
 | [The id of a large search's scroll did not fit in a URL](long-scroll-id-in-a-url.md) | Fixed |
+| [Many moments cannot be restored after faults](moments-refused-after-faults.md) | Fixed |
 | [A nested facet or sort was refused if one of several indexes lacked the path](nested-facet-over-an-index-without-it.md) | Fixed |
 | [One accepted listing made every export of its index fail](one-listing-stops-exports.md) | Fixed |
+| [A server's overhead grew with servers](overhead-grows.md) | Fixed |
 | [Paging by score got a 404 although its weights were still kept](pages-end-without-cause.md) | Fixed |
 | [Servers that were paused through a restore of the map kept one that differed from the coordinators'](paused-server-forks-its-map.md) | Fixed |
 | [`pin --from` took a byte order mark for part of the first word](pin-list-with-a-byte-order-mark.md) | Fixed |
@@ -269,32 +285,16 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A date mapping with print_format was refused](print-format-refused.md) | Fixed |
 | [The Python client's `Document.init()` failed when its index existed](python-init-fails-on-existing-index.md) | Fixed |
 | [While one index was rebuilt, the others refused writes by query](refresh-waits-for-another-index.md) | Fixed |
+| [An update that was refused stopped a delete by query](refused-update-stops-delete-by-query.md) | Fixed |
 | [The release archive had broken links, and unpacked where the systemd unit does not look](release-archive.md) | Fixed |
 | [`load` gives up on a dead router while the one that is resting is well](resting-router-starves-load.md) | Fixed |
+| [A restored map lost the pins that were made after its backup](restored-map-loses-pins.md) | Fixed |
 | [One cut link makes a router refuse a third of its writes](router-cut-from-a-leader.md) | Fixed |
 | [A router started with a key that is not its certificate's](router-starts-with-a-wrong-key.md) | Fixed |
+| [One client's timeout turned other clients' writes into 500s](shared-part-shares-a-500.md) | Fixed |
 | [A router dropped its requests on SIGTERM](sigterm-drops-requests.md) | Fixed |
+| [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |
+| [A round of splits filled disks that were just under 85%](splits-fill-low-disks.md) | Fixed |
 | [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Fixed |
 | [When two servers failed under a feed, a search with facets was a 503 and named none](unconfirmed-hits-refuse-the-search.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |
-| [One client's timeout turned other clients' writes into 500s](shared-part-shares-a-500.md) | Fixed |
-| [A router that once fell behind on a busy id refused all writes to it](busy-id-stays-in-429s.md) | Fixed |
-| [An idle router's write was refused for a request that had ended before it began](idle-router-gets-false-429.md) | Fixed |
-| [An update that was refused stopped a delete by query](refused-update-stops-delete-by-query.md) | Fixed |
-| [A radius that just missed the other pole matched it](radius-to-the-other-pole.md) | Fixed |
-| [Routers ran out of memory in an overload](routers-run-out-of-memory.md) | Fixed |
-| [The balance report counted too few listings just after a rebuild](balance-undercounts-after-a-loss.md) | Fixed |
-| [A replaced root gave high caps to a server that had just started](replaced-root-gives-caps.md) | Fixed |
-| [A large cluster's first load crawls](first-load-crawls.md) | Partly fixed |
-| [A server's overhead grew with servers](overhead-grows.md) | Fixed |
-| [Groups were given to full servers, and a full server never got its room back](plan-ignores-disks.md) | Fixed |
-| [A round of splits filled disks that were just under 85%](splits-fill-low-disks.md) | Fixed |
-| [Many moments cannot be restored after faults](moments-refused-after-faults.md) | Fixed |
-| [A low `max_expansions` chose the wrong terms](expansions-came-from-statistics.md) | Fixed |
-| [Once the reserve was spent, servers' own writes failed their stores](spent-reserve-ends-searches.md) | Fixed |
-| [A load just after an index's deletion gave one server too few listings](deleted-index-skews-the-next-load.md) | Fixed |
-| [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
-| [A `_cleanup` or a delete failed a snapshot that was beginning](cleanup-fails-a-new-snapshot.md) | Fixed |
-| [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |
-| [The servers of one starved machine were evicted while they answered](starved-machine-is-evicted.md) | Fixed |
-| [2,000 simulated servers were never laid out](layout-outlasts-the-lead.md) | Fixed |

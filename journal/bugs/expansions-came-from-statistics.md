@@ -1,7 +1,7 @@
 # A low `max_expansions` chose the wrong terms
 
 Status: fixed
-Kind: other
+Kind: wrong answer
 
 Tests: `boards/expansions.txt` in `JobBoardsIT`, and `PagingIT.aScrollKeepsItsExpansionsWhileOtherSearchesFollowTheWrites`.
 
