@@ -5,8 +5,8 @@ package io.evenkeel.sim.scale;
  * servers on virtual machines, and "the profile" that of writes on six servers. Both are in
  * journal/scale-simulator.md. A fitted figure was chosen to match them, and not measured by itself.
  *
- * <p>A second figure is for {@code --uneven}, and is a guess from the second run on 288 servers:
- * see journal/uneven-machines.md.
+ * <p>A second figure is for {@code --uneven}, and is fitted to a later run, on servers of 200,000
+ * listings: see journal/how-many-machines.md.
  */
 public enum Cost {
   /** A thousand of the product's {@link Steps}, with garbage collection. Fitted to the profile. */
@@ -18,14 +18,14 @@ public enum Cost {
   /** The same, for each kB. The profile: 131 µs for the 50 kB that a loaded listing moves. */
   NETWORK_KB(2),
   /** The machine's tunnel, at each end. The run: 0.55 cores more for three relays' messages. */
-  TUNNEL_PACKET(25),
+  TUNNEL_PACKET(25, 50),
   /** The same, for each kB. An estimate. */
   TUNNEL_KB(2),
   /** Not CPU: one way between machines. The run's round trips took 3 ms. */
   WIRE(1_400),
 
   /** One plan on a server's own 50,000 listings. The run: 60 µs, with decoding and sending. */
-  SEARCH(48, 20),
+  SEARCH(48, 36),
   /** Opening a view for a frame, with cold caches. Fitted: framing took 0.17 cores in the run. */
   FRAME(400, 300),
   /** What covering adds to a plan, in hundredths of {@link #SEARCH}. From journal/forecast.md. */
@@ -64,7 +64,7 @@ public enum Cost {
   /** Not CPU: the mean time for which a whole machine stops. From journal/forecast.md. */
   STALL(10_000),
   /** Not CPU: the mean time between those stops. From journal/forecast.md. */
-  STALL_GAP(2_000_000),
+  STALL_GAP(2_000_000, 400_000),
   /** The deviation of machines' speeds, in hundredths. Fitted to the run. */
   SPEED_SPREAD_PERCENT(14),
 
@@ -75,7 +75,7 @@ public enum Cost {
   SLOW_MACHINE_TIMES(2),
 
   /** How many times as often it stalls. */
-  SLOW_MACHINE_STALLS(10);
+  SLOW_MACHINE_STALLS(6);
 
   final double usual;
   final double uneven;
