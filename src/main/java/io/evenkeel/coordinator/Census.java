@@ -16,8 +16,12 @@ final class Census {
   private final BitSet offeredACopy = new BitSet();
   private final List<Group> withOneCopy = new ArrayList<>();
 
+  /** Of the groups that a server is a member of, those that have it in sync less the others. */
+  private final int[] margins;
+
   Census(ClusterMap map) {
     this.map = map;
+    margins = new int[map.servers().size()];
     for (Group group : map.groups()) {
       if (group.inSync().size() == 1 && map.serves(group.leader(), group)) {
         withOneCopy.add(group);
@@ -32,7 +36,9 @@ final class Census {
       }
       for (int member : group.members()) {
         involved.set(member);
-        if (!group.inSync().contains(map.server(member).replica())) {
+        boolean kept = group.inSync().contains(map.server(member).replica());
+        margins[member] += kept ? 1 : -1;
+        if (!kept) {
           behind.set(member);
           if (map.serves(group.leader(), group)) {
             offeredACopy.set(member);
@@ -67,5 +73,10 @@ final class Census {
   /** Whether it is a member of some group in which its latest run is not in sync. */
   boolean isBehind(int server) {
     return behind.get(server);
+  }
+
+  /** Whether its latest run is in sync in most of the groups that it is a member of. */
+  boolean isMostlyKept(int server) {
+    return margins[server] > 0;
   }
 }

@@ -35,7 +35,7 @@ final class Prober {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /**
-   * A server that its peers have evicted needs less proof than one that only the coordinators miss.
+   * A server that most of its peers have evicted needs less proof than one that only the coordinators miss.
    */
   private static final long EVICTED_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -163,7 +163,7 @@ final class Prober {
   }
 
   private long patienceNanos(int server, Census census) {
-    if (census.isBehind(server)) {
+    if (census.isBehind(server) && (isUnreachable(server) || !census.isMostlyKept(server))) {
       return EVICTED_SILENCE_NANOS;
     }
     return isUnreachable(server) ? REFUSING_NANOS : SILENCE_NANOS;

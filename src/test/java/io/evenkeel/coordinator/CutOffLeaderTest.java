@@ -97,10 +97,22 @@ class CutOffLeaderTest {
     assertThat(confirmed.pinnedWords()).containsExactly("word");
   }
 
-  @Test
-  void aServerWhoseAnswersAllComeLateStaysUpWhileItsPeersKeepIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerWhoseAnswersAllComeLateStaysUpWhileItsPeersKeepIt(boolean oneGroupEvictsIt) {
     var rig = new Rig(1, 3);
     Rig.Follower server = layOut(rig).getFirst();
+    if (oneGroupEvictsIt) {
+      ClusterMap map = rig.leadersMap();
+      Group group = map.group(0);
+      var others =
+          group.inSync().stream()
+              .filter(run -> !map.server(run.server()).address().equals(server.node().self()))
+              .toList();
+      rig.submit(
+          new Command.ChangeGroup(0, group.epoch(), others.getFirst().server(), others, false));
+      assertThat(rig.leadersMap().group(0).inSync()).hasSize(2);
+    }
     rig.world.queue(server.node().self(), Duration.ofSeconds(2));
 
     rig.world.invariant(
