@@ -35,7 +35,8 @@ final class Prober {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /**
-   * A server that most of its peers have evicted needs less proof than one that only the coordinators miss.
+   * A server that most of its peers have evicted needs less proof than one that only the
+   * coordinators miss.
    */
   private static final long EVICTED_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 

@@ -21,6 +21,8 @@ public enum Cost {
   TUNNEL_PACKET(25, 50),
   /** The same, for each kB. An estimate. */
   TUNNEL_KB(2),
+  /** A tunnel's threads. On 2,000 servers, machines used over a core outside their nodes. */
+  TUNNEL_THREADS(1, 3),
   /** Not CPU: one way between machines. The run's round trips took 3 ms. */
   WIRE(1_400),
 

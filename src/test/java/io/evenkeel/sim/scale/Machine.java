@@ -15,8 +15,8 @@ final class Machine {
   final Scheduler scheduler;
   final double slowness;
 
-  /** Every packet to or from another machine passes through this one thread. */
-  final Pool tunnel;
+  /** Every packet to or from another machine passes through one of these threads. */
+  final List<Pool> tunnel = new ArrayList<>();
 
   boolean cutOff;
 
@@ -57,8 +57,18 @@ final class Machine {
             * (slow ? scheduler.value(Cost.SLOW_MACHINE_TIMES) : 1)
             / (1 - scheduler.nanos(Cost.STOLEN) / 1e9);
     stallsPerGap = slow ? scheduler.value(Cost.SLOW_MACHINE_STALLS) : 1;
-    tunnel = new Pool(this, 1, Pool.USUAL);
+    while (tunnel.size() < scheduler.value(Cost.TUNNEL_THREADS)) {
+      tunnel.add(new Pool(this, 1, Pool.USUAL));
+    }
     stallLater();
+  }
+
+  Pool tunnelTo(Machine other) {
+    return tunnel.get(Math.floorMod(other.name.hashCode(), tunnel.size()));
+  }
+
+  long tunnelNanos() {
+    return tunnel.stream().mapToLong(thread -> thread.busyNanos).sum();
   }
 
   /** A meter of the part of the cores' time that has been idle since it was last read. */

@@ -6,6 +6,8 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.Health;
 import io.evenkeel.router.RouterWiring;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -83,7 +85,7 @@ final class Meter {
     addTimes("relay", figures, seconds, each -> each.relay().times(false));
     var tunnels =
         cluster.serverMachines.stream()
-            .mapToDouble(machine -> machine.tunnel.busyNanos / 1e6 / seconds)
+            .mapToDouble(machine -> machine.tunnelNanos() / 1e6 / seconds)
             .summaryStatistics();
     figures.put("tunnel cpu-ms/s", tunnels.getAverage());
     figures.put("tunnel most-cpu-ms/s", tunnels.getMax());
@@ -112,7 +114,7 @@ final class Meter {
     for (Port port : cluster.ports) {
       port.traffic.clear();
       port.node.pools.values().forEach(pool -> pool.busyNanos = 0);
-      port.node.machine.tunnel.busyNanos = 0;
+      port.node.machine.tunnel.forEach(thread -> thread.busyNanos = 0);
     }
   }
 
@@ -134,7 +136,10 @@ final class Meter {
     void addThreads() {
       for (Port port : ports) {
         var threads = new TreeMap<>(port.node.pools);
-        threads.put("tunnel", port.node.machine.tunnel);
+        threads.put(
+            "tunnel",
+            Collections.max(
+                port.node.machine.tunnel, Comparator.comparingLong(thread -> thread.busyNanos)));
         threads.forEach(
             (thread, pool) ->
                 figures.merge(
@@ -146,7 +151,7 @@ final class Meter {
           ports.stream()
               .map(port -> port.node.machine)
               .distinct()
-              .mapToLong(machine -> machine.tunnel.busyNanos)
+              .mapToLong(machine -> machine.tunnelNanos())
               .sum();
       figures.put(name + " tunnel-ms/s", tunnelNanos / 1e6 / seconds / ports.size());
     }

@@ -118,8 +118,11 @@ final class Port extends Receivers {
     if (here.equals(there)) {
       scheduler.afterTask(read);
     } else if (!here.cutOff && !there.cutOff) {
-      Runnable arrive = () -> tunnel(there, kilobytes, read);
-      tunnel(here, kilobytes, () -> scheduler.after(scheduler.nanos(Cost.WIRE), arrive));
+      Runnable arrive = () -> tunnel(there.tunnelTo(here), kilobytes, read);
+      tunnel(
+          here.tunnelTo(there),
+          kilobytes,
+          () -> scheduler.after(scheduler.nanos(Cost.WIRE), arrive));
     }
   }
 
@@ -131,8 +134,8 @@ final class Port extends Receivers {
     return bytes / 1e3;
   }
 
-  private void tunnel(Machine machine, double kilobytes, Runnable then) {
-    machine.tunnel.execute(
+  private void tunnel(Pool thread, double kilobytes, Runnable then) {
+    thread.execute(
         () -> {
           scheduler.charge(Cost.TUNNEL_PACKET, 1);
           scheduler.charge(Cost.TUNNEL_KB, kilobytes);
