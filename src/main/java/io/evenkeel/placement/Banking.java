@@ -87,12 +87,22 @@ final class Banking {
               .toList();
     }
     if (!members.equals(before) || endsAWordSpace(map)) {
-      steward.lead(members.stream().mapToInt(Member::id).toArray());
+      boolean urgent =
+          before.isEmpty() || endsAWordSpace(map) || members.stream().anyMatch(this::needsATerm);
+      steward.lead(members.stream().mapToInt(Member::id).toArray(), urgent);
     }
     if (!map.pinnedWords().equals(lastMap.pinnedWords())) {
       steward.pinsChanged();
     }
     lastMap = map;
+  }
+
+  /** A new run has no room without one, and a drain changes the means. */
+  private boolean needsATerm(Member member) {
+    ServerInfo was = member.id < lastMap.servers().size() ? lastMap.server(member.id) : null;
+    return was == null
+        || was.bootId() != member.bootId
+        || (was.state() == ServerInfo.State.DRAINING) != (member.state == ServerInfo.State.DRAINING);
   }
 
   private boolean endsAWordSpace(ClusterMap map) {

@@ -87,7 +87,9 @@ public final class Loans {
     }
     byte[] unlisted = loan.allowance.unlistedGains().clone();
     for (long dropped : loan.list.notIn(ledger.list)) {
-      unlisted[WordKeys.spaceOf(dropped)] = Allowance.MOST;
+      int space = WordKeys.spaceOf(dropped);
+      unlisted[space] =
+          (byte) Math.max(unlisted[space], loan.allowance.gains(loan.list.slotOf(dropped), dropped));
     }
     for (int space = 0; space < unlisted.length; space++) {
       unlistedGains[space] += sign * unlisted[space];

@@ -46,6 +46,12 @@ public final class Steward {
   /** A new term costs every link a whole statement and bulletin. */
   private static final long TERM_GAP_NANOS = Duration.ofMillis(250).toNanos();
 
+  /**
+   * A term raises no cap until every server has answered or is late, and a large cluster has servers
+   * that come and go. So those end a term only after this long for each server.
+   */
+  private static final long LEFT_ALONE_NANOS = Duration.ofMillis(8).toNanos();
+
   /** A term is ended no sooner than this to drop words, or to get round a late server. */
   private static final long LEAST_TERM_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -123,14 +129,19 @@ public final class Steward {
         .collect(Collectors.toSet());
   }
 
-  /** Opens a term for these servers, or ends this one's duties if there are none. */
-  public void lead(int[] running) {
+  /**
+   * Opens a term for these servers, or ends this one's duties if there are none.
+   *
+   * @param urgent false if the last term can go on, since servers have only gone silent or come back
+   */
+  public void lead(int[] running, boolean urgent) {
     servers = running;
     if (running.length == 0) {
       bank = null;
       office.resign();
     } else {
-      terms.after(TERM_GAP_NANOS + Duration.ofMillis(running.length).toNanos() / 2);
+      long each = urgent ? Duration.ofMillis(1).toNanos() / 2 : LEFT_ALONE_NANOS;
+      terms.after(TERM_GAP_NANOS + each * running.length);
       reviews.after(PERIOD_NANOS);
     }
   }
@@ -236,14 +247,15 @@ public final class Steward {
   private void getRoundLateServers(Bank current) {
     boolean otherHosts = !shunned.containsAll(current.lateHosts());
     long least = openedForLateness && !otherHosts ? USUAL_TERM_NANOS : LEAST_TERM_NANOS;
-    if (loop.nowNanos() - (otherHosts ? openedAtNanos : wholeAtNanos) >= least) {
+    if (loop.nowNanos() - (otherHosts ? openedAtNanos : wholeAtNanos) >= least
+        && loop.nowNanos() - openedAtNanos >= LEFT_ALONE_NANOS * servers.length) {
       shunned =
           Stream.concat(current.lateHosts().stream(), shunned.stream())
               .distinct()
               .limit(servers.length / 2)
               .toList();
       openedForLateness = true;
-      open(new long[0]);
+      terms.after(0);
     }
   }
 

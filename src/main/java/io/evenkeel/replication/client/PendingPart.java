@@ -188,7 +188,7 @@ final class PendingPart {
       progressed(nowNanos);
       heardNanos = nowNanos;
     }
-    if (why == Obstacle.WAITLISTED && open.isEmpty()) {
+    if ((why == Obstacle.WAITLISTED || why == Obstacle.QUEUED) && open.isEmpty()) {
       startedNanos = nowNanos; // No receipt exists that a later attempt could outlive.
     }
     if (attempt == lastAttempt) {

@@ -106,8 +106,10 @@ final class KeptWrites {
   }
 
   void forgetOld(long nowNanos) {
-    forgetBefore(writes, nowNanos - Timing.ADMISSION);
-    forgetBefore(waitlisted, nowNanos - Timing.WAITLIST_NEWS - Timing.ADMISSION);
+    // A slow server's replies take seconds, and a write that is forgotten loses its place in line.
+    long kept = hasRoomToSpare() ? Timing.WRITE_DEADLINE : Timing.ADMISSION;
+    forgetBefore(writes, nowNanos - kept);
+    forgetBefore(waitlisted, nowNanos - Timing.WAITLIST_NEWS - kept);
   }
 
   private void forgetBefore(SequencedMap<Key, Kept> some, long nanos) {

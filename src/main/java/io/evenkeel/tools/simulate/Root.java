@@ -70,7 +70,7 @@ final class Root {
 
   /** Opens a term for these servers. */
   void lead(int[] servers) {
-    steward.lead(servers);
+    steward.lead(servers, /* urgent= */ true);
   }
 
   private Office officeOf(int server) {

@@ -334,6 +334,20 @@ class LedgerTest {
   }
 
   @Test
+  void loansOfAWordThatHasLeftTheListLeaveRoomForRareWords() {
+    Servers servers = new Servers(1, new int[] {0, 25, 0}, new int[] {0, 25, 0});
+    servers.settle();
+    Ledger ledger = servers.ledgers.getFirst();
+    IntStream.range(0, 12).forEach(_ -> assertThat(ledger.loans().lend(12)).isNotNull());
+
+    servers.open(0, 1);
+    servers.world.runFor(Duration.ofMillis(10));
+
+    assertThat(ledger.list.slotOf(1)).isNegative();
+    assertThat(ledger.claim(Claim.gaining(new long[] {2}))).isEmpty();
+  }
+
+  @Test
   void aBranchOnAServerThatIsLateIsNamedAndTheNextTermGoesRoundIt() {
     Servers servers = withCounts(IntStream.range(0, 700).map(_ -> 100).toArray());
     assertThat(servers.bank.survey().tally().servers()).isEqualTo(700);

@@ -84,6 +84,18 @@ class PendingPartTest {
     assertThat(pending.failure(36 * SECOND)).extracting(WriteResult.Failed::status).isEqualTo(429);
   }
 
+  @Test
+  void itDoesSoUntilItsRequestsDeadline() {
+    pending.start(0);
+    for (int second = 5; second < 120; second += 5) {
+      decline(Obstacle.QUEUED, second);
+      assertThat(pending.failure(second * SECOND)).isNull();
+    }
+
+    decline(Obstacle.QUEUED, 121);
+    assertThat(pending.failure(121 * SECOND)).extracting(WriteResult.Failed::status).isEqualTo(429);
+  }
+
   private void decline(Obstacle obstacle, int second) {
     pending.sent(second, 1, second * SECOND);
     pending.declined(second, obstacle, second * SECOND);
