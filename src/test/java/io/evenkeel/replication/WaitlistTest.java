@@ -30,6 +30,17 @@ class WaitlistTest {
   }
 
   @Test
+  void aLeaderWithFewTurnsHasFewRenewed() {
+    send("queued", 300, Permit.ALWAYS);
+    giveTurns(25, 5);
+    ReluctantPlacer placer = rig.server(rig.leader()).placer();
+    int before = placer.turnsLacked;
+    giveTurns(50, 5);
+
+    assertThat(placer.turnsLacked - before).as("tries in 10 s").isLessThan(400);
+  }
+
+  @Test
   void thoseThatFindNoRoomLetTheOthersPass() {
     send("roomless", 400, Permit.ALWAYS);
     var writes = send("queued", 10, Permit.ALWAYS);

@@ -20,32 +20,39 @@ import java.util.function.Consumer;
  * are {@link Parked}, with attempts that their routers must renew. The others are declined, and
  * called when the front has room. So the cost of a load does not depend on how much of it waits.
  *
+ * <p>The front shrinks while parts must be renewed before their turns come. A slow server would
+ * otherwise spend all its time on renewals.
+ *
  * <p>A part that has long lacked room may need the writes behind it to make some. It steps aside,
  * where it stays parked, or to the back of the line if many have done so.
  */
 final class Waitlist {
   /**
-   * The weight of the front, and of those aside. It keeps the placer busy while more are called.
+   * The most weight of the front, and of those aside. It keeps the placer busy while more are called.
    */
   private static final int MOST_WEIGHT = 128;
+
+  private static final int LEAST_WEIGHT = 16;
 
   /** A part weighs as many as its writes, up to this. */
   private static final int HEAVIEST = 4;
 
-  /** A parked part whose router has been silent for this long loses its seat. */
-  private static final long SEAT_KEPT = Timing.LONGEST_PARKING + Timing.PLACE_KEPT;
-
-  /** One that is called must come sooner. Thousands may have been given up by their routers. */
+  /**
+   * A part that is called must come this soon, unless others have taken longer. Thousands
+   * may have been given up by their routers.
+   */
   private static final long CALL_KEPT = 200 * Timing.MILLI;
 
   /** That of a part that is parked or called. */
   private static final class Seat {
     final int weight;
+    final long sinceNanos;
     long untilNanos;
     OptionalLong lacksRoomSince = OptionalLong.empty();
     boolean aside;
 
-    Seat(int weight) {
+    Seat(int weight, long sinceNanos) {
+      this.sinceNanos = sinceNanos;
       this.weight = weight;
     }
   }
@@ -66,6 +73,13 @@ final class Waitlist {
   /** Oldest first. */
   private final LinkedHashMap<RequestId, Told> told = new LinkedHashMap<>();
 
+  /** When the parts that have yet to come were called, oldest first. */
+  private final LinkedHashMap<RequestId, Long> called = new LinkedHashMap<>();
+
+  /** About the longest that the last few took to come. */
+  private long returnNanos;
+
+  private int frontLimit = MOST_WEIGHT;
   private int frontWeight;
   private int asideWeight;
   private long added;
@@ -85,14 +99,18 @@ final class Waitlist {
   boolean takes(Part part, long sinceNanos, boolean lacksRoom, Consumer<Obstacle> tell) {
     long now = clock.nowNanos();
     leaveLine(part);
+    Long calledNanos = called.remove(part.request());
+    if (calledNanos != null) {
+      returnNanos = Math.max(now - calledNanos, returnNanos - returnNanos / 16);
+    }
     Seat seat = seats.get(part.request());
-    if (seat == null && !hasSeatFor(sinceNanos)) {
+    if (seat == null ? !hasSeatFor(sinceNanos) : !lacksRoom && givesUp(part, seat)) {
       joinLine(part, sinceNanos, tell);
       return true;
     }
 
     seat = seat == null ? seat(part) : seat;
-    seat.untilNanos = now + SEAT_KEPT;
+    seat.untilNanos = now + Timing.LONGEST_PARKING + Math.max(Timing.PLACE_KEPT, callKept());
     if (lacksRoom && seat.lacksRoomSince.isEmpty()) {
       seat.lacksRoomSince = OptionalLong.of(now);
     }
@@ -115,11 +133,30 @@ final class Waitlist {
     return !seat.aside;
   }
 
+  /** Shrinks the front if the part has long lacked its turn, and unseats it if that is too full. */
+  private boolean givesUp(Part part, Seat seat) {
+    if (seat.lacksRoomSince.isPresent()
+        || clock.nowNanos() - seat.sinceNanos < Timing.LONGEST_PARKING) {
+      return false;
+    }
+    frontLimit = Math.max(LEAST_WEIGHT, frontLimit - seat.weight);
+    if (frontWeight <= frontLimit) {
+      return false;
+    }
+    seats.remove(part.request());
+    frontWeight -= seat.weight;
+    return true;
+  }
+
+  private long callKept() {
+    return Math.clamp(2 * returnNanos, CALL_KEPT, Timing.WAITLIST_NEWS);
+  }
+
   /** The rest of a part that was logged may come while the front is full of later ones. */
   private boolean hasSeatFor(long sinceNanos) {
     return line.isEmpty()
-        ? frontWeight < MOST_WEIGHT
-        : sinceNanos - line.first().sinceNanos < 0 && frontWeight < 2 * MOST_WEIGHT;
+        ? frontWeight < frontLimit
+        : sinceNanos - line.first().sinceNanos < 0 && frontWeight < 2 * frontLimit;
   }
 
   /** Hears that some of a part's writes have been logged. */
@@ -142,6 +179,9 @@ final class Waitlist {
         vacate(seat);
       }
     }
+    while (!called.isEmpty() && now - called.firstEntry().getValue() > Timing.WAITLIST_NEWS) {
+      called.pollFirstEntry();
+    }
     callNext();
     while (!told.isEmpty() && now - told.firstEntry().getValue().atNanos >= Timing.WAITLIST_NEWS) {
       Told oldest = told.firstEntry().getValue();
@@ -162,12 +202,13 @@ final class Waitlist {
 
   /** Calling many at once lets one router's parts share a message. */
   private void callNext() {
-    if (frontWeight <= MOST_WEIGHT / 2) {
-      while (frontWeight < MOST_WEIGHT && !line.isEmpty()) {
+    if (frontWeight <= frontLimit / 2) {
+      while (frontWeight < frontLimit && !line.isEmpty()) {
         Place next = line.removeFirst();
         Told last = requireNonNull(told.remove(next.part.request()));
-        seat(next.part).untilNanos = clock.nowNanos() + CALL_KEPT;
-        next.tell.accept(hasMovedSince(last) ? Obstacle.QUEUED : Obstacle.UNEVEN);
+        seat(next.part).untilNanos = clock.nowNanos() + callKept();
+        called.putLast(next.part.request(), clock.nowNanos());
+      next.tell.accept(hasMovedSince(last) ? Obstacle.QUEUED : Obstacle.UNEVEN);
       }
     }
   }
@@ -177,13 +218,14 @@ final class Waitlist {
   }
 
   private Seat seat(Part part) {
-    var seat = new Seat(Math.min(part.ops().size(), HEAVIEST));
+    var seat = new Seat(Math.min(part.ops().size(), HEAVIEST), clock.nowNanos());
     seats.put(part.request(), seat);
     frontWeight += seat.weight;
     return seat;
   }
 
   private void vacate(Seat seat) {
+    frontLimit = Math.min(MOST_WEIGHT, frontLimit + seat.weight);
     if (seat.aside) {
       asideWeight -= seat.weight;
     } else {
