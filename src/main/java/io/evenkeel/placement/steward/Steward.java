@@ -80,6 +80,9 @@ public final class Steward {
   /** The servers that the next term is for. It is empty unless this one is the root. */
   private int[] servers = {};
 
+  /** Whether the servers have changed since the term was opened. It then proves no filling over. */
+  private boolean termIsDue;
+
   private @Nullable Bank bank;
   private long openedAtNanos;
 
@@ -136,6 +139,7 @@ public final class Steward {
    */
   public void lead(int[] running, boolean urgent) {
     servers = running;
+    termIsDue = true;
     if (running.length == 0) {
       bank = null;
       office.resign();
@@ -148,6 +152,7 @@ public final class Steward {
 
   private void open(long[] dropped) {
     if (servers.length > 0) {
+      termIsDue = false;
       openedAtNanos = loop.nowNanos();
       wholeAtNanos = openedAtNanos;
       bank = office.open(maps.current().version(), servers, shunned, dropped);
@@ -267,7 +272,7 @@ public final class Steward {
             .filter(ServerInfo::fillsNow)
             .map(ServerInfo::id)
             .collect(Collectors.toSet());
-    if (filling.isEmpty()) {
+    if (filling.isEmpty() || termIsDue) {
       return;
     }
     boolean lacksCopies =
