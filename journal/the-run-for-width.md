@@ -75,3 +75,24 @@ At rest afterwards, a server used 0.032 of a core, against 0.039 in [the run on 
 One machine, with 20 servers, was destroyed. No search of `bench`'s 50,023 failed or was partial, and the worst second's p99 was 684 ms. Its slowest write took 4.0 s, and `verify` saw a stall of 6.3 s.
 All 237 groups had three copies again within 75 s, of which 60 are the grace, and health was green at 82 s. The worst word stayed under 1.23x, and an audit of five words in 1,980 real indexes agreed.
 Three `verify` clients recorded 5,281 writes and 4,685 searches, of which two failed. Every promise that they checked held.
+
+### Why the load gave up
+
+The causes are read from the logs, mostly the new `Slowest write` lines, and from the code. **No fix has been run on machines.**
+
+| What the logs show | Cause | Fix, and its test |
+|---|---|---|
+| For a minute nearly no write was logged, and words such as "the" and "and" were in the way. A server went down or up about every 1.5 s. | Each flap, and each late host of a branch, opened a new term of the bank. A term raises no cap until every server has answered or is late. That none got so far is inferred from the root's silence. | Such changes end a term only after 8 ms for each server, or 16 s here. A start or a drain still does at once. `StewardTest` |
+| The slowest writes then nearly all went to one machine, which was full. Its leaders logged about 7 writes a second, and so did all others. | Each bulk of 1,000 had ten listings for that machine. | None. A load with a fixed number of bulks in flight goes at its slowest leader's pace. |
+| Those writes were declined up to 50 times, often as `INCOMPLETE`, and given up after 50 s. | Each leader had 128 parts renewed every 0.8 s. It forgot a part, and its place in line, if that took over 2 s. | Fewer are renewed, down to 16, while turns are slow to come: `WaitlistTest`. A part waits until its bulk's deadline: `PendingPartTest`. It keeps its place for 20 s, which has no test. |
+| The steered words grew from 1,900 to 30,000, and later to 51,000. | When words left the list, each loan counted as six listings of every unlisted word. Seven loans filled the cap of 41, so every rare word was refused and then listed. | A loan counts as what it really allows. `LedgerTest` |
+
+The simulator shows the same declines with 48 servers of 0.4 core, two of them four times as slow. These are new listings a second, over steps of 10 s, for one seed:
+
+| | Steps |
+|---|---|
+| Before | 684, 695, 240, 143, 138, with 500s from the fourth |
+| Places and deadlines kept | 735, 690, 237, 103, with 500s |
+| Also fewer renewals | 817, 738, 428, 474, 419, 477, 356, 290, 331, 331, with 13 writes refused and no 500 |
+
+The idle minute after the load was no stall: `bench` was started only at its end.

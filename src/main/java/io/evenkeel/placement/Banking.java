@@ -102,7 +102,8 @@ final class Banking {
     ServerInfo was = member.id < lastMap.servers().size() ? lastMap.server(member.id) : null;
     return was == null
         || was.bootId() != member.bootId
-        || (was.state() == ServerInfo.State.DRAINING) != (member.state == ServerInfo.State.DRAINING);
+        || (was.state() == ServerInfo.State.DRAINING)
+            != (member.state == ServerInfo.State.DRAINING);
   }
 
   private boolean endsAWordSpace(ClusterMap map) {

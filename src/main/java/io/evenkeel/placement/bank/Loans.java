@@ -89,7 +89,8 @@ public final class Loans {
     for (long dropped : loan.list.notIn(ledger.list)) {
       int space = WordKeys.spaceOf(dropped);
       unlisted[space] =
-          (byte) Math.max(unlisted[space], loan.allowance.gains(loan.list.slotOf(dropped), dropped));
+          (byte)
+              Math.max(unlisted[space], loan.allowance.gains(loan.list.slotOf(dropped), dropped));
     }
     for (int space = 0; space < unlisted.length; space++) {
       unlistedGains[space] += sign * unlisted[space];

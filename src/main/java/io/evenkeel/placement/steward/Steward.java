@@ -47,8 +47,8 @@ public final class Steward {
   private static final long TERM_GAP_NANOS = Duration.ofMillis(250).toNanos();
 
   /**
-   * A term raises no cap until every server has answered or is late, and a large cluster has servers
-   * that come and go. So those end a term only after this long for each server.
+   * A term raises no cap until every server has answered or is late, and a large cluster has
+   * servers that come and go. So those end a term only after this long for each server.
    */
   private static final long LEFT_ALONE_NANOS = Duration.ofMillis(8).toNanos();
 
@@ -135,7 +135,8 @@ public final class Steward {
   /**
    * Opens a term for these servers, or ends this one's duties if there are none.
    *
-   * @param urgent false if the last term can go on, since servers have only gone silent or come back
+   * @param urgent false if the last term can go on, since servers have only gone silent or come
+   *     back
    */
   public void lead(int[] running, boolean urgent) {
     servers = running;

@@ -28,7 +28,8 @@ import java.util.function.Consumer;
  */
 final class Waitlist {
   /**
-   * The most weight of the front, and of those aside. It keeps the placer busy while more are called.
+   * The most weight of the front, and of those aside. It keeps the placer busy while more are
+   * called.
    */
   private static final int MOST_WEIGHT = 128;
 
@@ -38,8 +39,8 @@ final class Waitlist {
   private static final int HEAVIEST = 4;
 
   /**
-   * A part that is called must come this soon, unless others have taken longer. Thousands
-   * may have been given up by their routers.
+   * A part that is called must come this soon, unless others have taken longer. Thousands may have
+   * been given up by their routers.
    */
   private static final long CALL_KEPT = 200 * Timing.MILLI;
 
@@ -208,7 +209,7 @@ final class Waitlist {
         Told last = requireNonNull(told.remove(next.part.request()));
         seat(next.part).untilNanos = clock.nowNanos() + callKept();
         called.putLast(next.part.request(), clock.nowNanos());
-      next.tell.accept(hasMovedSince(last) ? Obstacle.QUEUED : Obstacle.UNEVEN);
+        next.tell.accept(hasMovedSince(last) ? Obstacle.QUEUED : Obstacle.UNEVEN);
       }
     }
   }

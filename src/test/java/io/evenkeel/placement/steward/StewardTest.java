@@ -2,16 +2,16 @@ package io.evenkeel.placement.steward;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.sim.SimWorld;
-import io.evenkeel.sim.SimNode;
-import io.evenkeel.map.LocalCoordinator;
-import io.evenkeel.map.FirstAssignment;
-import io.evenkeel.tree.Tree;
 import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.map.FirstAssignment;
+import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.RemoteCoordinators;
-import io.evenkeel.placement.bank.Office;
 import io.evenkeel.placement.bank.BankMessage;
+import io.evenkeel.placement.bank.Office;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
