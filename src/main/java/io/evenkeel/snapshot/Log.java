@@ -60,7 +60,8 @@ public record Log(Blobs blobs) {
     return String.format(Locale.ROOT, "%013d", millis);
   }
 
-  static long millisOf(String round) {
+  /** When the round with that file began. */
+  public static long millisOf(String round) {
     return Long.parseLong(round.substring(ROUNDS.length(), round.indexOf('.')));
   }
 

@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
 final class Shipping {
   private static final Logger LOG = LoggerFactory.getLogger(Shipping.class);
   private static final Duration TICK = Duration.ofMillis(100);
+  private static final Duration LONGEST_INTERVAL = Duration.ofMinutes(1);
 
   /** How far a range has been shipped. */
   private record Shipped(HashRange range, Mark mark) {}
@@ -95,7 +96,9 @@ final class Shipping {
       return Optional.empty();
     }
     Duration interval = settings.duration(Repository.LOG_INTERVAL, Duration.ZERO);
-    if (repository.readOnly() || interval.toSeconds() < 1 || interval.toMillis() > 60_000) {
+    if (repository.readOnly()
+        || interval.toSeconds() < 1
+        || interval.compareTo(LONGEST_INTERVAL) > 0) {
       throw repository.invalid(
           "["
               + Repository.LOG_INTERVAL
@@ -107,8 +110,9 @@ final class Shipping {
   private void round(Archive archive) {
     long millis = parts.time().millis();
     var log = new Log(archive.blobs());
+    listSnapshots(archive);
     if (!resumed) {
-      resume(log);
+      resume(archive, log);
       resumed = true;
     }
     followSnapshots(archive);
@@ -139,27 +143,54 @@ final class Shipping {
     deleted.forEach(shipped::remove);
   }
 
-  /** Goes on from the last round. If that is damaged, from the snapshots. */
-  private void resume(Log log) {
-    ClusterMap map = parts.coordination().map();
+  /**
+   * Goes on from each index's last round, or else from its snapshots. That round need not be the
+   * newest, since clusters can share a repository.
+   */
+  private void resume(Archive archive, Log log) {
+    List<String> rounds = log.rounds();
+    long recentMillis =
+        rounds.isEmpty() ? 0 : Log.millisOf(rounds.getLast()) - LONGEST_INTERVAL.toMillis();
+    Map<IndexId, Archive.Snapshot> unfound = newestSnapshots();
     try {
-      for (Log.Part part :
-          log.rounds().reversed().stream()
-              .limit(1)
-              .flatMap(last -> log.read(last).parts().stream())
-              .toList()) {
-        IndexId index = part.index();
-        if (definitions.containsKey(index)
-            || map.lineage()
-                .deleted()
-                .contains(new Lineage.Deleted(index.number(), index.createdMillis()))) {
-          definitions.putIfAbsent(index, part.definition());
-          note(part);
+      for (String round : Log.since(recentMillis, rounds).reversed()) {
+        if (unfound.isEmpty()) {
+          break;
+        }
+        for (Log.Part part : log.read(round).parts()) {
+          if (unfound.remove(part.index()) != null) {
+            definitions.putIfAbsent(part.index(), part.definition());
+            note(part);
+          }
         }
       }
+      // These may have been deleted before their first round. Older ones have had their last.
+      unfound.forEach(
+          (index, snapshot) -> {
+            if (requireNonNull(snapshot.end()).millis() >= recentMillis) {
+              definitions.computeIfAbsent(
+                  index,
+                  _ -> archive.manifest(snapshot.id()).index(index).orElseThrow().definition());
+            }
+          });
     } catch (Damage damage) {
       LOG.warn("The log begins again, because {}", damage.reason());
     }
+  }
+
+  /** Each index's newest snapshot, if this cluster has the index or has deleted it. */
+  private Map<IndexId, Archive.Snapshot> newestSnapshots() {
+    var deleted = Set.copyOf(parts.coordination().map().lineage().deleted());
+    var newest = new HashMap<IndexId, Archive.Snapshot>();
+    for (Archive.Snapshot snapshot : snapshots) {
+      for (IndexId index : snapshot.indexes()) {
+        if (definitions.containsKey(index)
+            || deleted.contains(new Lineage.Deleted(index.number(), index.createdMillis()))) {
+          newest.put(index, snapshot);
+        }
+      }
+    }
+    return newest;
   }
 
   private void note(Log.Part part) {
@@ -167,14 +198,17 @@ final class Shipping {
         part.index(), Lists.map(part.stretches(), each -> new Shipped(each.range(), each.to())));
   }
 
-  /** An index's log begins at its oldest snapshot, and ends when it has none. */
-  private void followSnapshots(Archive archive) {
+  private void listSnapshots(Archive archive) {
     Set<String> files = archive.recordFiles();
     if (!files.equals(recordFiles)) {
       snapshots =
           archive.read(archive.ids()).stream().filter(each -> each.problem() == null).toList();
       recordFiles = files;
     }
+  }
+
+  /** An index's log begins at its oldest snapshot, and ends when it has none. */
+  private void followSnapshots(Archive archive) {
     shipped
         .keySet()
         .removeIf(index -> snapshots.stream().noneMatch(each -> each.indexes().contains(index)));
