@@ -99,6 +99,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [The run for width](the-run-for-width.md): 2,000 servers
 - [A forecast for 2,000 servers](forecast.md)
 - [A simulator that charges for control](scale-simulator.md)
+- [How many machines](how-many-machines.md)
 
 ## Plumbing and tools
 

@@ -96,3 +96,19 @@ The simulator shows the same declines with 48 servers of 0.4 core, two of them f
 | Also fewer renewals | 817, 738, 428, 474, 419, 477, 356, 290, 331, 331, with 13 writes refused and no 500 |
 
 The idle minute after the load was no stall: `bench` was started only at its end.
+
+### Why servers flapped
+
+All 15 marks were of two servers, which one group each had evicted. That was enough for the coordinators to mark a server down once probes of 1 s had failed for a second. A probe of a down server waits 5 s, so it was soon up again.
+Now half of its groups must have evicted it. [The bug's file](bugs/starved-machine-is-evicted.md) has the test. The fix has not been run on machines.
+
+Twelve live servers were evicted from some of their groups during the load, and rejoined. Those outside the slowest machine were on machines that logged stalls of over a second in the same minute.
+
+### Why the first searches timed out
+
+The search code was cold. No rehearsal ran, since that needs 20,000 listings a server, and the servers had answered little but counts.
+In the first ten seconds, a slow frame on an ordinary machine took 6 ms to search and waited 65 ms for a core. On the slowest machine it took 14 ms and waited 200.
+Frames queued for up to 7 s on the first, and 15 s on the second, and every search waits for the slowest. The ordinary machine had caught up after 15 s, and the slowest after about 25.
+The cluster had also had no writes for 67 s, and idle connections close after 60, so the routers were probably making their handshakes again.
+
+This is not fixed. A lower threshold would have had 42 routers rehearse in the slowest part of the load, and we could not try that on machines. Start a cold, crowded cluster at a few searches a second.

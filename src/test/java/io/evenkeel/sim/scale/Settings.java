@@ -109,7 +109,7 @@ final class Settings {
   @Option(names = "--cost", paramLabel = "NAME=MICROS", description = "Changes an entry of Cost.")
   Map<Cost, Double> costs = new EnumMap<>(Cost.class);
 
-  @Option(names = "--uneven", description = "Slow machines, and dearer wake-ups and packets.")
+  @Option(names = "--uneven", description = "Costs fitted to virtual machines, some of them slow.")
   boolean uneven;
 
   @Option(names = "--facet-values", description = "The most values that a facet's field has.")
