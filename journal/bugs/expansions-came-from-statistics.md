@@ -18,3 +18,5 @@ Each row has 800 random searches on three servers: `match`, `fuzzy`, `match_phra
 
 Now one preliminary search asks every server for the first terms of all the search's words, among the live listings that it answers for. The router keeps the first of those, so placement has no part in the answer.
 A scroll or a write by query asks once. Asking for each page would let a delete by query go on to further terms as it deleted the first.
+
+A phrase prefix with a synonym of several words ignored the limit. Each spelling's last word now has its own first terms, as in OpenSearch.

@@ -1,11 +1,15 @@
 package io.evenkeel.query.parse;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Node.Phrase.Word;
 import io.evenkeel.query.plan.Nodes;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.TokenStream;
@@ -106,7 +110,23 @@ class TextLeaves {
 
   /** An exact phrase that synonyms of several words have given several spellings. */
   final Node anyPhrase(TokenStream graph, boolean prefix) throws IOException {
-    Spellings spellings = Spellings.of(graph, prefix, context);
+    Spellings spellings = Spellings.of(graph, context);
+    if (!prefix) {
+      return anyPhrase(spellings, false);
+    }
+    // As in OpenSearch, each last word has its own first completions.
+    Map<String, @Nullable List<String>> limited = new HashMap<>();
+    for (List<Word> words : spellings.all()) {
+      String last = words.getLast().text();
+      limited.put(last, limitedCompletions(List.of(last)));
+    }
+    if (limited.containsValue(null)) {
+      return anyPhrase(spellings, true);
+    }
+    return anyPhrase(spellings.completedBy(last -> requireNonNull(limited.get(last))), false);
+  }
+
+  private Node anyPhrase(Spellings spellings, boolean prefix) {
     return spellings.all().isEmpty()
         ? Node.NONE
         : context.weights().anyPhrase(field, spellings, prefix, boost);

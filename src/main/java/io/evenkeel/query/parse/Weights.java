@@ -111,7 +111,7 @@ final class Weights {
    */
   Node anyPhrase(String field, Spellings spellings, boolean prefix, float boost) {
     List<Node> phrases = new ArrayList<>();
-    for (List<Word> words : spellings.counted()) {
+    for (List<Word> words : spellings.counted(prefix)) {
       var phrase = new Node.Phrase(field, words, 0, 0, 1);
       phrases.add(prefix ? new Node.PhrasePrefix(phrase) : phrase);
       if (prefix) {
