@@ -29,4 +29,4 @@ Now the leader puts its time in each entry, and every member keeps a copy of the
 |---|---|---|
 | A moment lacked acknowledged writes, and was not refused | Applying is not synced. After a power loss, a leader said that it had shipped everything while those writes were only in its log. | It does not answer while it has unapplied edits and has applied nothing of its epoch. |
 | A restore failed with "no such index" | The servers confirmed a router's map before any had heard of the new index. | That router answers 503, and the batch is tried again. |
-| A restore left a failed index, since its snapshot had been deleted | The delete came between the restore's checks and the listing of its job. | It looks again once it is listed. A delete that has passed its own check by then can still fail it. |
+| A restore left a failed index, since its snapshot had been deleted | The delete came between the restore's checks and the listing of its job. | It looks again once it is listed. A delete that has passed its own check by then can still fail it, as another cluster's can at any time. The index then never opens, and the error names the deletion. `DeletedSnapshotRun` tries that at each step. |

@@ -112,6 +112,31 @@ class RescueTest extends FilledStore {
     }
   }
 
+  /** The history also has entries that were never committed, and of groups that have left. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noListingIsTakenFromTheHistoryOfEntries(boolean opens) throws IOException {
+    try (RecordStore store = open()) {
+      List<Edit> edits = List.of(new Edit.Write(listing("replaced", 2, LISTINGS), false));
+      var entry = new Entry(new LogPoint(2, 10), STATE.marks(), edits, null, 1L);
+      var steps = new EntryHistory(store).keep(0, 0, STATE.applied(), STATE.marks(), entry);
+      assertThat(steps.apply(new byte[0])).isNotEmpty();
+      RecordStore.writeNow(store.disk(), steps.apply(RecordStore.ENTRY.encode(entry)));
+    }
+    if (opens) {
+      flipAfter(file(".blob"), IDS.getFirst(), 200);
+      meetTheDamage();
+    } else {
+      Files.delete(folder.resolve("CURRENT"));
+    }
+
+    try (RecordStore store = open()) {
+      assertThat(logOf(store, 0).last()).isEqualTo(STATE.applied());
+      goOnFrom(store, 0);
+      assertThat(ids(store, 0)).isEqualTo(Set.copyOf(IDS.subList(opens ? 1 : 0, LISTINGS)));
+    }
+  }
+
   @Test
   void aFolderThatCannotBeRenamedIsEmptiedAndKeepsItsPlace() throws IOException {
     Path volume = Files.move(folder, parent.resolve("volume"));

@@ -107,7 +107,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
               chosen,
               index -> new Moments(parts, job).find(index, options.get("until"), request.permit()));
     } catch (Damage damage) {
-      throw refusal(job, damage.reason());
+      throw refusal(job, Snapshots.whyUnrestored(parts, job, damage));
     }
     // An alias goes to the first that had it, so an index comes before any that it outlived.
     List<RestoredIndexes.Plan> plans =

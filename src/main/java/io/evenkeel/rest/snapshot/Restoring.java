@@ -1,6 +1,5 @@
 package io.evenkeel.rest.snapshot;
 
-import io.evenkeel.http.Errors;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.ApiException;
@@ -71,7 +70,7 @@ final class Restoring {
       turn.persistIn(() -> restored.open(job.id(), turn));
       var _ = parts.coordination().spread();
     } catch (RuntimeException e) {
-      String reason = Errors.explain(e).reason();
+      String reason = Snapshots.whyUnrestored(parts, job, e);
       turn.persistIn(() -> restored.fail(job.id(), reason, turn));
       throw e;
     } finally {

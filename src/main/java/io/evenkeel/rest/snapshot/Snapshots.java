@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Errors;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
@@ -47,6 +48,21 @@ record Snapshots(SnapshotParts parts, Repositories repositories) {
   static ApiException missing(Repository repository, String name) {
     return new ApiException(
         404, "snapshot_missing_exception", "[" + repository.name() + ":" + name + "] is missing");
+  }
+
+  /**
+   * Why a restore has failed. Another cluster may delete its snapshot at any time, and so may a
+   * request that looked for restores just before it began. What it then misses is not damage.
+   */
+  static String whyUnrestored(SnapshotParts parts, RepositoryJob job, RuntimeException failure) {
+    try {
+      if (parts.archive(job.repository()).find(job.snapshot()).isEmpty()) {
+        return new Damage(job.snapshot().name(), "has been deleted").reason();
+      }
+    } catch (ApiException e) {
+      LOG.debug("{} cannot be looked for", job.label(), e);
+    }
+    return Errors.explain(failure).reason();
   }
 
   private RestResponse create(RestRequest request) {

@@ -27,21 +27,21 @@ import java.util.concurrent.atomic.AtomicReference;
  * Takes, deletes and restores snapshots under faults. One client writes one bulk at a time, so the
  * index's contents are known exactly between any two.
  */
-final class SnapshotRun extends SeededRun {
+class SnapshotRun extends SeededRun {
   static final String RESTORED = "restores checked";
   static final String MOMENTS = "moments checked";
   static final String REFUSING = "seeds with a refused moment";
 
   private static final String REFUSED = "moments refused";
 
-  private static final String REPOSITORY = "/_snapshot/r";
+  static final String REPOSITORY = "/_snapshot/r";
   private static final int IDS = 200;
   private static final int MOST_RESTORES = 4;
 
   /** Each id's version at a time. A tombstone's is negative. */
   private record State(long millis, Map<String, Integer> versions) {}
 
-  private final ApiClient client = new ApiClient(cluster);
+  final ApiClient client = new ApiClient(cluster);
   private final List<State> states = new ArrayList<>(List.of(new State(0, Map.of())));
 
   /** By name, the state that an index must have exactly, or at least. */
@@ -83,7 +83,7 @@ final class SnapshotRun extends SeededRun {
 
   /** Reads the repository as a restore would, for the moment after each bulk. */
   private void replayEveryMoment() {
-    Blobs blobs = cluster.whole.storage().open(new Repository("r", "fs", Map.of("location", "r")));
+    Blobs blobs = blobs();
     var archive = new Archive(blobs);
     SnapshotId base =
         archive.ids().stream().filter(id -> id.name().equals("base")).findAny().orElseThrow();
@@ -112,6 +112,10 @@ final class SnapshotRun extends SeededRun {
       tally.count("moments replayed");
     }
     tally.add(REFUSING, Math.min(1, tally.of(REFUSED)));
+  }
+
+  final Blobs blobs() {
+    return cluster.whole.storage().open(new Repository("r", "fs", Map.of("location", "r")));
   }
 
   @Override
@@ -216,7 +220,7 @@ final class SnapshotRun extends SeededRun {
     }
   }
 
-  private JsonNode ok(String method, String url, String body) {
+  final JsonNode ok(String method, String url, String body) {
     var last = new AtomicReference<Answer>();
     client.send(call(method, url, body), last::set, () -> {});
     cluster.await(() -> last.get() != null, RECOVERY_LIMIT, () -> url + " has no reply");
@@ -224,7 +228,7 @@ final class SnapshotRun extends SeededRun {
     return last.get().json();
   }
 
-  private static Call call(String method, String url, String body) {
+  static Call call(String method, String url, String body) {
     return new Call(method, url, body.replace('\'', '"'));
   }
 }

@@ -10,6 +10,11 @@ class SnapshotSimulationTest {
   private static final int SEEDS = Integer.getInteger("sim.seeds", 5);
 
   @Test
+  void aRestoreWhoseSnapshotIsDeletedIsWholeOrSaysSoAndLeavesNoIndex() {
+    new DeletedSnapshotRun(1).run();
+  }
+
+  @Test
   void whatIsRestoredIsWholeWhateverFailsOrSplitsMeanwhile() {
     var tally = new Tally();
     assertThat(IntStream.range(FIRST, FIRST + SEEDS))
