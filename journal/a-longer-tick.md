@@ -50,7 +50,11 @@ Their servers get 50 frames a second, but three times the messages, since [reads
 - **Holding a stride for 200 ms.** It changed too often: 1,669 answers a second against 2,808 with 1 s, on 192 uneven, starved servers. A whole second slowed the recovery in `LoadTest`, so it is 15 frames.
 - **Partial rests under strain.** Roots hear a starved relay at different times, and then disagree. A range got 98 frames a second from five roots that sent 29 each. With the rota standing still it gets 51.
 
+## Evicted servers
+
+A server that was evicted but answered pings was covered by its own relay, and not by the rota. It was never asked, so it was never found late. Now a relay announces a full rest for an owner that serves none of its shares.
+In `RotaTest`, a second's frames had 1,048 requests for covers alone, and have none.
+
 ## Left
 
 - Under strain a range gets 30 to 60 frames a second, not 25.
-- A server that is evicted but answers pings seems to be covered by its own relay, with twelve more requests a frame, and not by the rota.

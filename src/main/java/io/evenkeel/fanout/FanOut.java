@@ -290,11 +290,7 @@ public final class FanOut {
     if (last == null
         || last.fromTick() <= tick.number()
         || last.fromTick() > from + Rota.FRAMES_PER_OUTLOOK * Stride.LONGEST) {
-      outlook =
-          new Rota.Outlook(
-              from,
-              newest.cut.owners().stream().map(newest.relief::shiftOf).toList(),
-              usualWaitNanos > BEHIND_NANOS);
+      outlook = new Rota.Outlook(from, newest.relief.shifts(), usualWaitNanos > BEHIND_NANOS);
     }
   }
 

@@ -1,11 +1,14 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Decides which owners sit one frame out, and how much time their neighbours have to cover them.
@@ -119,9 +122,23 @@ final class Relief {
             && nowNanos - peers.link(server).heardAtNanos > STOPPED_NANOS + 2 * peers.usualNanos);
   }
 
-  /** Call it after {@link #toRelieve}. */
-  Rota.Shift shiftOf(int owner) {
-    double rest = absent.contains(owner) ? 1 : restOf(owner);
+  /**
+   * Call it after {@link #toRelieve}. An evicted owner sits out every frame too. It is not asked,
+   * so it is never found late.
+   */
+  List<Rota.Shift> shifts() {
+    ClusterMap map = peers.map();
+    Set<Integer> serving = new HashSet<>();
+    Stream.concat(gather.cut.shares().stream(), gather.cut.standIns().keySet().stream())
+        .filter(share -> !serving.contains(share.owner()))
+        .filter(share -> map.serves(share.owner(), map.group(share.group())))
+        .forEach(share -> serving.add(share.owner()));
+    absent.forEach(serving::remove);
+    return Lists.map(gather.cut.owners(), owner -> shiftOf(owner, serving.contains(owner)));
+  }
+
+  private Rota.Shift shiftOf(int owner, boolean serves) {
+    double rest = serves ? restOf(owner) : 1;
     return new Rota.Shift(owner, (float) rest, (float) peers.get(owner).load(nowNanos).busy());
   }
 

@@ -2,6 +2,9 @@ package io.evenkeel.fanout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.FirstAssignment;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.sim.SimNode;
@@ -55,9 +58,21 @@ class RotaTest {
   @Test
   void aDeadServersCoversCostNoRequestsThoughSeveralRootsChooseThem() {
     var rig = new FanOutRig(1, 36, WITH_ROOTS);
+    rig.servers.get(3).crash(true);
+    assertCoversCostNoRequests(rig);
+  }
+
+  @Test
+  void norDoThoseOfAnEvictedServerThatAnswersPings() {
+    ClusterMap map = FirstAssignment.example(36, 4 * 36, 3, 1);
+    var servers = new ArrayList<>(map.servers());
+    servers.set(3, map.server(3).withState(ServerInfo.State.DOWN));
+    assertCoversCostNoRequests(new FanOutRig(1, map.withServers(servers), WITH_ROOTS));
+  }
+
+  private static void assertCoversCostNoRequests(FanOutRig rig) {
     List<FanOut> askers = rig.askers();
     IntStream.range(0, 36).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(8)));
-    rig.servers.get(3).crash(true);
     searchSteadily(rig, askers, 300, rig::assertComplete);
 
     rig.secondPasses = 0;
