@@ -17,4 +17,6 @@ Kind: crash or hang
 
 Ten searches of 15 MB at once all got a 503. Frames were cut only by their number of plans, so they made a message past the network's 128 MiB, or more than the 32 MiB that a server queues.
 A frame now ends at 8 MiB, and the next waits until most servers have answered that much. A waiting plan of over 64 KiB counts against the router's memory, so too many get a 429.
-Large plans from several routers at once can still fill a server's queue; its shares are then covered or asked for again. The test is `LargePlansTest`.
+
+Large plans from several routers at once could still fill the servers' queues. Their refusals were taken for an outage, so the answers were partial. A refusal now says when a full queue is its cause, and a frame that met one and lacks shares gets a 429.
+A large frame is not offered to covers first, since each would be sent a copy. The test is `LargePlansTest`.

@@ -27,6 +27,9 @@ final class Ask {
   /** A request counts as stuck this many times sooner if its peer ignores pings too. */
   private static final int SILENT_HASTE = 3;
 
+  /** A larger one is not covered for a full queue, as the covers' copies would fill the others. */
+  private static final int LARGE_FRAME_BYTES = 1 << 20;
+
   private final Gather gather;
   private final Peers peers;
   private final Attempt attempt;
@@ -146,7 +149,9 @@ final class Ask {
       gather.answered(exchange, exchange.ageNanos());
     }
     if (open && matters()) {
-      if (got == null || got.isRefusal()) {
+      if (got != null && got.queueFull() && gather.frame.content().length() > LARGE_FRAME_BYTES) {
+        gather.refuse(FrameQueue.full());
+      } else if (got == null || got.isRefusal()) {
         failed(got != null && got.coverage().outdated());
       } else if (gather.hold(got)) {
         take(got);

@@ -215,7 +215,8 @@ final class Attempt {
 
   /**
    * An outdated frame, or one of a deleted index, waits only for this node to get a newer map, with
-   * which to search again. A share that a relay left out has been waited for already.
+   * which to search again. A share that a relay left out has been waited for already. A full queue
+   * is no outage.
    */
   private void postponeOrGiveUp(Share share) {
     postponedAtNanos = gather.ageNanos();
@@ -223,6 +224,7 @@ final class Attempt {
     boolean hopeless =
         ((gather.outdated || peers.map().hasDeleted(gather.frame.indexId())) && hasNewerMap())
             || gather.cut.tiers() > 0
+            || gather.metFullQueue
             || peers.outages.meet(gather.frame.indexId(), share)
             || waitedNanos(share) >= peers.lateness.patienceNanos();
     (hopeless ? givenUp : postponed).add(share);

@@ -103,6 +103,7 @@ final class Exchange {
       debt.settle();
     }
     if (got != null) {
+      gather.metFullQueue |= got.queueFull();
       peers.maps.heard(to, got.newestMap());
       // If this node is behind with its messages, every pong is late, and asking others adds more.
       peers.lateness.heard(to);

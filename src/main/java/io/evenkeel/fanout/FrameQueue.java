@@ -1,6 +1,7 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.fanout.RecentAnswers.Answered;
+import io.evenkeel.runtime.ApiException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -23,6 +24,10 @@ final class FrameQueue {
   FrameQueue(Executor threads, CapacityMeter meter) {
     this.threads = threads;
     this.meter = meter;
+  }
+
+  static ApiException full() {
+    return ApiException.overloaded("the servers' queues of searches are full; try again");
   }
 
   boolean isFull() {

@@ -62,6 +62,10 @@ final class Gather {
   int slowest = -1;
   @Nullable Address lastPeer;
   boolean outdated;
+
+  /** Whether some node had no room for it. It then gets a 429 rather than a partial answer. */
+  boolean metFullQueue;
+
   boolean done;
   private boolean drill;
   private long heldBytes;
@@ -299,11 +303,15 @@ final class Gather {
   void finish() {
     long endedNanos = peers.loop.nowNanos();
     peers.times.took(Stage.LAST, endedNanos - leftAtNanos);
-    end();
     List<Exchange> counted = new ArrayList<>();
     List<Share> leftOut = new ArrayList<>();
     ranges.forEach(range -> range.collect(counted, leftOut));
     root.collect(counted, leftOut);
+    if (metFullQueue && !outdated && !leftOut.isEmpty()) {
+      refuse(FrameQueue.full());
+      return;
+    }
+    end();
     var missing = new TreeSet<Integer>();
     leftOut.forEach(share -> missing.add(share.owner()));
     List<AnswerMerger.Input> inputs = new ArrayList<>(counted.size());

@@ -60,6 +60,7 @@ final class Protocol {
    * @param outlook a relay's, and otherwise null
    * @param load how busy the server is in the frame's lane, or the relay's range
    * @param heldNanos for how long the answering node had the request
+   * @param queueFull whether it is a refusal from a node whose queue has no room
    */
   record Reply(
       byte[] answers,
@@ -69,7 +70,8 @@ final class Protocol {
       long newestMap,
       Rota.@Nullable Outlook outlook,
       Load load,
-      long heldNanos) {
+      long heldNanos,
+      boolean queueFull) {
     /** One that {@link #with} has yet to complete. */
     Reply(
         byte[] answers,
@@ -78,7 +80,7 @@ final class Protocol {
         Coverage coverage,
         long newestMap,
         Rota.@Nullable Outlook outlook) {
-      this(answers, glossary, leftOut, coverage, newestMap, outlook, Load.UNKNOWN, 0);
+      this(answers, glossary, leftOut, coverage, newestMap, outlook, Load.UNKNOWN, 0, false);
     }
 
     static Reply refusal(boolean outdated, long newestMap) {
@@ -92,7 +94,13 @@ final class Protocol {
     }
 
     Reply with(Load newest, long nanos) {
-      return new Reply(answers, glossary, leftOut, coverage, newestMap, outlook, newest, nanos);
+      return new Reply(
+          answers, glossary, leftOut, coverage, newestMap, outlook, newest, nanos, queueFull);
+    }
+
+    Reply withQueueFull(boolean full) {
+      return new Reply(
+          answers, glossary, leftOut, coverage, newestMap, outlook, load, heldNanos, full);
     }
 
     long bytes() {

@@ -103,7 +103,7 @@ public final class Relay {
   private CompletableFuture<Reply> submit(
       AskRange ask, FanOut fanOut, ClusterMap asOf, Deadline deadline) {
     if (fanOut.waitingBytes() >= FrameQueue.MOST_BYTES) {
-      return CompletableFuture.completedFuture(mapWait.refusal());
+      return CompletableFuture.completedFuture(mapWait.refusal().withQueueFull(true));
     }
     var reply = new CompletableFuture<Reply>();
     fanOut.submit(

@@ -156,7 +156,10 @@ public final class ShareServer {
         .thenCompose(known -> confirmAndQueue(new Visit(ask, asOf, desk, deadline, known, times)))
         .whenComplete((answered, _) -> entry.end(answered))
         .thenApply(
-            answered -> answered == null ? mapWait.refusal() : replyWith(answered, ask, asOf));
+            answered ->
+                answered == null
+                    ? mapWait.refusal().withQueueFull(desk.queue.isFull())
+                    : replyWith(answered, ask, asOf));
   }
 
   /** Gives null for a refusal, as the next steps do. */

@@ -5,11 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.sim.SimNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LargePlansTest {
   private final FanOutRig rig = new FanOutRig(1, 3, 0);
@@ -38,6 +47,37 @@ class LargePlansTest {
 
     assertThatThrownBy(() -> begin(jobOf(2 << 20), budget))
         .hasMessage(MemoryBudget.full().getMessage());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 7000", "48, 700"})
+  void tooManyFromSeveralRoutersGetA429AndNeverAPartialAnswer(int routers, int kib) {
+    var crowd = new FanOutRig(1, 4, 0);
+    crowd.world.encodeMessages(false);
+    IntStream.range(0, 4)
+        .forEach(server -> crowd.queueFrames(server, Duration.ofSeconds(20).dividedBy(routers)));
+    var noise = new byte[kib << 10];
+    new Random(1).nextBytes(noise);
+    String field = Base64.getEncoder().encodeToString(noise);
+    List<CompletableFuture<Answer>> answers = new ArrayList<>();
+    for (int i = 0; i < routers; i++) {
+      var plan = Plan.of(new Node.Exists(i + field), crowd.shares());
+      SimNode node = crowd.world.boot(new Address("asker", i));
+      long deadlineNanos = node.nowNanos() + FanOut.LONGEST_WAIT.toNanos();
+      answers.add(
+          new FanOut(node, node.calls(), crowd.maps, Lane.COSTLY, crowd.topology)
+              .search(Job.inFull(plan), crowd.indexId, crowd.map, Scope.ALL, deadlineNanos));
+    }
+    crowd.world.runFor(FanOut.LONGEST_WAIT.plusSeconds(1));
+
+    assertThat(answers).anyMatch(answer -> !answer.isCompletedExceptionally());
+    for (var answer : answers) {
+      if (answer.isCompletedExceptionally()) {
+        assertThat(((ApiException) answer.exceptionNow()).status()).isEqualTo(429);
+      } else {
+        crowd.assertComplete(answer.resultNow());
+      }
+    }
   }
 
   private CompletableFuture<Answer> begin(Job job, MemoryBudget budget) {
