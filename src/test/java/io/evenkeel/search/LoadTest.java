@@ -136,9 +136,11 @@ class LoadTest {
         });
 
     rig.world.weather(new SimWorld.Weather(Duration.ofMillis(120), 0, Duration.ZERO, 0, 0));
-    rig.offer(0.5, 4, null);
+    Outcomes slow = rig.offer(0.5, 4, null);
 
     assertThat(frames[0] / rig.servers.size() / 4).as("a server's frames a second").isLessThan(200);
+    rig.world.runFor(Duration.ofSeconds(2));
+    assertThat(slow.answered()).as("%s", slow).isEqualTo(slow.offered);
   }
 
   @Test
