@@ -10,6 +10,7 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.WordKeys;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -276,8 +277,16 @@ public final class Bank {
     }
   }
 
-  public void order(Orders orders) {
+  /**
+   * Passes on the steward's orders, which come after each review. A word that has lost its excuse
+   * stays named for as long as any server may still use the room that the excuse gave it.
+   */
+  public void order(Orders given) {
     Orders before = children.orders();
+    var names = new HashMap<>(before.unlevelable());
+    names.keySet().removeIf(this::isHeldToItsLimit);
+    names.putAll(given.unlevelable());
+    Orders orders = given.naming(names);
     if (!orders.equals(before)) {
       children.order(orders);
     }
@@ -288,11 +297,18 @@ public final class Bank {
     }
   }
 
+  private boolean isHeldToItsLimit(long word) {
+    int row = book.find(word);
+    return knowsAllCaps() && (row < 0 || policies[WordKeys.spaceOf(word)].isHeldToItsLimit(row));
+  }
+
+  private boolean knowsAllCaps() {
+    return summary.acknowledged() >= obeyed && summary.leftOut() == 0;
+  }
+
   /** Whether the promise would hold if the word had no bank, and the cap of an unlisted one. */
   public boolean mayDrop(long word) {
-    return summary.acknowledged() >= obeyed
-        && summary.leftOut() == 0
-        && policies[WordKeys.spaceOf(word)].needsNoBank(book.find(word));
+    return knowsAllCaps() && policies[WordKeys.spaceOf(word)].needsNoBank(book.find(word));
   }
 
   /** Notes that writes have been made without claims, so that old terms prove nothing. */

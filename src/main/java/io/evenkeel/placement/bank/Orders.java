@@ -18,4 +18,8 @@ public record Orders(
     float worstRatio,
     long moved) {
   public static final Orders NONE = new Orders(List.of(), Map.of(), Map.of(), 0, 0);
+
+  Orders naming(Map<Long, String> words) {
+    return new Orders(pinned, aims, Map.copyOf(words), worstRatio, moved);
+  }
 }

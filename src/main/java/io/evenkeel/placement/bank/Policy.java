@@ -281,8 +281,13 @@ final class Policy {
   }
 
   private boolean keepsPromise(int row) {
+    return isExcused(row) || isHeldToItsLimit(row);
+  }
+
+  /** Whether no use of the caps and credit that are out can take the word past its limit. */
+  boolean isHeldToItsLimit(int row) {
     long floor = pinned.get(row) ? leastFloor() : proved;
-    return isExcused(row) || ceiling(row) <= capOf(Math.max(floor, totals.get(row, Figures.PAID)));
+    return !isExcused(row) && ceiling(row) <= capOf(Math.max(floor, totals.get(row, Figures.PAID)));
   }
 
   boolean needsNoBank(int row) {

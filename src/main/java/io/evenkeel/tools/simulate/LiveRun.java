@@ -39,6 +39,8 @@ final class LiveRun implements AutoCloseable {
   private JsonNode balance;
   private long movedAtSecond;
   private double lastMoveSeconds;
+  private int looksAbove;
+  private int looksNamed;
 
   LiveRun(LiveCluster cluster, LiveListings listings, PrintWriter log) {
     this.cluster = cluster;
@@ -131,11 +133,30 @@ final class LiveRun implements AutoCloseable {
       balance = cluster.balance();
       if (balance.at("/worst/ratio").asDouble() > RunResult.PROMISE
           && balance.path("filling").isEmpty()) {
-        log.println("Above 1.3x: " + balance.path("worst"));
+        noteExcess();
       }
     } catch (CommandException failure) {
       log.println("No balance: " + failure.getMessage());
     }
+  }
+
+  private void noteExcess() {
+    looksAbove++;
+    log.println("Above 1.3x: " + balance.path("worst") + ", missing " + balance.path("missing"));
+    JsonNode health = cluster.get("/_cluster/health");
+    JsonNode named = health.path("unlevelable_words");
+    looksNamed += named.valueStream().anyMatch(balance.at("/worst/word")::equals) ? 1 : 0;
+    log.println("Health is " + health.path("status").asText() + ", and names " + named);
+  }
+
+  private String describeExcess() {
+    return looksAbove == 0
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            "health named the word as unlevelable after %,d of %,d looks above 1.3x",
+            looksNamed,
+            looksAbove);
   }
 
   /** Stops the traffic, audits the counts, and sums the run up. */
@@ -145,7 +166,13 @@ final class LiveRun implements AutoCloseable {
     writes.awaitReplies();
     String rate = String.format(Locale.ROOT, "%,.0f writes/s", perSecond);
     String all =
-        Stream.of(note, rate, writes.describeSingles(), searches.summary(), cluster.audit())
+        Stream.of(
+                note,
+                describeExcess(),
+                rate,
+                writes.describeSingles(),
+                searches.summary(),
+                cluster.audit())
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining("; "));
     long moved = balance.path("moved").asLong() - movedBefore;

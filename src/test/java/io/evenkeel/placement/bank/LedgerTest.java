@@ -218,6 +218,51 @@ class LedgerTest {
   }
 
   @Test
+  void anExcusedWordKeepsItsNameUntilNoServerCanTakeItPastItsLimit() {
+    Servers servers = withCounts(100, 100, 100, 47, 47);
+    var aims = Map.of(1L, new Aim(Aim.NOBODY, 107, true));
+    servers.bank.order(new Orders(List.of(), aims, Map.of(1L, "nurse"), 0, 0));
+    servers.settle();
+
+    // The pause is too short to make the server late, so health stays green.
+    servers.node(1).pause();
+    orderNothing(servers, 3);
+    assertThat(servers.bank.lapse()).isNull();
+    assertThat(servers.ledgers.get(1).hasRoom(1, 7)).as("room for 1.33x").isTrue();
+    assertThat(servers.all.getFirst().told.unlevelable()).containsValue("nurse");
+
+    servers.node(1).resume();
+    orderNothing(servers, 16);
+    assertThat(servers.ledgers.get(1).hasRoom(1, 2)).isFalse();
+    assertThat(servers.all.getFirst().told.unlevelable()).isEmpty();
+  }
+
+  @Test
+  void anExcusedWordLosesItsNameWithItsIndex() {
+    Servers servers = withCounts(200, 100, 0);
+    var aims = Map.of(1L, new Aim(Aim.NOBODY, 212, true));
+    servers.bank.order(new Orders(List.of(), aims, Map.of(1L, "nurse"), 0, 0));
+    servers.settle();
+
+    for (int server = 0; server < 3; server++) {
+      servers.counts[server][1] = 0;
+      servers.all.get(server).teller.clearSpace(0);
+    }
+    servers.open(0);
+    orderNothing(servers, 16);
+
+    assertThat(servers.all.getFirst().told.unlevelable()).isEmpty();
+  }
+
+  /** Plays a steward that finds no word stuck, twice a second. */
+  private static void orderNothing(Servers servers, int reviews) {
+    for (int review = 0; review < reviews; review++) {
+      servers.bank.order(Orders.NONE);
+      servers.world.runFor(Duration.ofMillis(500));
+    }
+  }
+
+  @Test
   void aCreditTooSmallToGoRoundGoesToTheServerThatAsked() {
     Servers servers = withCounts(14, 51, 52, 54);
 

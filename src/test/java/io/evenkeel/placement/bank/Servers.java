@@ -100,6 +100,7 @@ public final class Servers {
     final Teller teller;
     final Office office;
     long departedBy;
+    Orders told = Orders.NONE;
 
     /** How long its messages are held up. */
     Duration lag = Duration.ZERO;
@@ -156,7 +157,9 @@ public final class Servers {
     }
 
     @Override
-    public void steer(Means means, Orders orders) {}
+    public void steer(Means means, Orders orders) {
+      told = orders;
+    }
 
     @Override
     public void roomChanged() {
