@@ -4,10 +4,13 @@ These runs are of builds up to `ed300521`, before [the bank](the-bank.md). They 
 
 ## On real processes
 
-[The manual](../docs/placement.md#on-real-processes) has the method and three more scenarios. Every audit agreed. Beside the traffic went 50 single writes a second, whose p99 was 253 ms in `purge` and 91 ms in `lopsided-word`.
+[The manual](../docs/placement.md#on-real-processes) has the method. Each row is one run on 8 cores, and every audit agreed. Beside the traffic went 50 single writes a second.
 
 | Scenario | Peak | Took | Single writes, p99 | With hashing |
 |---|---|---|---|---|
+| `load` | 1.28x | 35 s | | 1.71x; 16 s |
+| `purge` | 1.25x | 6.5 s | 253 ms | 1.62x; 2.5 s |
+| `lopsided-word` | 1.26x | 11 s | 91 ms | 6.0x |
 | `employer`: 5,000 near-copies added, then deleted by query | 1.21x | 3.5 s, then 4.4 s | 140 ms | 1.55x; 1.4 s, then 0.8 s |
 | `lopsided-purge`: 6,000 deleted from one server | 1.26x | 5.8 s | 290 ms | 1.67x |
 | `restart`: an employer deleted while a server restarts | 1.72x, in one second | Level within 0.2 s of its return | 136 ms | |

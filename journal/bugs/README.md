@@ -231,8 +231,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A trending word was dropped from the steered list every minute](riser-is-dropped.md) | Partly fixed |
 | [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Partly fixed |
 | [Edits crawl if their word can only just be levelled](uneven-edits-crawl.md) | Not a bug |
+| [A word added to one server's listings went above 1.3x](lopsided-word-above-limit.md) | Not a bug |
 | [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | No fix is possible |
 | [The balance report counted too few listings just after a rebuild](balance-undercounts-after-a-loss.md) | Fixed |
+| [Health stopped naming a word while a server still had its higher cap](excused-word-loses-its-name-early.md) | Fixed |
 | [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Fixed |
 | [Health is green with a word above 1.3x after a lost server is replaced](green-after-loss-above-limit.md) | Fixed |
 | [Newly listed words passed for a load, which took the deletes' credit](listing-words-looks-like-a-load.md) | Fixed |
