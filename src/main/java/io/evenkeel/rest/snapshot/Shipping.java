@@ -7,6 +7,7 @@ import io.evenkeel.http.Params;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Lineage;
+import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
@@ -67,15 +68,17 @@ final class Shipping {
     // The next round begins by looking at the repository again.
     turn.giveUpWhen((trouble, _) -> trouble.type().equals(Blobs.FAILURE));
     long periodNanos = intervalOf(repository).orElseThrow().toNanos();
+    ClusterMap atLastRound = parts.coordination().map();
+    long seenVersion = atLastRound.version();
     for (long dueNanos = Platform.nanoTime();
         turn.state() == Permit.State.HOLDS;
         Platform.parkNanos(TICK.toNanos())) {
-      parts
-          .coordination()
-          .map()
-          .indexes()
-          .forEach(index -> definitions.put(IndexId.of(index), index.definition()));
-      if (Platform.nanoTime() - dueNanos >= 0) {
+      ClusterMap map = parts.coordination().map();
+      map.indexes().forEach(index -> definitions.put(IndexId.of(index), index.definition()));
+      boolean urgent = map.version() > seenVersion && hasRenewedGroup(map, atLastRound);
+      seenVersion = map.version();
+      if (urgent || Platform.nanoTime() - dueNanos >= 0) {
+        atLastRound = map;
         dueNanos = Platform.nanoTime() + periodNanos;
         try {
           round(parts.archive(repository));
@@ -85,6 +88,18 @@ final class Shipping {
         }
       }
     }
+  }
+
+  /** Whether half of some group's members are new. Only the others have its unshipped writes. */
+  private static boolean hasRenewedGroup(ClusterMap map, ClusterMap earlier) {
+    return HashRange.ALL.cutBy(map.ranges()).stream()
+        .anyMatch(
+            range -> {
+              List<Replica> old = earlier.groupOf(range.first()).inSync();
+              List<Replica> now = map.groupOf(range.first()).inSync();
+              return now.stream().filter(member -> !old.contains(member)).count()
+                  >= Math.max(1, Math.ceilDiv(old.size(), 2));
+            });
   }
 
   /**

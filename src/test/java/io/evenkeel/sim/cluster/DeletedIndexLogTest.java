@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.http.SimHttp.Call;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.sim.HashOrder;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.blob.Repository;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -26,17 +31,31 @@ class DeletedIndexLogTest {
   @ParameterizedTest
   @EnumSource
   void lastWritesAreShippedByARouterThatNeverSawTheIndex(LastRound last) {
-    new Deletion(last).run();
+    new Deletion("10s", run -> run.takeOver(last)).run();
+  }
+
+  @Test
+  void lastWritesAreShippedThoughEveryServerIsReplacedWithinAnInterval() {
+    new Deletion("1m", run -> run.replaceServers(List.of())).run();
+  }
+
+  @Test
+  @KnownBug("log-outlasts-its-history")
+  void lastWritesAreShippedThoughEveryServerIsReplacedWhileNoRouterRuns() {
+    new Deletion("1m", run -> run.replaceServers(run.cluster.routers)).run();
   }
 
   private static final class Deletion extends SeededRun {
     private final ApiClient client = new ApiClient(cluster);
-    private final LastRound last;
+    private final String interval;
+    private final ToLongFunction<Deletion> events;
 
-    Deletion(LastRound last) {
+    /** The events add a listing after the snapshot, delete the index, and give a moment between. */
+    Deletion(String interval, ToLongFunction<Deletion> events) {
       super(1, _ -> {}, WholeNodes::new);
       HashOrder.follow(world);
-      this.last = last;
+      this.interval = interval;
+      this.events = events;
     }
 
     @Override
@@ -46,25 +65,63 @@ class DeletedIndexLogTest {
       ok(
           "PUT",
           "/_snapshot/r",
-          "{'type': 'fs', 'settings': {'location': 'r', 'log_interval': '10s'}}");
+          "{'type': 'fs', 'settings': {'location': 'r', 'log_interval': '%s'}}"
+              .formatted(interval));
       ok("PUT", "/_snapshot/r/s?wait_for_completion", "");
+      long moment = events.applyAsLong(this);
+      ok("POST", "/_snapshot/r/s/_restore?wait_for_completion", "{'until': %d}".formatted(moment));
+      assertThat(ok("GET", "/jobs/_count", "").path("count").asInt()).isEqualTo(2);
+    }
+
+    long takeOver(LastRound last) {
       var log =
           new Log(cluster.whole.storage().open(new Repository("r", "fs", Map.of("location", "r"))));
       int rounds = last == LastRound.NONE ? 0 : 1;
       cluster.await(() -> log.rounds().size() == rounds, RECOVERY_LIMIT, () -> "no round");
-      ok("PUT", "/jobs/_doc/2", "{}");
-      long moment = cluster.whole.time.millis();
+      long moment = addListing();
       ok("DELETE", "/jobs", "");
       cluster.routers.forEach(RouterProcess::kill);
       assertThat(log.rounds()).hasSize(rounds);
       if (last == LastRound.OF_ANOTHER_CLUSTER) {
         log.append(moment, new Log.Round(List.of()));
       }
+      startRouters();
+      return moment;
+    }
+
+    long replaceServers(List<RouterProcess> stopped) {
+      long moment = addListing();
+      stopped.forEach(RouterProcess::kill);
+      List<Integer> old = Lists.map(cluster.map().servers(), ServerInfo::id);
+      while (cluster.servers.size() < 2 * old.size()) {
+        cluster.addMachine();
+      }
+      cluster.await(
+          () -> cluster.map().servers().size() == cluster.servers.size(),
+          RECOVERY_LIMIT,
+          () -> "a server has not joined");
+      old.forEach(id -> operator.drain(cluster.at(cluster.map().server(id)), id));
+      cluster.await(
+          () ->
+              cluster.map().groups().stream()
+                  .flatMap(group -> group.inSync().stream())
+                  .noneMatch(member -> old.contains(member.server())),
+          RECOVERY_LIMIT,
+          () -> "a drain has not ended");
+      startRouters();
+      assertThat(cluster.whole.time.millis() - moment).as("within the interval").isLessThan(55_000);
+      ok("DELETE", "/jobs", "");
+      return moment;
+    }
+
+    private long addListing() {
+      ok("PUT", "/jobs/_doc/2", "{}");
+      return cluster.whole.time.millis();
+    }
+
+    private void startRouters() {
       cluster.routers.forEach(RouterProcess::startIfDown);
       world.runFor(Duration.ofSeconds(2));
-
-      ok("POST", "/_snapshot/r/s/_restore?wait_for_completion", "{'until': %d}".formatted(moment));
-      assertThat(ok("GET", "/jobs/_count", "").path("count").asInt()).isEqualTo(2);
     }
 
     @Override
