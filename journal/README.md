@@ -17,6 +17,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [A bank in place of the census](the-bank.md), and [pacing a first load](pacing-a-first-load.md)
 - [Orders that must not follow the groups](order-of-ties.md)
 - [Placement's runs at the first release](placement-runs-0.1.md), and [at the second](placement-runs.md)
+- [What balance buys](what-balance-buys.md)
 - [The promise in a first load, and while a server fills](bulk-load-and-filling.md)
 - [Making fills and rebuilds cheap, and making them wait](yielding.md)
 - [Copies first, one budget, and ownerless tombstones](rebuilding.md)

@@ -442,3 +442,74 @@ The first run of `50ab5310` was stopped at a limit of 200 s and left no output, 
 Both of the later build's peaks are above all of the earlier one's, but these runs do not give the size of the gain: one build's peaks differ fourfold.
 In the last round, when the host was quietest, it was 1.2x, and 1.4x flat out.
 The later build's servers are over 600 MiB larger, and after a restart it refuses searches that the earlier one answered late.
+
+## The comparison at `768af47d`
+
+The method is that of [Performance](../docs/performance.md#against-opensearch), with seed 4302. None of Evenkeel's 1.5M answers was wrong, stale or partial, and 150 were checked exactly.
+
+| Measure | Evenkeel | OpenSearch |
+|---|---|---|
+| Searches/s | 14,812; 16,007; 14,812 | 260; 358; 326 |
+| p50 ms | 25; 30; 23 | 12; 12; 13 |
+| p99 ms | 56; 92; 67 | 90; 86; 79 |
+| Write p99 ms | 71; 106; 66 | 36; 47; 33 |
+| Cores busy | 10.2; 10.6; 10.1 | 6.2; 7.3; 7.4 |
+| CPU per search, µs | 687; 660; 681 | 23,675; 20,486; 22,699 |
+| Of that, each server | 46; 45; 46 | |
+| Of that, the router | 127; 117; 123 | |
+| Searches/s flat out, with no limit on p99 | 15,635; 15,426; 16,409 | 619; 693; 695 |
+| The largest data node, MiB with mapped files | 2,846; 2,767; 2,881 | 10,040; 10,084; 10,118 |
+| All nodes, MiB | 33,697; 32,017; 33,554 | 29,974; 29,994; 30,210 |
+| Files, GiB | 41; 42; 42 | 21; 21; 21 |
+| Seconds from restarting every node to green | 57; 36; 38 | 15; 14; 14 |
+| Correct searches/s in the next 10 s | All 8,021 in each run | All 151 in each run |
+| Their p99, s | 3.1; 1.1; 1.3 | 5.3; 4.6; 8.2 |
+| Load, once, both at the same time on all 32 cores, listings/s | 11,874 | 8,109 |
+| Seconds that the machine's cores waited for its host | 1; 1; 1 | 4; 1; 1 |
+
+The ratio of the median peaks is 45x, and 45x to 57x by round. OpenSearch reaches the limit on p99 with cores to spare, so the ratio is smaller by CPU per search (33x) and flat out (23x).
+
+The next comparison, at `030a920f`, gave 62x, but most of that rise is OpenSearch's lower median on a busier host. Evenkeel's median rose by one step of 8%, its flat-out
+rate fell by as much, and the ranges of both overlap. The two commits never took turns, so no gain between them is shown. The later one sends longer frames to busy servers,
+which may be why p50 at the peak went from 25 ms to 37.
+
+## `1a5cfcac` against `c36a6b2d`
+
+`c36a6b2d` and `1a5cfcac` took turns on the same kind of machine, the earlier one first, each with its own `bench`. There are 1.2M listings, 120 writes a second and 6 servers on 6 cores.
+
+```sh
+job="evenkeel:6=12000 --cores 6 --listings 1200000 --seed 4301 --dir compare"   # and a --port for each checkout
+bin/compare $job --quick-load --load-only
+bin/compare $job --rounds 1 --keep --first 10 --warm-up 40 -- --seconds 15 --sample 50 --warm-up 8 --guess 12000
+```
+
+| Measure | `c36a6b2d` | `1a5cfcac` |
+|---|---|---|
+| Searches/s | 13,945; 10,262; 11,055 | 15,110; 12,976; 11,999 |
+| p50 ms | 23; 18; 16 | 21; 18; 17 |
+| p99 ms | 74; 45; 43 | 86; 54; 76 |
+| Write p99 ms | 62; 56; 64 | 79; 76; 117 |
+| CPU per search, µs | 384; 496; 453 | 346; 379; 416 |
+| Of that, each server | 47; 61; 56 | 41; 44; 50 |
+| Of that, the router | 99; 123; 111 | 97; 111; 114 |
+| Searches/s flat out | 13,232; 13,252; 14,204 | 14,342; 16,545; 15,286 |
+| Wrong, stale or partial answers | 0; 0; 0 | 0; 0; 0 |
+| The largest server, MiB with mapped files | 2,777; 2,604; 2,500 | 2,870; 2,686; 2,714 |
+| Files, GiB | 20 | 22 |
+| Seconds from restarting every node to green | 65; 39; 38 | 55; 37; 34 |
+| Correct searches/s in the next 10 s, of 6,010 | 2,493; 2,799; 2,014 | 6,009; 6,009; 6,010 |
+| Their p99, s | 1.2; 2.2; 2.0 | 1.3; 0.8; 1.2 |
+| Load, once, both at the same time on all 32 cores, listings/s | 6,797 | 6,811 |
+| Seconds that the machine's cores waited for its host | 1; 1; 2 | 1; 1; 1 |
+
+The later build's median peak is 1.17x the earlier one's. It led in every round, but the ranges overlap, so that gain is not certain. Flat out it is 1.15x, and the ranges do not overlap.
+After a restart it answers the searches that the earlier build refused with 429. Its router is no cheaper, its files are larger, and its writes are slower at its higher peak.
+
+## Twenty-six failed searches
+
+In the first round of `6a238c3f` [against the release](../docs/performance.md#against-the-last-release), a step of 15,120 searches a second ended after 1 s, with a p99 of 177 ms and 26 searches
+that `bench` counted as failed. That means a status other than 429, a broken connection or an unreadable reply. No fault had been injected. `bench` prints the reasons,
+but we had kept only each step's summary, and the nodes' logs went with the machine.
+
+The router's limit of 8,192 connections is not the cause, since `bench` opens about 2,048 at most. To see the failure again, two clusters of `c1f31cd0` with 900,000 listings ran 95 steps
+of 3 s, at 14,000, 20,000 and 16,000 searches a second in turn. No search failed, nor did any of Evenkeel's in the comparison at `030a920f`. Whether the fault is the cluster's or `bench`'s is not known.
