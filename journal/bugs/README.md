@@ -250,6 +250,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [A test expected a word's name to go at the instant that its bulk ended](name-outlasts-the-bulk.md) | Fixed |
 | [Tests added up counts that were read while listings moved](counts-read-in-turn.md) | Fixed |
 | [`verify` took any 404 for success, and never sent some kinds of request](gaps-in-verify.md) | Fixed |
 | [Tests had been loosened, or ran too few seeds](loosened-tests.md) | Fixed |
@@ -259,6 +260,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [Some searches failed above the peak, and not with a 429](searches-fail-above-the-peak.md) | Open |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
 | [A bulk got 429s for ids that no other request wrote](bulk-refused-for-another-id.md) | Fixed |

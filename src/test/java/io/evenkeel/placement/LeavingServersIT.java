@@ -153,11 +153,14 @@ class LeavingServersIT {
               .toList(),
           "late");
       cluster.send("POST", "/jobs/_refresh", "").orThrow();
+      // It can be excused part-way through the bulk, and is then named until its caps have fallen.
+      assertThat(
+              Wait.until(Duration.ofSeconds(30), () -> !unlevelable(cluster).contains("tag=late")))
+          .as("the word is not named before the drain")
+          .isTrue();
       List<String> others = List.of("server-1", "server-2", "server-3", "server-4");
       String drained =
           Collections.max(others, Comparator.comparingInt(each -> count(cluster, each, LATE)));
-
-      assertThat(unlevelable(cluster)).doesNotContain("tag=late");
 
       cluster.send("POST", "/_evenkeel/drain/" + drained, "").orThrow();
 
