@@ -11,13 +11,16 @@ import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.Wait;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -129,8 +132,9 @@ class LeavingServersIT {
   }
 
   /**
-   * The word is in one server's groups, which a fifth shares none of. So it starts near 1.25x, and
-   * no spread over three of four servers is under 1.33x.
+   * The word is in one server's groups, which a fifth shares none of. The other four can each have
+   * a quarter of it. So it starts near 1.25x, and no spread over three of four servers is under
+   * 1.33x.
    */
   @Test
   void aWordThatADrainMustPutAboveTheLimitIsNamedBeforeItStarts() {
@@ -140,22 +144,27 @@ class LeavingServersIT {
       ToIntFunction<String> groupOf = id -> Ranges.equal(groups).groupOf(Hashes.of(id));
       write(cluster, IntStream.range(0, 3000).mapToObj(Integer::toString).toList(), "plain");
       cluster.send("POST", "/jobs/_refresh", "").orThrow();
-      Set<Integer> own =
-          on(cluster, "server-0", "_search", "{\"size\": 1000}").findValuesAsText("_id").stream()
-              .map(groupOf::applyAsInt)
-              .collect(Collectors.toSet());
-      write(
-          cluster,
-          IntStream.iterate(3000, number -> number + 1)
-              .mapToObj(Integer::toString)
-              .filter(id -> own.contains(groupOf.applyAsInt(id)))
-              .limit(400)
-              .toList(),
-          "late");
+      Function<String, Set<Integer>> groupsOn =
+          server ->
+              on(cluster, server, "_search", "{\"size\": 1000}").findValuesAsText("_id").stream()
+                  .map(groupOf::applyAsInt)
+                  .collect(Collectors.toCollection(HashSet::new));
+      var late = new ArrayList<String>();
+      for (int server = 0; server < 5; server++) {
+        Set<Integer> shared = groupsOn.apply("server-" + server);
+        shared.retainAll(groupsOn.apply("server-0"));
+        IntStream.range(10_000 * (server + 1), 10_000 * (server + 2))
+            .mapToObj(Integer::toString)
+            .filter(id -> shared.contains(groupOf.applyAsInt(id)))
+            .limit(100)
+            .forEach(late::add);
+      }
+      assertThat(late).as("100 for each of four servers").hasSize(400);
+      write(cluster, late, "late");
       cluster.send("POST", "/jobs/_refresh", "").orThrow();
-      // It can be excused part-way through the bulk, and is then named until its caps have fallen.
+      // It can be excused part-way through the bulk, and moves are then tried again each minute.
       assertThat(
-              Wait.until(Duration.ofSeconds(30), () -> !unlevelable(cluster).contains("tag=late")))
+              Wait.until(Duration.ofMinutes(3), () -> !unlevelable(cluster).contains("tag=late")))
           .as("the word is not named before the drain")
           .isTrue();
       List<String> others = List.of("server-1", "server-2", "server-3", "server-4");
