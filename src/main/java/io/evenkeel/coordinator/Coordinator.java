@@ -183,6 +183,9 @@ public final class Coordinator {
     leadership = runner.leads() ? new Leadership(parts, runner, bypass, excuses) : null;
     LOG.info("{} leads, at map version {}.", RaftMember.name(runner.leader()), map().version());
     confer(runner);
+    if (leadership != null) {
+      levels.beganToLead(map(), leadership::submitOwn);
+    }
   }
 
   private @Nullable Leadership leadership() {

@@ -44,7 +44,20 @@ final class LevelRaiser {
   }
 
   void tick(ClusterMap map, Consumer<Command> submit) {
-    if (map.featureLevel() >= ownNewest || loop.nowNanos() - askedNanos < PERIOD.toNanos()) {
+    if (loop.nowNanos() - askedNanos >= PERIOD.toNanos()) {
+      ask(map, submit);
+    }
+  }
+
+  /** A cluster that is being founded has no routers to wait for. */
+  void beganToLead(ClusterMap map, Consumer<Command> submit) {
+    if (!map.laidOut()) {
+      ask(map, submit);
+    }
+  }
+
+  private void ask(ClusterMap map, Consumer<Command> submit) {
+    if (map.featureLevel() >= ownNewest) {
       return;
     }
     askedNanos = loop.nowNanos();

@@ -19,7 +19,7 @@ public final class FeatureLevel {
   /** The range that this release speaks. */
   public static final int OLDEST = 15;
 
-  public static final int NEWEST = 15;
+  public static final int NEWEST = 16;
 
   private static final Codec<Message> MESSAGES = Codec.of(Message.class);
 
