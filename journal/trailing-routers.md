@@ -1,5 +1,7 @@
 # Routers that have missed a change to the index
 
+For writes, [one rule at the leader](outdated-writes.md) has since replaced the second attempt's exemption, which lost data.
+
 ## The problem
 
 A mapping change is acknowledged once the servers have it. Routers are not asked, because nobody has a list of them. `verify` cut a router off, added a field

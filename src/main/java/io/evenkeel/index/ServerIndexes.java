@@ -28,7 +28,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -312,8 +311,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
 
   @Override
   public int oldestWritableMapping(IndexInfo index) {
-    Schema schema = Schema.parse(index.definition());
-    return Objects.requireNonNullElse(schema.next(), schema).edition();
+    return Schema.parse(index.definition()).oldestWritable(index.mappingVersion());
   }
 
   @Override

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param source null exactly for a delete
  * @param words the hashes of the source's placement words
  * @param analysis what the check found in the source, which spares every member analysing it
- * @param needsNewestMapping whether a leader that knows a later mapping must refuse it
+ * @param needsNewestMapping routers always set it. Only a leader whose newest feature level is 15
+ *     reads it, and without it would take a write under an outdated mapping
  * @param arrival null if it has no request
  */
 public record WriteOp(
@@ -66,9 +67,19 @@ public record WriteOp(
     }
   }
 
-  public WriteOp needingNewestMapping() {
+  /** The same write, for a definition that reads its source the same. */
+  public WriteOp underMapping(int version) {
     return new WriteOp(
-        kind, indexId, mappingVersion, id, source, words, analysis, condition, true, arrival);
+        kind,
+        indexId,
+        version,
+        id,
+        source,
+        words,
+        analysis,
+        condition,
+        needsNewestMapping,
+        arrival);
   }
 
   public Chain chain() {
@@ -108,7 +119,7 @@ public record WriteOp(
         new long[0],
         Change.UNANALYSED,
         condition,
-        false,
+        true,
         null);
   }
 }

@@ -151,7 +151,41 @@ public final class Schema {
    * @param mappingVersion the version that the new definition will have
    */
   public String withMappings(JsonNode mappings, int mappingVersion) {
-    return checked(merged(mappings, mappingVersion));
+    return checked(merged(mappings, mappingVersion).toString());
+  }
+
+  /**
+   * As {@link #withMappings}, for fields that a listing brought. It notes the run of versions that
+   * differ only by such fields. Any other change ends the run, by leaving the note as it is.
+   */
+  public String withDynamicFields(JsonNode mappings, int mappingVersion) {
+    ObjectNode grown = merged(mappings, mappingVersion);
+    grown
+        .putObject("dynamic_versions")
+        .put("from", oldestWritable(mappingVersion - 1))
+        .put("to", mappingVersion);
+    return checked(grown.toString());
+  }
+
+  /**
+   * The version that the last change made, dynamic fields aside. Those cannot matter to a write
+   * that was checked before them, since it would have had to add them itself.
+   *
+   * @param mappingVersion this definition's
+   */
+  public int oldestWritable(int mappingVersion) {
+    JsonNode run = definition.path("dynamic_versions");
+    return run.path("to").asInt() == mappingVersion ? run.path("from").asInt() : mappingVersion;
+  }
+
+  /** Whether the two definitions are the same but for their aliases. */
+  public boolean differsOnlyInAliases(Schema other) {
+    return Stream.concat(definition.propertyStream(), other.definition.propertyStream())
+        .map(Map.Entry::getKey)
+        .distinct()
+        .allMatch(
+            key ->
+                key.equals("aliases") || definition.path(key).equals(other.definition.path(key)));
   }
 
   /** The definition with other values for settings that change no listing. A null removes one. */
@@ -215,7 +249,7 @@ public final class Schema {
     return definition.path("aliases").path(name);
   }
 
-  private String merged(JsonNode mappings, int mappingVersion) {
+  private ObjectNode merged(JsonNode mappings, int mappingVersion) {
     ObjectNode grown = definition();
     var merge = new MappingMerge();
     merge.merge(grown.withObjectProperty("mappings"), mappings);
@@ -229,7 +263,7 @@ public final class Schema {
           "",
           path -> grown.withObject("/next/added").put(path, mappingVersion));
     }
-    return grown.toString();
+    return grown;
   }
 
   /** How often a field that already existed has had its {@code search_analyzer} changed. */
@@ -332,7 +366,7 @@ public final class Schema {
     }
 
     // Checked under its new fields too, so that a bad listing never changes the mapping.
-    Schema grown = new Schema(merged(newFields, 0));
+    Schema grown = new Schema(merged(newFields, 0).toString());
     checked =
         new Checked(
             source, grown.analyseStrictly(source, Integer.MAX_VALUE), wordSpace(), newFields);

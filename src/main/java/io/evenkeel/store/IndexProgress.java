@@ -31,9 +31,12 @@ public interface IndexProgress {
     return readyPosition(group);
   }
 
-  /** A source that was checked against an earlier mapping may be one that the index cannot read. */
+  /**
+   * A write that was checked against an earlier version may lack a field, or have come through an
+   * alias that has left the index.
+   */
   default int oldestWritableMapping(IndexInfo index) {
-    return 0;
+    return index.mappingVersion();
   }
 
   /**

@@ -102,7 +102,7 @@ class EditionsOnAServerTest {
 
   @Test
   void aWriteThatWasCheckedBeforeItBeganMustBeCheckedAgain() {
-    assertThat(server.indexes().oldestWritableMapping(server.info())).isZero();
+    assertThat(server.indexes().oldestWritableMapping(server.info())).isOne();
     begin();
     assertThat(server.indexes().oldestWritableMapping(server.info())).isEqualTo(2);
   }

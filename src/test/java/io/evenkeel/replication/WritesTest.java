@@ -345,15 +345,15 @@ class WritesTest {
   }
 
   @Test
-  void aWriteThatNeedsTheNewestMappingIsRefusedByALeaderThatKnowsALaterOne() {
+  void aWriteIsRefusedByALeaderThatKnowsALaterMapping() {
     rig.coordinator.apply(new Command.UpdateIndex(rig.indexId(), 1, "{ }"));
     rig.run(0.1);
 
-    assertThat(rig.write(rig.op("a", "one").needingNewestMapping()))
+    assertThat(rig.write(rig.op("a", "one")))
         .isInstanceOfSatisfying(
             WriteResult.Failed.class, failed -> assertThat(failed.isIndexChange()).isTrue());
     assertThat(rig.get("a")).isEqualTo("absent");
-    written(rig.write(rig.op("a", "one")));
+    written(rig.write(rig.op("a", "one").underMapping(2)));
   }
 
   @Test
@@ -363,11 +363,11 @@ class WritesTest {
     rig.run(0.1);
 
     WriteOp delete = WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE);
-    assertThat(rig.write(delete.needingNewestMapping()))
+    assertThat(rig.write(delete))
         .isInstanceOfSatisfying(
             WriteResult.Failed.class, failed -> assertThat(failed.isIndexChange()).isTrue());
     assertThat(rig.get("a")).isEqualTo("one");
-    written(rig.write(delete));
+    written(rig.write(delete.underMapping(2)));
   }
 
   @Test

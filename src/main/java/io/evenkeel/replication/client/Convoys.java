@@ -57,9 +57,7 @@ final class Convoys {
     return others.stream()
         .allMatch(
             other ->
-                one.indexId() == other.indexId()
-                    && one.mappingVersion() == other.mappingVersion()
-                    && one.needsNewestMapping() == other.needsNewestMapping());
+                one.indexId() == other.indexId() && one.mappingVersion() == other.mappingVersion());
   }
 
   private final class Convoy implements SharedPermit {

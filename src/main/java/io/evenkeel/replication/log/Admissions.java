@@ -313,7 +313,7 @@ public final class Admissions {
     if (!hasMapping(part)) {
       return host.map.version() >= attempt.mapVersion() ? Obstacle.NO_INDEX : Obstacle.NOT_LEADER;
     }
-    if (hasLaterMapping(part)) {
+    if (isOutdated(part)) {
       return Obstacle.OLD_MAPPING;
     }
     if (!leader.admits()) {
@@ -329,16 +329,13 @@ public final class Admissions {
         && part.ops().stream().allMatch(op -> op.mappingVersion() <= index.mappingVersion());
   }
 
-  private boolean hasLaterMapping(Part part) {
+  /** The one rule for every write, however often it was sent and however long it has waited. */
+  private boolean isOutdated(Part part) {
     IndexInfo index = host.map.index(part.indexId());
     return index != null
         && part.ops().stream()
             .filter(op -> op.mappingVersion() < index.mappingVersion())
-            .anyMatch(
-                op ->
-                    op.needsNewestMapping()
-                        || (op.source() != null
-                            && op.mappingVersion() < host.index.oldestWritableMapping(index)));
+            .anyMatch(op -> op.mappingVersion() < host.index.oldestWritableMapping(index));
   }
 
   /** The parts of one attempt run out together, and are then declined and renewed together. */

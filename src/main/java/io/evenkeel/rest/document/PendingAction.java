@@ -207,7 +207,7 @@ final class PendingAction {
             result.words(),
             result.analysis(),
             condition,
-            false,
+            true,
             null);
   }
 
@@ -335,11 +335,10 @@ final class PendingAction {
         && !(action.retries() > 0 && condition instanceof Condition.IfSeqNo);
   }
 
-  WriteOp op(boolean needsNewestMapping, WriteOp.Arrival request) {
+  WriteOp op(WriteOp.Arrival request) {
     var arrival =
         new WriteOp.Arrival(request.nanos(), request.yields() && givesWay(), request.heldNanos());
-    WriteOp op = Objects.requireNonNull(checked).arrived(arrival);
-    return needsNewestMapping ? op.needingNewestMapping() : op;
+    return Objects.requireNonNull(checked).arrived(arrival);
   }
 
   ActionResult outcome() {

@@ -57,10 +57,9 @@ final class Writer {
 
   /**
    * Whether this router's map is known to have every change that was acknowledged before the
-   * request came. Until it is, leaders must refuse a write if they know of a later change to its
-   * index. Afterwards any such change overlaps the request, which need not give way to it.
+   * request came. Only outcomes that no leader sees depend on it.
    */
-  private boolean confirmed;
+  private boolean caughtUp;
 
   /** Whether a check has stopped early. What other threads check beyond that point is wasted. */
   private boolean wordy;
@@ -248,9 +247,12 @@ final class Writer {
 
     List<PendingAction> based = updates.subList(0, stored.size());
     try {
-      // An update may end with no write, which would have shown a change to the index.
-      if (!based.isEmpty() && !confirmed && !indexes.isCurrentOnServers(index)) {
-        return false;
+      if (!based.isEmpty()) {
+        // An update may end with no write, so no leader would notice that its alias has moved.
+        indexes.catchUpWithServers();
+        if (stillMeant(based) == null) {
+          return false;
+        }
       }
       for (int i = 0; i < based.size(); i++) {
         PendingAction job = based.get(i);
@@ -338,14 +340,27 @@ final class Writer {
         && !indexes.isCurrent(index);
   }
 
-  private boolean send(OpenIndex index, List<PendingAction> jobs) {
+  private boolean send(OpenIndex checkedUnder, List<PendingAction> jobs) {
     if (jobs.isEmpty()) {
       return true;
     }
-    List<WriteResult> results =
-        documents
-            .write(jobs.stream().map(job -> job.op(!confirmed, arrival)).toList(), permit)
-            .join();
+    OpenIndex newest = stillMeant(jobs);
+    if (newest == null) {
+      return false;
+    }
+    // Checking a large slice can take longer than the gap between changes to other aliases.
+    OpenIndex index =
+        newest.info().equals(checkedUnder.info())
+                || newest.schema().differsOnlyInAliases(checkedUnder.schema())
+            ? newest
+            : checkedUnder;
+    int version = index.info().mappingVersion();
+    List<WriteOp> ops =
+        jobs.stream()
+            .map(job -> job.op(arrival))
+            .map(op -> op.mappingVersion() < version ? op.underMapping(version) : op)
+            .toList();
+    List<WriteResult> results = documents.write(ops, permit).join();
     boolean unchanged = true;
     for (int i = 0; i < jobs.size(); i++) {
       if (showsChange(index, results.get(i))) {
@@ -354,7 +369,6 @@ final class Writer {
         jobs.get(i).finish(results.get(i));
       }
     }
-    confirmed |= !unchanged; // Such a refusal comes only once the leader's map is here.
     return unchanged;
   }
 
@@ -398,18 +412,18 @@ final class Writer {
    */
   private boolean confirmRefusals(OpenIndex index, List<PendingAction> jobs, boolean grows) {
     List<PendingAction> refused = jobs.stream().filter(PendingAction::mayBeRefusedWrongly).toList();
-    if (refused.isEmpty() || (confirmed && !grows)) {
+    if (refused.isEmpty() || (caughtUp && !grows)) {
       return true;
     }
     try {
-      if (!confirmed) {
+      if (!caughtUp) {
         coordinate(indexes::catchUp);
       }
     } catch (RuntimeException e) {
       refused.forEach(job -> job.fail(e));
       return true;
     }
-    confirmed = true;
+    caughtUp = true;
     if (indexes.isCurrent(index)) {
       return true;
     }

@@ -154,10 +154,9 @@ public final class Indexes {
     return index.info().equals(coordination.map().index(index.id()));
   }
 
-  /** The same, once this router has the map that servers' replies have named. Blocks. */
-  public boolean isCurrentOnServers(OpenIndex index) {
+  /** Blocks until this router has the map that servers' replies have named. */
+  public void catchUpWithServers() {
     coordination.catchUpWithServers().join();
-    return isCurrent(index);
   }
 
   /**
@@ -226,9 +225,12 @@ public final class Indexes {
     return rejected;
   }
 
-  /** Proposes more mappings once. If another change came first, they are not made. Blocks. */
+  /** Proposes dynamic fields once. If another change came first, they are not made. Blocks. */
   public void proposeMappings(OpenIndex index, JsonNode mappings, Permit permit) {
-    propose(index, index.withMappings(mappings), permit);
+    propose(
+        index,
+        index.schema().withDynamicFields(mappings, index.info().mappingVersion() + 1),
+        permit);
   }
 
   /** Changes the definition, however many other changes come between. Blocks. */

@@ -61,7 +61,7 @@ record RestoreWriter(
     for (Iterator<Item> rest = items.iterator(); rest.hasNext(); ) {
       var ops = new ArrayList<WriteOp>();
       for (long bytes = 0; bytes < WRITE_BYTES && rest.hasNext(); bytes += ops.getLast().bytes()) {
-        ops.add(op(index, rest.next()).needingNewestMapping());
+        ops.add(op(index, rest.next()));
       }
       write(ops, permit, TRIES);
     }
@@ -107,7 +107,7 @@ record RestoreWriter(
         checked.words(),
         checked.analysis(),
         condition,
-        false,
+        true,
         null);
   }
 

@@ -65,13 +65,13 @@ class MovedAliasTest {
   }
 
   @Test
-  void aChangeDuringEveryTryCostsAWriteOneMore() {
+  void aDynamicFieldDuringEveryTryCostsAWriteNoMore() {
     moveAlias();
     var sent = new AtomicInteger();
     cluster.onArriving(
         () -> {
           if (sent.incrementAndGet() < 20) {
-            cluster.setAliases("new", "{\"jobs\": {}, \"a%s\": {}}".formatted(sent));
+            cluster.addDynamicField("new", "field" + sent);
           }
         });
 
@@ -79,6 +79,26 @@ class MovedAliasTest {
 
     assertThat(applied).containsExactly("new {}");
     assertThat(sent).hasValue(2);
+  }
+
+  @Test
+  void aDynamicFieldDoesNotHideTheMoveBeforeIt() {
+    cluster.addDynamicField("old", "before");
+    moveAlias();
+    cluster.addDynamicField("old", "after");
+
+    cluster.apply(List.of(put("jobs", "{}")));
+
+    assertThat(applied).containsExactly("new {}");
+  }
+
+  @Test
+  void aBulkWithARefusedListingFollowsAnAliasThatMovesWhileItIsSent() {
+    cluster.onArriving(this::moveAlias);
+
+    cluster.apply(List.of(put("jobs", "{\"n\": [1, \"bad\"]}"), put("jobs", "{}")));
+
+    assertThat(applied).containsExactly("new {}");
   }
 
   private void moveAlias() {

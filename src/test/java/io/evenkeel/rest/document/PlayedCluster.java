@@ -103,6 +103,15 @@ final class PlayedCluster {
     coordinator.apply(new Command.UpdateIndex(index.id(), index.mappingVersion(), definition));
   }
 
+  /** As another router's listing would. This router does not hear of it. */
+  void addDynamicField(String name, String field) {
+    IndexInfo index = index(name);
+    ObjectNode mappings = json("{\"properties\": {\"%s\": {\"type\": \"long\"}}}".formatted(field));
+    String definition =
+        Schema.parse(index.definition()).withDynamicFields(mappings, index.mappingVersion() + 1);
+    coordinator.apply(new Command.UpdateIndex(index.id(), index.mappingVersion(), definition));
+  }
+
   /** Replaces an index's definition. The router hears of it at once. */
   void define(String name, String body) {
     IndexInfo index = index(name);
@@ -235,7 +244,8 @@ final class PlayedCluster {
     arriving.run();
     IndexInfo index = map().index(op.indexId());
     if (index != null
-        && !(op.needsNewestMapping() && op.mappingVersion() < index.mappingVersion())) {
+        && op.mappingVersion()
+            >= Schema.parse(index.definition()).oldestWritable(index.mappingVersion())) {
       return writes.apply(op);
     }
     maps.fetch();
