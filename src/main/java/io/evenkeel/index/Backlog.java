@@ -3,6 +3,7 @@ package io.evenkeel.index;
 import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.LogPoint;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -70,6 +71,7 @@ final class Backlog implements AutoCloseable {
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Heard> groups = new ConcurrentHashMap<>();
   private final Map<Integer, Split> origins = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> lastSkipped = new HashMap<>();
   private final Set<Integer> unborn = ConcurrentHashMap.newKeySet();
   private final AtomicLong bytes = new AtomicLong();
   private final AtomicLong revision = new AtomicLong();
@@ -97,7 +99,18 @@ final class Backlog implements AutoCloseable {
     entries.add(new Entry(group, heard(group), point, changes, size, nowNanos, null));
   }
 
+  /** Notes the position of an entry that is not added, because it changes nothing here. */
+  synchronized void skipped(int group, long position) {
+    lastSkipped.put(group, position);
+  }
+
+  /** Whether a skipped entry shows that no change up to that position waits, or is yet to come. */
+  synchronized boolean isPast(int group, long position) {
+    return entries.isEmpty() && lastSkipped.getOrDefault(group, 0L) >= position;
+  }
+
   synchronized void split(Split split, long nowNanos) {
+    skipped(split.child, lastSkipped.getOrDefault(split.group, 0L));
     Heard whole = heard(split.group);
     origins.put(split.child, split);
     unborn.add(split.child);
@@ -115,8 +128,13 @@ final class Backlog implements AutoCloseable {
     return unborn.contains(group);
   }
 
+  /** A group that still stands in for this one, because their split waits here, is reset too. */
   synchronized void reset(int group) {
-    origins.remove(group);
+    Split origin = origins.remove(group);
+    if (origin != null && isUnborn(group)) {
+      reset(origin.group);
+    }
+    lastSkipped.remove(group);
     note(group, new Heard(heard(group).resets() + 1, 0));
   }
 

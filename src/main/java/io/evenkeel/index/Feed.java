@@ -18,10 +18,7 @@ import java.util.function.Consumer;
  * and any may ask.
  */
 final class Feed {
-  /**
-   * An idle index is told the position this often anyway, so that its checkpoints keep up with the
-   * log.
-   */
+  /** An idle index is woken this often anyway, so that its snapshots keep up with the log. */
   private static final long REMIND_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** No entry after {@code changed}, up to {@code seen}, concerns the index. */
@@ -68,6 +65,8 @@ final class Feed {
     groups.put(group, new Fed(changed, position, before == null || tell ? now : before.toldNanos));
     if (tell) {
       index.applied(group, point, own);
+    } else {
+      index.skipped(group, position);
     }
     return !own.isEmpty();
   }

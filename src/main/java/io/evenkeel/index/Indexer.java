@@ -45,7 +45,6 @@ final class Indexer implements AutoCloseable {
    */
   record Parts(
       Path folder,
-      String clusterId,
       int self,
       RecordReader records,
       MapSource maps,
@@ -71,7 +70,6 @@ final class Indexer implements AutoCloseable {
   private volatile Analysis.@Nullable Unreadable unreadable;
 
   private @Nullable StoreFollower follower;
-  private @Nullable Checkpoints checkpoints;
   private ClusterMap settling = ClusterMap.EMPTY;
   private long maintainAtNanos;
   private long settleAtNanos;
@@ -176,8 +174,7 @@ final class Indexer implements AutoCloseable {
     publishIfChanged(current);
     folding = current.index().isFolding();
     unreadable = current.unreadable();
-    long untilCheckpoint = checkpoints == null ? rest : checkpoints.saveIfDue();
-    return backlog.peek() != null ? 0 : Math.min(rest, untilCheckpoint);
+    return backlog.peek() != null ? 0 : rest;
   }
 
   private @Nullable StoreFollower follower() throws IOException {
@@ -187,9 +184,6 @@ final class Indexer implements AutoCloseable {
       }
       var index = new LocalIndex(parts.folder(), edition, parts.self(), this::folded, clock);
       follower = new StoreFollower(parts.self(), index, parts.records(), backlog);
-      Path folder = LocalIndex.folderOf(parts.folder(), edition);
-      var file = new CheckpointFile(folder, parts.clusterId(), parts.self());
-      checkpoints = new Checkpoints(file, follower, clock);
     }
     return follower;
   }
@@ -211,25 +205,33 @@ final class Indexer implements AutoCloseable {
     }
   }
 
-  /** Does a slice if one is due, and returns how long the next can wait. */
+  /**
+   * Does a slice of reconciling, or else of auditing, if one is due, and returns how long the next
+   * can wait.
+   */
   private long reconcile(StoreFollower current) throws IOException {
     ClusterMap map = parts.maps().current();
 
     List<Integer> waiting = current.unready();
-    if (waiting.isEmpty()) {
+    if (waiting.isEmpty() && !current.hasUnaudited()) {
       return Long.MAX_VALUE;
     }
     long started = clock.nowNanos();
     // No search or write waits for an edition that is not searched, whatever state its groups are
     // in.
     List<Integer> needed = edition.isSearched(map) ? waiting : List.of();
-    long rest = current.isResuming() ? 0 : rests.untilDueNanos(needed, map, started);
+    boolean resuming = needed.stream().anyMatch(current::isResuming);
+    long rest = resuming ? 0 : rests.untilDueNanos(needed, map, started);
     // A fold that falls behind would hold up the changes of the groups that are being searched.
     if (rest > 0 || current.index().isBehind()) {
       return rest > 0 ? rest : Long.MAX_VALUE;
     }
     long cpuBefore = Platform.threadCpuNanos();
-    boolean worked = current.reconcile(map, clock, started + SLICE_NANOS);
+    long deadline = started + SLICE_NANOS;
+    boolean worked =
+        waiting.isEmpty()
+            ? current.audit(map, clock, deadline)
+            : current.reconcile(map, clock, deadline);
     rests.worked(Platform.threadCpuNanos() - cpuBefore, clock.nowNanos());
     return worked ? 0 : Long.MAX_VALUE;
   }
@@ -292,9 +294,6 @@ final class Indexer implements AutoCloseable {
       failures++;
     }
     publishNothing();
-    if (checkpoints != null) {
-      checkpoints.discard();
-    }
     closeFollower();
   }
 
@@ -302,7 +301,6 @@ final class Indexer implements AutoCloseable {
     if (follower != null) {
       follower.close();
       follower = null;
-      checkpoints = null;
     }
   }
 
@@ -311,9 +309,6 @@ final class Indexer implements AutoCloseable {
     closed = true;
     wake();
     ended.join();
-    if (checkpoints != null) {
-      checkpoints.save();
-    }
     closeFollower();
   }
 }

@@ -10,18 +10,14 @@ import io.evenkeel.index.segment.Visibility;
 import io.evenkeel.index.shelf.ChangeRate;
 import io.evenkeel.index.shelf.FoldPolicy;
 import io.evenkeel.index.shelf.Shelf;
-import io.evenkeel.map.Ranges;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.store.Listing;
-import io.evenkeel.store.LogPoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -29,7 +25,6 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +51,8 @@ final class LocalIndex implements AutoCloseable {
     this.self = self;
     this.clock = clock;
     Path folder = folderOf(serversFolder, edition);
+    // An earlier release, if the server is taken back to it, would trust this file over the store.
+    Files.deleteIfExists(folder.resolve("checkpoint"));
     served =
         new Shelf(
             folder.resolve("served"),
@@ -153,49 +150,21 @@ final class LocalIndex implements AutoCloseable {
     changed = true;
   }
 
-  /**
-   * Describes the index, of which those {@linkplain Visibility#range ranges} are at those points.
-   */
-  Checkpoint checkpoint(Map<Integer, LogPoint> points, Ranges ranges) {
-    int[] depths = points.keySet().stream().mapToInt(Visibility::depthIn).distinct().toArray();
-    Map<Integer, Checkpoint.Group> groups = new HashMap<>();
-    points.forEach((group, at) -> groups.put(group, new Checkpoint.Group(at, new ArrayList<>())));
-    var buffer = new BytesRefBuilder();
-    for (LiveSegment delta : shelves().flatMap(Shelf::unsaved).toList()) {
-      Segment segment = delta.segment();
-      delta.forEachLive(
-          slot -> {
-            long hash = segment.hash(slot, buffer);
-            for (int depth : depths) {
-              Checkpoint.Group group =
-                  groups.get(Visibility.range(ranges.atDepth(depth).groupOf(hash), depth));
-              if (group != null) {
-                group.unfolded().add(segment.id(slot, buffer).utf8ToString());
-              }
-            }
-          });
-    }
-    return new Checkpoint(shelves().map(Shelf::liveSlots).toList(), groups);
+  /** Whether it has the files of an earlier run, and so most of the listings that that had. */
+  boolean isReopened() {
+    return shelves().allMatch(Shelf::isReopened);
   }
 
-  /**
-   * Puts a newly opened index as it was, less what was in no file. Returns false if a file is
-   * missing.
-   */
-  boolean restore(Checkpoint checkpoint) {
-    List<Shelf> shelves = shelves().toList();
-    List<Map<String, long[]>> saved = checkpoint.shelves();
-    if (saved.size() != shelves.size()
-        || !IntStream.range(0, saved.size()).allMatch(i -> shelves.get(i).hasAll(saved.get(i)))) {
-      return false;
+  /** The sum of the stamps of a group's listings, served and standby. */
+  long digest(GroupFilter group) {
+    long[] sum = {0};
+    for (LiveSegment live : shelves().flatMap(shelf -> shelf.segments().stream()).toList()) {
+      IntPredicate picked = group.in(live.segment());
+      if (picked != null) {
+        live.forEachLive(slot -> sum[0] += picked.test(slot) ? live.segment().stamp(slot) : 0);
+      }
     }
-    IntStream.range(0, saved.size()).forEach(i -> shelves.get(i).keepOnly(saved.get(i)));
-    return true;
-  }
-
-  /** Rises whenever a base comes or goes. */
-  long baseChanges() {
-    return shelves().mapToLong(Shelf::baseChanges).sum();
+    return sum[0];
   }
 
   /** Returns the stamps of a group's listings, and removes any second slot with the same stamp. */

@@ -8,7 +8,6 @@ import io.evenkeel.map.Ranges;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
-import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -39,16 +38,8 @@ final class Reconciliation implements AutoCloseable {
     this.index = index;
   }
 
-  /** Starts on a scan of the whole group. */
   void start() {
     unchecked = index.stamps(group);
-    next = scan.next();
-  }
-
-  /** Starts on a scan of some ids, when all other listings are known to agree. */
-  void start(RecordReader.Edited edited) {
-    edited.ids().forEach(id -> index.remove(id, Hashes.of(id)));
-    generation = edited.generation();
     next = scan.next();
   }
 

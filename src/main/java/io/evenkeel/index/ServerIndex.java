@@ -78,6 +78,11 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
     indexer.wake();
   }
 
+  /** Notes an entry that has nothing for this index, without waking its thread. */
+  void skipped(int group, long position) {
+    backlog.skipped(group, position);
+  }
+
   @Override
   public void reset(int group) {
     backlog.reset(group);

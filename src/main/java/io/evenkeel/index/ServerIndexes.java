@@ -94,17 +94,11 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
    * Starts indexing into the folder, which it may empty at any time, for the server {@code self}.
    */
   public static ServerIndexes start(
-      Path folder,
-      String clusterId,
-      int self,
-      RecordReader records,
-      MapSource maps,
-      Headroom headroom) {
+      Path folder, int self, RecordReader records, MapSource maps, Headroom headroom) {
     var never = new AtomicLong(Platform.nanoTime() - Duration.ofDays(1).toNanos());
     return start(
         new Indexer.Parts(
             folder,
-            clusterId,
             self,
             records,
             maps,

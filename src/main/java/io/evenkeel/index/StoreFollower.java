@@ -1,6 +1,5 @@
 package io.evenkeel.index;
 
-import com.carrotsearch.hppc.IntLongHashMap;
 import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.Visibility;
 import io.evenkeel.map.ClusterMap;
@@ -9,24 +8,29 @@ import io.evenkeel.runtime.Clock;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
-import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordReader;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Brings an index up to date with the record store, group by group. A group is first waiting, then
- * being reconciled, then followed change by change; a reset makes it wait again. Confined to the
- * indexer's thread.
+ * being reconciled, then followed change by change; a reset makes it wait again. Nothing in the
+ * index's files is trusted until it has been reconciled. Confined to the indexer's thread.
  */
 final class StoreFollower implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreFollower.class);
+
   private final int self;
   private final LocalIndex index;
   private final RecordReader records;
@@ -34,16 +38,11 @@ final class StoreFollower implements AutoCloseable {
   private final Analysis analysis;
   private final Map<Integer, GroupProgress> marks = new HashMap<>();
 
-  /**
-   * The {@linkplain Visibility#range ranges} that are still as a checkpoint left them, and have not
-   * begun to be reconciled.
-   */
-  private final Map<Integer, Checkpoint.Group> restored = new HashMap<>();
+  /** The halves of splits that have yet to pass an {@link Audit}. */
+  private final SequencedSet<Integer> unaudited = new LinkedHashSet<>();
 
   private @Nullable Reconciliation reconciling;
-
-  /** How much of each group's log has been indexed since the last checkpoint. */
-  private final IntLongHashMap unsavedBytes = new IntLongHashMap();
+  private @Nullable Audit auditing;
 
   /** What the scan stands at, until the listing changes or the edition is no longer being built. */
   private Analysis.@Nullable Unreadable unreadable;
@@ -54,7 +53,6 @@ final class StoreFollower implements AutoCloseable {
   /** The groups outside which it last found no listing. */
   private @Nullable Set<Integer> lastKept;
 
-  private long mostUnsavedBytes;
   private long publishedAtScan;
   private boolean marksChanged;
   private boolean withheld;
@@ -72,37 +70,9 @@ final class StoreFollower implements AutoCloseable {
     return index;
   }
 
-  /** Goes on from a checkpoint, if its files are whole. It must come before all other work. */
-  void restore(Checkpoint checkpoint) {
-    if (index.restore(checkpoint)) {
-      restored.putAll(checkpoint.groups());
-    }
-  }
-
-  /** Whether some waiting group needs only the little that has changed since a checkpoint. */
-  boolean isResuming() {
-    return !restored.isEmpty() && backlog.groups().stream().anyMatch(this::isRestored);
-  }
-
-  private boolean isRestored(int group) {
-    return restored.keySet().stream().anyMatch(range -> Visibility.groupIn(range) == group);
-  }
-
-  /** The most that a group has changed since the last call of {@link #checkpoint}. */
-  long mostUnsavedBytes() {
-    return mostUnsavedBytes;
-  }
-
-  Checkpoint checkpoint() {
-    unsavedBytes.clear();
-    mostUnsavedBytes = 0;
-    Map<Integer, LogPoint> points = new HashMap<>();
-    ready()
-        .forEach((group, mark) -> points.put(Visibility.range(group, mark.depth()), mark.point()));
-    points.keySet().removeIf(range -> isWaiting(Visibility.groupIn(range)));
-    Checkpoint checkpoint = index.checkpoint(points, ranges);
-    checkpoint.groups().putAll(restored);
-    return checkpoint;
+  /** Whether the group is as the server found it at its start, and the files have most of it. */
+  boolean isResuming(int group) {
+    return index.isReopened() && backlog.heard(group).resets() == 1;
   }
 
   /** Indexes an entry, unless a scan has covered it or will. The map must be no older than it. */
@@ -113,14 +83,10 @@ final class StoreFollower implements AutoCloseable {
       split(split, mark);
       return;
     }
-    if (mark == null || mark.resets() != entry.heard().resets()) {
+    if (mark == null || mark.resets() != entry.heard().resets() || isWaiting(entry.group())) {
       return;
     }
     marksChanged = true;
-    mostUnsavedBytes =
-        Math.max(
-            mostUnsavedBytes,
-            unsavedBytes.addTo(entry.group(), Change.loggedBytes(entry.changes())));
     mark = mark.withGeneration(entry.heard().generation());
     if (entry.point().position() <= mark.position()) {
       marks.put(entry.group(), mark);
@@ -131,6 +97,9 @@ final class StoreFollower implements AutoCloseable {
         mark = mark.after(change);
         write(entry.group(), change);
       }
+    }
+    if (auditing != null) {
+      auditing.applied(entry);
     }
     marks.put(entry.group(), mark.at(entry.point()));
   }
@@ -148,8 +117,9 @@ final class StoreFollower implements AutoCloseable {
     }
     marks.put(split.group(), whole.half(whole.resets()));
     marks.put(split.child(), whole.half(childsResets));
-    mostUnsavedBytes = Long.MAX_VALUE;
     marksChanged = true;
+    stopAuditing(split.group());
+    unaudited.addAll(List.of(split.group(), split.child()));
   }
 
   /**
@@ -211,7 +181,6 @@ final class StoreFollower implements AutoCloseable {
       long floor = generation == 0 ? 0 : Math.max(publishedAtScan, generation - 1);
       marks.put(group, mark(group).withGeneration(generation).withFloor(floor));
       stopReconciling();
-      mostUnsavedBytes = Long.MAX_VALUE;
       marksChanged = true;
       worked = true;
     }
@@ -241,7 +210,7 @@ final class StoreFollower implements AutoCloseable {
       backlog.groups().stream()
           .filter(
               group -> isWaiting(group) && !backlog.isUnborn(group) && group < map.groups().size())
-          .max(Comparator.comparing(this::isRestored)) // The quick ones first.
+          .max(Comparator.comparing(this::isResuming)) // The quick ones first.
           .ifPresent(group -> begin(group, map));
     }
     return reconciling;
@@ -251,40 +220,70 @@ final class StoreFollower implements AutoCloseable {
     publishedAtScan = map.group(group).generation();
     ranges = map.ranges();
     Backlog.Heard heard = backlog.heard(group);
-    RecordReader.Edited edited = editedSinceCheckpoint(group);
-    RecordReader.Scan scan = edited == null ? records.scan(group, index.id()) : edited.scan();
+    RecordReader.Scan scan = records.scan(group, index.id());
     int depth =
         scan.depth() == RecordReader.Scan.NOT_HELD
             ? ranges.depth(group)
             : Math.max(scan.depth(), ranges.firstDepth(group));
-    restored
-        .keySet()
-        .removeIf(
-            range ->
-                ranges.overlap(group, depth, Visibility.groupIn(range), Visibility.depthIn(range)));
-
+    // A group that this one was split from may have entries in the backlog that would undo the
+    // scan.
+    marks.forEach(
+        (other, mark) -> {
+          if (mark.depth() < depth
+              && ranges.overlap(group, depth, other, mark.depth())
+              && !isWaiting(other)) {
+            backlog.reset(other);
+          }
+        });
+    stopAuditing(group);
     reconciling = new Reconciliation(ranges, group, depth, scan, index);
     marks.put(group, new GroupProgress(heard.resets(), depth, scan.point(), 0, heard.generation()));
-    if (edited == null) {
-      reconciling.start();
-    } else {
-      reconciling.start(edited);
-    }
+    reconciling.start();
   }
 
-  /** Null unless the checkpoint, the store and the map all give the group the same range. */
-  private RecordReader.@Nullable Edited editedSinceCheckpoint(int group) {
-    int depth = ranges.depth(group);
-    Checkpoint.Group saved = restored.get(Visibility.range(group, depth));
-    RecordReader.Edited edited =
-        saved == null
-            ? null
-            : records.scanEdited(group, index.id(), saved.point(), saved.unfolded());
-    if (edited != null && edited.scan().depth() != depth) {
-      edited.scan().close();
-      return null;
+  boolean hasUnaudited() {
+    return !unaudited.isEmpty();
+  }
+
+  /**
+   * Audits a half of a split until the deadline, and resets it if it differs from the store.
+   * Returns whether there was anything to do.
+   */
+  boolean audit(ClusterMap map, Clock clock, long deadlineNanos) {
+    int group = unaudited.getFirst();
+    if (isWaiting(group) || !analysis.follow(map)) {
+      stopAuditing(group);
+      return true;
     }
-    return edited;
+    if (auditing == null) {
+      long indexed = index.digest(GroupFilter.of(ranges.atDepth(mark(group).depth()), group));
+      auditing = new Audit(group, mark(group), indexed, records.scan(group, index.id()));
+    }
+    while (auditing.step()) {
+      if (clock.nowNanos() - deadlineNanos >= 0) {
+        return true;
+      }
+    }
+    if (auditing.awaitsChanges(backlog)) {
+      return false;
+    }
+    if (auditing.foundDifference()) {
+      LOG.error(
+          "Group {} of search index {} differs from the record store, and will be mended",
+          group,
+          index.edition().folderName());
+      backlog.reset(group);
+    }
+    stopAuditing(group);
+    return true;
+  }
+
+  private void stopAuditing(int group) {
+    unaudited.remove(group);
+    if (auditing != null && auditing.group() == group) {
+      auditing.close();
+      auditing = null;
+    }
   }
 
   private boolean isWaiting(int group) {
@@ -307,12 +306,6 @@ final class StoreFollower implements AutoCloseable {
     marks.forEach((group, mark) -> kept.addAll(then.heirsOf(group, mark.depth())));
     if (!kept.equals(lastKept)) {
       lastKept = kept;
-      restored
-          .keySet()
-          .removeIf(
-              range ->
-                  !kept.containsAll(
-                      then.heirsOf(Visibility.groupIn(range), Visibility.depthIn(range))));
       index.remove(new GroupFilter(then, group -> !kept.contains(group), _ -> true));
     }
   }
@@ -357,6 +350,9 @@ final class StoreFollower implements AutoCloseable {
   @Override
   public void close() {
     stopReconciling();
+    if (auditing != null) {
+      stopAuditing(auditing.group());
+    }
     index.close();
   }
 }

@@ -2,8 +2,9 @@
  * Keeps one server's listings searchable.
  *
  * <p>The index is derived from the record store. It follows the store's changes, and a group is
- * <em>reconciled</em> with a scan whenever changes may have been missed. Reconciling <em>rests</em>
- * between slices while the machine is busy.
+ * <em>reconciled</em> with a scan whenever changes may have been missed. The halves of a split miss
+ * none, and are only <em>audited</em>. Reconciling <em>rests</em> between slices while the machine
+ * is busy.
  *
  * <p>A <em>snapshot</em> is the index as it was between two changes. A <em>view</em> is some shares
  * of a snapshot, as of one map version. A group's <em>floor</em> is the oldest placement generation

@@ -36,7 +36,6 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
     var index =
         ServerIndexes.start(
             host.folder().resolve("index"),
-            cluster.clusterId(),
             self.server(),
             host.store(),
             host.maps(),

@@ -1,7 +1,5 @@
 package io.evenkeel.store;
 
-import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,14 +34,6 @@ public interface RecordReader {
     void close();
   }
 
-  /**
-   * What may differ between a group now and at another point.
-   *
-   * @param scan shows the listings of those ids alone, in no order. An id may have none
-   * @param generation the placement generation of the last batch of moves that the scan reflects
-   */
-  record Edited(Set<String> ids, Scan scan, long generation) {}
-
   @Nullable Listing get(int group, long indexId, long hash, String id);
 
   /** Scans a group. One that is not held, or only half copied, is empty at position 0. */
@@ -53,15 +43,4 @@ public interface RecordReader {
 
   /** Scans the part of a group from that unsigned hash on. */
   Scan scanFrom(int group, long indexId, long firstHash);
-
-  /**
-   * Scans the ids that the log edits between a point and now, and some more. The point is later
-   * than now if a power loss undid the applying of entries that are still logged.
-   *
-   * @return null unless the copy has no flaw, and its log has the entry at that point and every one
-   *     in between
-   */
-  default @Nullable Edited scanEdited(int group, long indexId, LogPoint point, List<String> more) {
-    return null;
-  }
 }

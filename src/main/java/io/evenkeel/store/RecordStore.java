@@ -190,13 +190,6 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     };
   }
 
-  @Override
-  public @Nullable Edited scanEdited(int group, long indexId, LogPoint point, List<String> more) {
-    return flaw(slot(group)) == Flaw.NONE
-        ? EditedScan.open(this, group, indexId, point, more)
-        : null;
-  }
-
   /**
    * The ids of up to {@code limit} tombstones that have owners, by their sequence numbers, from one
    * number on.

@@ -2,25 +2,25 @@ package io.evenkeel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.segment.LiveSegment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restarted index keeps, and how it catches up with the store. */
 class IndexRestartTest extends OneIndexedServer {
-  @ParameterizedTest(name = "with a checkpoint: {0}")
-  @ValueSource(booleans = {true, false})
-  void aRestartDropsTheOlderFormsAndTheSecondCopiesThatACrashLeaves(boolean checkpointed)
-      throws IOException {
+  @Test
+  void aRestartDropsTheOlderFormsAndTheSecondCopiesThatACrashLeaves() throws IOException {
     server.start();
     writeMany(FOLDED, "nurse");
     server.fold();
@@ -29,9 +29,6 @@ class IndexRestartTest extends OneIndexedServer {
     }
     writeMany(FOLDED / 2, "driver");
     server.close();
-    if (!checkpointed) {
-      Files.delete(checkpoint());
-    }
     server.start();
     assertAgreesWithStore();
     assertThat(ids(everything(), "nurse")).hasSize(FOLDED / 2);
@@ -54,6 +51,53 @@ class IndexRestartTest extends OneIndexedServer {
   }
 
   @Test
+  void aRestartMendsAnIndexThatWasWrong() {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    makeTheIndexWrong();
+    server.close();
+
+    server.start();
+
+    assertAgreesWithStore();
+  }
+
+  @Test
+  void aSecondStopHidesNothingThatLeftASmallBaseBeforeItsGroupWasOpened() {
+    server.start();
+    writeOwn(40_000);
+    do {
+      writeOwn(500);
+      server.fold();
+    } while (servedLater().size() > 2 || servedLater().getLast() > 0);
+    writeOwn(1100); // The delta's backup is a small base at the next start.
+    server.fold();
+    server.close();
+    writeOwn(280);
+
+    server.start(IndexedServer.GROUPS - 1);
+    IndexedServer.await(() -> servedLater().size() == 2);
+    server.close();
+    server.start().refresh();
+
+    assertThat(server.search(IndexedServer.OWN, ALL).total()).isEqualTo(server.live().size());
+  }
+
+  private void writeOwn(int count) {
+    int first = server.live().size();
+    IntStream.range(first, first + count).forEach(i -> write("id" + i, "nurse", 0));
+  }
+
+  /** Lets time pass, and counts the listings of each served base and then of the delta. */
+  private List<Integer> servedLater() {
+    server.skip(Duration.ofSeconds(30));
+    return server
+        .index()
+        .readServed(served -> served.segments().stream().map(LiveSegment::liveCount).toList());
+  }
+
+  @Test
   void aRestartRewritesNothingThatIsUpToDate() throws IOException {
     server.start();
     writeMany(FOLDED, "nurse");
@@ -69,7 +113,7 @@ class IndexRestartTest extends OneIndexedServer {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(Seeds.SOURCE)
-  void aRestartFromAnyEarlierStateOfTheFolderScansNoGroup(long seed, @TempDir Path earlier)
+  void aRestartFromAnyEarlierStateOfTheFolderAgreesWithTheStore(long seed, @TempDir Path earlier)
       throws IOException {
     var random = new Random(seed);
     server.start();
@@ -88,12 +132,10 @@ class IndexRestartTest extends OneIndexedServer {
         copyFiles(earlier, folder); // As if the run had been killed before it saved anything.
       }
       writeAtRandom(random);
-      server.takeWholeScans();
 
       server.start();
 
       assertAgreesWithStore();
-      assertThat(server.takeWholeScans()).isZero();
     }
   }
 
@@ -114,67 +156,12 @@ class IndexRestartTest extends OneIndexedServer {
   }
 
   @Test
-  void aRunningIndexKeepsItsCheckpointWithinReachOfTheLog() throws IOException {
-    server.start();
-    writeMany(FOLDED, "nurse");
-    server.fold();
-    var file = new CheckpointFile(folder.resolve("1"), "cluster", 0);
-    byte[] large = source("nurse ".repeat(11_000));
+  void theCheckpointOfAnEarlierReleaseIsDeleted() throws IOException {
+    Path checkpoint = Files.createDirectories(folder.resolve("1")).resolve("checkpoint");
+    Files.createFile(checkpoint);
 
-    server.write("id0", large, 0);
+    server.start().refresh();
 
-    IndexedServer.await(
-        () -> {
-          Checkpoint saved = file.read();
-          return saved != null
-              && saved.groups().get(IndexedServer.groupOf("id0")).point().position()
-                  == server.listing("id0").seqNo();
-        });
-    assertThat(file.read().shelves().stream().flatMap(files -> files.keySet().stream()))
-        .containsExactlyInAnyOrderElementsOf(
-            files().map(each -> each.getFileName().toString()).toList());
-  }
-
-  @Test
-  void onlyAGroupWhoseLogNoLongerReachesTheCheckpointIsScanned() {
-    server.start();
-    writeMany(FOLDED, "nurse");
-    server.fold();
-    server.close();
-    writeMany(100, "driver");
-    server.trimLog(2);
-    server.takeWholeScans();
-
-    server.start();
-
-    assertAgreesWithStore();
-    assertThat(server.takeWholeScans()).isOne();
-  }
-
-  @Test
-  void aCheckpointThatIsDamagedOrAnotherClustersIsNotUsed() throws IOException {
-    server.start();
-    writeMany(FOLDED, "nurse");
-    server.fold();
-    for (int at : new int[] {0, 4, 7, 60, -1}) {
-      server.close();
-      if (at < 0) {
-        server.joinCluster("another");
-      } else {
-        byte[] bytes = Files.readAllBytes(checkpoint());
-        bytes[at] ^= 1;
-        Files.write(checkpoint(), bytes);
-      }
-      server.takeWholeScans();
-
-      server.start();
-
-      assertAgreesWithStore();
-      assertThat(server.takeWholeScans()).isEqualTo(IndexedServer.GROUPS);
-    }
-  }
-
-  private Path checkpoint() {
-    return folder.resolve("1/checkpoint");
+    assertThat(checkpoint).doesNotExist();
   }
 }

@@ -27,12 +27,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,7 +37,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -62,8 +58,6 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   private Consumer<ClusterMap> mapListener = _ -> {};
   private long backlogLimitBytes = 1 << 26;
   private ServerIndexes index;
-  private final Map<Integer, NavigableMap<Long, List<Change>>> logs = new HashMap<>();
-  private String clusterId = "cluster";
   private long epoch = 1;
   private int wholeScans;
 
@@ -102,12 +96,15 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   }
 
   IndexedServer start() {
+    return start(map.groups().size());
+  }
 
+  /** Starts the index, and tells it of only the first groups. */
+  IndexedServer start(int openedGroups) {
     index =
         ServerIndexes.start(
             new Indexer.Parts(
                 folder,
-                clusterId,
                 0,
                 this,
                 this,
@@ -115,7 +112,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
                 () -> System.nanoTime() + skippedNanos,
                 new Headroom(),
                 new AtomicLong(System.nanoTime() - Duration.ofDays(1).toNanos())));
-    map.groups().forEach(group -> index.reset(group.id()));
+    IntStream.range(0, openedGroups).forEach(index::reset);
     return this;
   }
 
@@ -205,6 +202,11 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     commit(holderOf(id), List.of(new Change(before, after)));
   }
 
+  /** Stores a listing with no log entry, and no word to the index. */
+  synchronized void plant(Listing listing) {
+    listings.put(listing.id(), listing);
+  }
+
   /** Logs a batch of moves, by id and target, for the group's next generation. */
   synchronized void move(int group, Map<String, Integer> targets) {
     long generation = map.group(group).generation() + 1;
@@ -221,24 +223,11 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   private synchronized void commit(int group, List<Change> changes) {
     changes.forEach(change -> listings.put(change.after().id(), change.after()));
     positions[group]++;
-    logOf(group).put(positions[group], changes);
     if (index != null) {
       // An empty entry is there to make the indexer go round, so it must not be held back.
       (changes.isEmpty() ? index() : index)
           .applied(group, new LogPoint(epoch, positions[group]), changes);
     }
-  }
-
-  private NavigableMap<Long, List<Change>> logOf(int group) {
-    return logs.computeIfAbsent(group, _ -> new TreeMap<>());
-  }
-
-  synchronized void trimLog(int group) {
-    logOf(group).clear();
-  }
-
-  void joinCluster(String id) {
-    clusterId = id;
   }
 
   /** How many groups have been scanned whole since the last call. */
@@ -254,7 +243,6 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     copied.forEach(listing -> listings.put(listing.id(), listing));
     positions[group] = position;
     epoch++;
-    trimLog(group);
     if (index != null) {
       index.reset(group);
     }
@@ -364,26 +352,14 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     beforeScan.accept(indexId);
     synchronized (this) {
       wholeScans++;
-      return scanOf(group, indexId, _ -> true);
+      return scanOf(group, indexId);
     }
   }
 
-  @Override
-  public synchronized Edited scanEdited(int group, long indexId, LogPoint from, List<String> more) {
-    var entries = logOf(group).tailMap(from.position(), false).values();
-    if (from.epoch() != epoch || entries.size() != positions[group] - from.position()) {
-      return null;
-    }
-    var ids = new HashSet<>(more);
-    entries.forEach(changes -> changes.forEach(change -> ids.add(change.latest().id())));
-    return new Edited(ids, scanOf(group, indexId, ids::contains), map.group(group).generation());
-  }
-
-  private Scan scanOf(int group, long indexId, Predicate<String> ids) {
+  private Scan scanOf(int group, long indexId) {
     var point = new LogPoint(epoch, positions[group]);
     Iterator<Listing> rest =
         listings.values().stream()
-            .filter(listing -> ids.test(listing.id()))
             .filter(listing -> listing.indexId() == indexId && holderOf(listing.id()) == group)
             .sorted((a, b) -> Long.compareUnsigned(a.hash(), b.hash()))
             .toList()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
+import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,22 @@ abstract class OneIndexedServer {
                 .toList());
   }
 
+  /** Of the listings "id0" to "id59", the index comes to lack, keep or lag behind a third each. */
+  void makeTheIndexWrong() {
+    for (int i = 0; i < 20; i++) {
+      server.write("id" + i, null, 0);
+    }
+    server.refresh();
+    for (int i = 0; i < 60; i++) {
+      Listing old = server.listing("id" + i);
+      byte[] source = i < 40 ? source("cook") : null;
+      long seqNo = old.seqNo() + 1;
+      server.plant(
+          new Listing(
+              old.indexId(), old.hash(), old.id(), source, 2, false, seqNo, 1, 1, old.owner()));
+    }
+  }
+
   static List<Share> everything() {
     return IndexedServer.sharesOf(IndexedServer.SERVERS);
   }
@@ -70,11 +87,7 @@ abstract class OneIndexedServer {
 
   Stream<Path> files() throws IOException {
     try (Stream<Path> all = Files.walk(folder)) {
-      return all
-          .filter(Files::isRegularFile)
-          .filter(file -> !file.endsWith("checkpoint"))
-          .toList()
-          .stream();
+      return all.filter(Files::isRegularFile).toList().stream();
     }
   }
 }

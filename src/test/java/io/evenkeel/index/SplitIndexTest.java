@@ -1,6 +1,7 @@
 package io.evenkeel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A split rewrites nothing in the index, and every share still has exactly its own listings. */
 class SplitIndexTest extends OneIndexedServer {
   @Test
-  void bothHalvesAndTheWholeAreAnsweredAtOnceWithoutAScan() {
+  void bothHalvesAndTheWholeAreAnsweredAtOnceAndThroughoutTheirAudits() {
     server.start();
     writeAtRandom(new Random(1), 2 * FOLDED);
     server.fold();
@@ -30,11 +32,29 @@ class SplitIndexTest extends OneIndexedServer {
 
     for (int split = 0; split < 2 * IndexedServer.GROUPS; split++) {
       server.split();
-      assertSharesAgree(server.current());
-      assertSharesAgree(whole);
+      var audits = new AtomicInteger();
+      IndexedServer.await(
+          () -> {
+            assertSharesAgree(server.current());
+            assertSharesAgree(whole);
+            return audits.addAndGet(server.takeWholeScans()) == 2;
+          });
     }
     server.refresh();
     assertThat(server.takeWholeScans()).isZero();
+  }
+
+  @Test
+  void aSplitMendsAnIndexThatWasWrong() {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    makeTheIndexWrong();
+
+    for (int split = 0; split < IndexedServer.GROUPS; split++) {
+      server.split();
+    }
+
+    IndexedServer.await(() -> catchThrowable(() -> assertSharesAgree(server.current())) == null);
   }
 
   @Test

@@ -1,13 +1,11 @@
 package io.evenkeel.index.shelf;
 
-import io.evenkeel.index.base.Fold;
+import io.evenkeel.index.base.Base;
 import io.evenkeel.index.segment.LiveSegment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Backups {
   private static final int LISTINGS_EACH = 1024;
 
-  /** A file, and the delta's slot for each of its own. */
-  private record Backup(Path file, int[] deltaSlots) {}
-
-  private final List<Backup> written = new ArrayList<>();
+  private final List<Path> written = new ArrayList<>();
   private @Nullable FoldJob running;
 
   /** The slots below this one are in the files, or are dead. */
@@ -32,7 +27,7 @@ final class Backups {
   /** Starts the next one, if enough listings have come. */
   void startIfDue(LiveSegment delta, BaseFolder folder, Runnable whenDone) {
     if (running == null && delta.segment().size() - startedSlots >= LISTINGS_EACH) {
-      List<LiveSegment> rest = List.of(unsaved(delta));
+      List<LiveSegment> rest = List.of(delta.from(writtenSlots));
       if (rest.getFirst().liveCount() > 0 && folder.hasRoomToFold(rest)) {
         running = new FoldJob(rest, folder.newFile(), false, whenDone);
         startedSlots = delta.segment().size();
@@ -44,35 +39,14 @@ final class Backups {
     return running != null;
   }
 
-  /** Returns whether there is a new file. */
-  boolean finishIfDone() throws IOException {
+  void finishIfDone() throws IOException {
     FoldJob job = running;
-    if (job == null || !job.isDone()) {
-      return false;
-    }
-
-    running = null;
-    Fold fold = job.await();
-    int[] slots = IntStream.range(0, fold.base().size()).map(fold.seating()::sourceSlot).toArray();
-    written.add(new Backup(fold.base().path(), slots));
-    fold.base().release();
-    writtenSlots = startedSlots;
-    return true;
-  }
-
-  /** The delta's listings that are in no file. */
-  LiveSegment unsaved(LiveSegment delta) {
-    return delta.from(writtenSlots);
-  }
-
-  /** Adds each file's live slots as a bitmap, by its name. */
-  void describe(LiveSegment delta, Map<String, long[]> bitmaps) {
-    for (Backup backup : written) {
-      long[] bitmap = new long[Math.ceilDiv(backup.deltaSlots.length, Long.SIZE)];
-      for (int slot = 0; slot < backup.deltaSlots.length; slot++) {
-        bitmap[slot >>> 6] |= (long) delta.slots().has(backup.deltaSlots[slot]) << slot;
-      }
-      bitmaps.put(backup.file.getFileName().toString(), bitmap);
+    if (job != null && job.isDone()) {
+      running = null;
+      Base base = job.await().base();
+      written.add(base.path());
+      base.release();
+      writtenSlots = startedSlots;
     }
   }
 
@@ -85,6 +59,6 @@ final class Backups {
   }
 
   void delete() {
-    written.forEach(backup -> IOUtils.deleteFilesIgnoringExceptions(backup.file));
+    IOUtils.deleteFilesIgnoringExceptions(written);
   }
 }

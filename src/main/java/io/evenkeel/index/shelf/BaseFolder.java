@@ -17,13 +17,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of one shelf. After a restart every whole file is opened, and a checkpoint or the
- * record store says what in it still holds.
+ * The files of one shelf. After a restart every whole file is opened, and the record store says
+ * what in it still holds.
  */
 final class BaseFolder {
   private static final Logger LOG = LoggerFactory.getLogger(BaseFolder.class);
 
   private final Path path;
+  private boolean intact;
 
   BaseFolder(Path path) {
     this.path = path;
@@ -31,6 +32,7 @@ final class BaseFolder {
 
   /** Opens each file that is whole, and deletes the rest. */
   List<Base> openAll() throws IOException {
+    intact = Files.isDirectory(path);
     Files.createDirectories(path);
     List<Base> bases = new ArrayList<>();
     try (Stream<Path> files = Files.list(path)) {
@@ -41,6 +43,7 @@ final class BaseFolder {
         } catch (IOException e) {
           LOG.warn("{}; its listings will be indexed again", e.getMessage());
           IOUtils.rm(file);
+          intact = false;
         }
       }
     } catch (IOException | RuntimeException e) {
@@ -48,6 +51,11 @@ final class BaseFolder {
       throw e;
     }
     return bases;
+  }
+
+  /** Whether {@link #openAll} found the folder, and had to delete nothing. */
+  boolean wasIntact() {
+    return intact;
   }
 
   /** A fold that met a full disk would fail the index, so one that can wait does. */

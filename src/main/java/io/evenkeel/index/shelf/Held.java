@@ -39,16 +39,6 @@ final class Held {
     return live;
   }
 
-  /** The live slots, a bit for each. */
-  long[] bitmap() {
-    Slots slots = live().slots();
-    long[] bitmap = new long[(segment().size() + Long.SIZE - 1) / Long.SIZE];
-    for (int word = 0; word < bitmap.length; word++) {
-      bitmap[word] = (slots.summary(word / Slots.WORDS) >>> word & 1) == 0 ? 0 : slots.words[word];
-    }
-    return bitmap;
-  }
-
   /** Goes on to a later view of a delta. */
   void grow(Segment later) {
     live = live.grownTo(later);

@@ -14,9 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -72,7 +70,6 @@ public final class Shelf implements AutoCloseable {
   private Held open = new Held(LiveSegment.of(delta.view()));
   private long openSinceNanos;
   private final ChangeRate rate;
-  private long baseChanges;
 
   /** Whether the last delta was sealed because it was full, as when writes pour in. */
   private boolean pouring;
@@ -120,55 +117,13 @@ public final class Shelf implements AutoCloseable {
     return all;
   }
 
-  /** The listings that are in no file. */
-  public Stream<LiveSegment> unsaved() {
-    return deltas().map(held -> held.backups.unsaved(held.live()));
-  }
-
   private Stream<Held> deltas() {
     return Stream.concat(sealedDeltas().stream(), Stream.of(open()));
   }
 
-  /** Each file's live slots as a bitmap, by its name. */
-  public Map<String, long[]> liveSlots() {
-    Map<String, long[]> bitmaps = new HashMap<>();
-    bases().forEach((name, held) -> bitmaps.put(name, held.bitmap()));
-    deltas().forEach(held -> held.backups.describe(held.live(), bitmaps));
-    return bitmaps;
-  }
-
-  /** Whether it has every base of an earlier result of {@link #liveSlots}. */
-  public boolean hasAll(Map<String, long[]> liveSlots) {
-    return bases().keySet().containsAll(liveSlots.keySet());
-  }
-
-  /** Kills all but those slots, and drops the other bases. No fold may have started. */
-  public void keepOnly(Map<String, long[]> liveSlots) {
-    bases()
-        .forEach(
-            (name, held) -> {
-              long[] bitmap = liveSlots.get(name);
-              if (bitmap == null) {
-                drop(held);
-              } else {
-                held.kill(slot -> (bitmap[slot >>> 6] >>> slot & 1) == 0);
-              }
-            });
-  }
-
-  /** Rises whenever a base comes or goes. */
-  public long baseChanges() {
-    return baseChanges;
-  }
-
-  private Map<String, Held> bases() {
-    Map<String, Held> byName = new HashMap<>();
-    for (Held held : sealed) {
-      if (held.segment() instanceof Base base) {
-        byName.put(base.path().getFileName().toString(), held);
-      }
-    }
-    return byName;
+  /** Whether it was opened on the folder of an earlier run, and found each file there whole. */
+  public boolean isReopened() {
+    return folder.wasIntact();
   }
 
   private Held open() {
@@ -267,7 +222,7 @@ public final class Shelf implements AutoCloseable {
       finish(fold);
     }
     for (Held held : deltas().toList()) {
-      baseChanges += held.backups.finishIfDone() ? 1 : 0;
+      held.backups.finishIfDone();
     }
 
     if (absorbSome()) {
@@ -402,7 +357,6 @@ public final class Shelf implements AutoCloseable {
   private void drop(Held live) {
     sealed.remove(live);
     weighDeltas();
-    baseChanges++;
     live.discard();
   }
 

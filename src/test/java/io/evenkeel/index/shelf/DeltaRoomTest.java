@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.base.Base;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,10 +75,14 @@ class DeltaRoomTest {
 
     add(shelf, 1);
 
-    assertThat(shelf.unsaved().mapToInt(LiveSegment::liveCount).sum())
+    assertThat(deltasOf(shelf).mapToInt(LiveSegment::liveCount).sum())
         .as("a delta that had outgrown the room would have been folded")
         .isOne();
     assertThat(deltaBytes()).isLessThan(ROOM_BYTES);
+  }
+
+  private static Stream<LiveSegment> deltasOf(Shelf shelf) {
+    return shelf.segments().stream().filter(live -> !(live.segment() instanceof Base));
   }
 
   private Shelf open() throws IOException {
@@ -97,6 +103,9 @@ class DeltaRoomTest {
   }
 
   private long deltaBytes() {
-    return shelves.stream().flatMap(Shelf::unsaved).mapToLong(live -> live.segment().bytes()).sum();
+    return shelves.stream()
+        .flatMap(DeltaRoomTest::deltasOf)
+        .mapToLong(live -> live.segment().bytes())
+        .sum();
   }
 }
