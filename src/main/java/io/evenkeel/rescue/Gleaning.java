@@ -223,36 +223,42 @@ final class Gleaning {
     return outdated.contains(new Outdated(group, stored(group).marks()));
   }
 
-  /** Reads every file again, and keeps what it has of those groups. */
-  void keep(Map<Integer, Spares> byGroup, Map<Integer, Absences> absences) throws IOException {
+  /**
+   * Reads every file again, and keeps what it has of those copies' listings. One that is found
+   * under another group, on the other side of a split, has no key to confirm it.
+   */
+  void keep(FlawedCopies copies, Map<Integer, Absences> absences) throws IOException {
     KeyReplay keys = mayHaveForgotten() ? KeyReplay.ofReadable(folder) : null;
     read(
         row -> {
-          List<Listing> listings = listingsIn(row);
-          Spares spares = listings.isEmpty() ? null : byGroup.get(groupOf(row.key()));
-          if (spares != null) {
-            Absences known = absences.get(groupOf(row.key()));
-            for (Listing listing : listings) {
-              var pile = new Pile(spares, keys == null || isConfirmed(listing, row.key(), keys));
-              add(pile, known == null ? listing : known.correct(listing));
+          for (Listing listing : listingsIn(row)) {
+            int foundIn = groupOf(row.key());
+            for (Spares spares : copies.takersOf(foundIn, listing.hash())) {
+              int group = Keys.groupIn(spares.slot());
+              boolean confirmed =
+                  keys == null || (group == foundIn && isConfirmed(listing, row.key(), keys));
+              Absences known = absences.get(group);
+              add(new Pile(spares, confirmed), known == null ? listing : known.correct(listing));
             }
           }
         });
     flush();
-    keepHeaders(byGroup);
+    keepHeaders(copies);
   }
 
   /** Reads every file once more, now that each header's listing is at hand. */
-  private void keepHeaders(Map<Integer, Spares> byGroup) throws IOException {
+  private void keepHeaders(FlawedCopies copies) throws IOException {
     read(
         row -> {
-          Spares spares = Keys.isHeader(row.key()) ? byGroup.get(groupOf(row.key())) : null;
-          if (spares == null) {
+          byte[] key = row.key();
+          if (!Keys.isHeader(key)) {
             return;
           }
           Header header = Header.CODEC.decode(row.value());
-          for (Listing listing : spares.changedBy(header, Keys.listingOf(row.key()))) {
-            add(new Pile(spares, spares.confirms(listing)), listing);
+          for (Spares spares : copies.takersOf(groupOf(key), Keys.number(key, 1))) {
+            for (Listing listing : spares.changedBy(header, Keys.listingOf(key))) {
+              add(new Pile(spares, spares.confirms(listing)), listing);
+            }
           }
         });
     flush();

@@ -46,7 +46,8 @@ public final class Rescue {
   private final Gleaning gleaning;
   private final Disk disk;
   private final List<Disk.Step> batch = new ArrayList<>();
-  private final Map<Integer, Spares> flawed = new HashMap<>();
+  private final KeptMap.Kept kept;
+  private final FlawedCopies flawed;
   private final Map<Integer, Absences> absences = new HashMap<>();
   private long batchBytes;
   private long listings;
@@ -56,6 +57,8 @@ public final class Rescue {
     this.remains = remains;
     this.gleaning = gleaning;
     this.disk = disk;
+    kept = Objects.requireNonNullElse(gleaning.kept(), KeptMap.LOST);
+    flawed = new FlawedCopies(kept.map());
   }
 
   /** Opens or creates a real store in the folder. Of a damaged one it keeps what can be read. */
@@ -128,7 +131,6 @@ public final class Rescue {
       LOG.error("The damaged store is of another cluster or format, and is left unread");
       return;
     }
-    KeptMap.Kept kept = Objects.requireNonNullElse(gleaning.kept(), KeptMap.LOST);
     batch.add(RecordStore.put(Keys.keptMap(), KeptMap.CODEC.encode(kept)));
     // States are asked for by key, which no damage nearby can hide.
     int groups = kept.map().laidOut() ? kept.map().groups().size() : MOST_GROUPS;
@@ -143,7 +145,7 @@ public final class Rescue {
       }
     }
     flush();
-    if (!flawed.isEmpty()) {
+    if (!flawed.byGroup().isEmpty()) {
       Map<Integer, Absences> known = gleaning.mayHaveForgotten() ? absences() : Map.of();
       gleaning.keep(flawed, known);
       if (!known.isEmpty()) {
@@ -167,7 +169,7 @@ public final class Rescue {
         key -> {
           int group = Keys.groupIn(Keys.slotOf(key));
           Absences had = known.get(group);
-          Spares copy = flawed.get(group);
+          Spares copy = flawed.byGroup().get(group);
           if (had == null || copy == null || had.slot() != Keys.slotOf(key)) {
             return;
           }
@@ -181,15 +183,17 @@ public final class Rescue {
           }
         });
     flush();
-    flawed.forEach(
-        (group, copy) -> {
-          Absences had = known.get(group);
-          if (had != null
-              && count(copy.slot(), Keys.LISTING) + count(copy.slot(), Keys.HOLES)
-                  == had.state().size()) {
-            batch.add(new Holes(had.state(), List.of()).storeIn(copy.slot()));
-          }
-        });
+    flawed
+        .byGroup()
+        .forEach(
+            (group, copy) -> {
+              Absences had = known.get(group);
+              if (had != null
+                  && count(copy.slot(), Keys.LISTING) + count(copy.slot(), Keys.HOLES)
+                      == had.state().size()) {
+                batch.add(new Holes(had.state(), List.of()).storeIn(copy.slot()));
+              }
+            });
   }
 
   /** The rows of that kind that belong to some index. */
@@ -245,7 +249,7 @@ public final class Rescue {
     batch.add(RecordStore.mark(slot, flaw));
     if (flaw != Flaw.NONE) {
       var spares = new Spares(disk, slot);
-      flawed.put(Keys.groupIn(slot), spares);
+      flawed.add(spares, state.depth());
       if (gleaning.wasOutdated(Keys.groupIn(slot))) {
         batch.add(spares.markOutdated(state.marks()));
       }

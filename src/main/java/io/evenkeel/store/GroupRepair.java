@@ -187,9 +187,12 @@ public final class GroupRepair {
    * Ends the flaw by giving up what is still missing. The log is then empty, and starts far past
    * its old end, so every other copy is behind it and must be replaced. What nothing confirms is
    * {@link SetAside} first.
+   *
+   * @param inRange whether a listing is the group's at that depth. Any other is dropped, since a
+   *     rescued copy can have its rows from before a split and its state from after
    */
-  public List<Disk.Step> giveUpTheRest(long mapVersion, int depth) {
-    Map<ListingId, byte[]> unconfirmed = setAsideUnconfirmed();
+  public List<Disk.Step> giveUpTheRest(long mapVersion, int depth, Predicate<Listing> inRange) {
+    Map<ListingId, byte[]> unconfirmed = setAsideUnconfirmed(inRange);
     var steps = new ArrayList<Disk.Step>();
     var nextSeqNos = new TreeMap<Long, Long>();
     lastMarks.counters().forEach(each -> nextSeqNos.put(each.indexId(), each.nextSeqNo()));
@@ -201,11 +204,16 @@ public final class GroupRepair {
               nextSeqNos.merge(listing.indexId(), listing.seqNo() + 1, Math::max);
               generation.accumulate(listing.owner().generation());
               clock.accumulate(listing.stamps().loggedAt());
-              boolean stays = listing.deleted() || !unconfirmed.containsKey(listing.fullId());
+              boolean stays =
+                  inRange.test(listing)
+                      && (listing.deleted() || !unconfirmed.containsKey(listing.fullId()));
               if (!stays) {
                 byte[] key = Keys.listing(slot, listing);
                 steps.addAll(
                     List.of(RecordStore.delete(key), RecordStore.delete(Keys.headerOf(key))));
+                if (listing.isOwnedTombstone()) {
+                  steps.add(RecordStore.delete(Keys.tombstone(slot, listing)));
+                }
               }
               return stays;
             });
@@ -227,14 +235,17 @@ public final class GroupRepair {
   }
 
   /** Returns the key of each row that it has set aside. */
-  private Map<ListingId, byte[]> setAsideUnconfirmed() {
+  private Map<ListingId, byte[]> setAsideUnconfirmed(Predicate<Listing> inRange) {
     var keys = new LinkedHashMap<ListingId, byte[]>();
     for (int kind :
         spares.isOutdated() ? List.of(Keys.LISTING, Keys.UNCONFIRMED) : List.of(Keys.UNCONFIRMED)) {
       try (Disk.Cursor cursor = store.cursor(Keys.of(slot, kind, 0), Keys.of(slot, kind + 1))) {
         for (Disk.Row row; (row = cursor.next()) != null; ) {
           Listing listing = Keys.isHeader(row.key()) ? null : store.rowsAt(row.key()).listing();
-          if (listing != null && !spares.confirms(listing) && spares.isNewest(listing)) {
+          if (listing != null
+              && inRange.test(listing)
+              && !spares.confirms(listing)
+              && spares.isNewest(listing)) {
             keys.put(listing.fullId(), row.key());
           }
         }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,6 +107,10 @@ abstract class FilledStore {
 
   /** Mends the copy as the member does that goes on when no sound one is left. */
   static void goOnFrom(RecordStore store, int group) {
+    goOnFrom(store, group, _ -> true);
+  }
+
+  static void goOnFrom(RecordStore store, int group, Predicate<Listing> inRange) {
     GroupLog log = logOf(store, group);
     var repair = new GroupRepair(store, group, log);
     for (byte[] from = GroupRepair.FIRST_PAGE; from != null; ) {
@@ -113,7 +118,7 @@ abstract class FilledStore {
       RecordStore.writeNow(store.disk(), repair.promote(repair.confirmedOf(page)));
       from = page.next();
     }
-    RecordStore.writeNow(store.disk(), repair.giveUpTheRest(1, 0));
+    RecordStore.writeNow(store.disk(), repair.giveUpTheRest(1, log.state().depth(), inRange));
     assertThat(store.flaw(store.slot(group))).isEqualTo(Flaw.NONE);
     assertThat(spares(store, group)).isEmpty();
   }

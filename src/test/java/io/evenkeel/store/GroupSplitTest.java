@@ -2,6 +2,9 @@ package io.evenkeel.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Lineage;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
@@ -79,6 +82,44 @@ class GroupSplitTest extends FilledStore {
     try (RecordStore store = open()) {
       assertThat(ids(store, CHILD)).containsExactlyInAnyOrderElementsOf(UPPER);
     }
+  }
+
+  /** The store opens as it was before the split, and the later states are among its scraps. */
+  @Test
+  void damageJustBeforeASplitLeavesEachListingInItsOwnHalf() throws IOException {
+    Ranges ranges = Ranges.equal(2).atDepth(1);
+    try (RecordStore store = open()) {
+      new KeptMap(store).write("server", mapOfTwoGroups());
+      RecordStore.writeNow(store.disk(), List.of());
+    }
+    try (RecordStore store = open()) {
+      split(store);
+      apply(
+          store,
+          0,
+          LiveEntry.unanalysed(new Entry(new LogPoint(2, 10), STATE.marks(), List.of(), null)));
+    }
+    flipAfter(file(".log"), "<id-", 0); // This costs the child its first rows.
+
+    try (RecordStore store = open()) {
+      assertThat(ids(store, 0)).hasSize(LISTINGS);
+      for (int half : List.of(0, CHILD)) {
+        assertThat(logOf(store, half).state().depth()).isOne();
+        goOnFrom(store, half, listing -> ranges.groupOf(listing.hash()) == half);
+
+        List<String> own =
+            IDS.stream().filter(id -> ranges.groupOf(Hashes.of(id)) == half).toList();
+        assertThat(ids(store, half)).containsExactlyInAnyOrderElementsOf(own);
+        assertThat(logOf(store, half).state().size()).isEqualTo(own.size());
+      }
+    }
+  }
+
+  private static ClusterMap mapOfTwoGroups() {
+    List<Integer> none = List.of();
+    List<Group> groups =
+        Stream.of(0, 1).map(id -> new Group(id, 1, 0, none, List.of(), none, 1, none, 0)).toList();
+    return new ClusterMap(1, List.of(), groups, List.of(), List.of(), new Lineage(5, List.of()));
   }
 
   @Test

@@ -209,7 +209,7 @@ public final class Mending {
       if (from == null) {
         long mapVersion = host.map.version();
         int depth = member.depth();
-        finish(() -> repair.giveUpTheRest(mapVersion, depth));
+        finish(() -> repair.giveUpTheRest(mapVersion, depth, this::isOwn));
         return;
       }
       long last = mended.last().position();
@@ -224,9 +224,13 @@ public final class Mending {
                   steps -> mended.repair(steps, () -> promote(page.next()))));
     }
 
-    /** A damaged store's files can still have the listings that a split took from the group. */
     private List<Listing> own(List<Listing> found) {
-      return found.stream().filter(each -> ranges.groupOf(each.hash()) == member.id).toList();
+      return found.stream().filter(this::isOwn).toList();
+    }
+
+    /** A damaged store's files can still have the listings that a split took from the group. */
+    private boolean isOwn(Listing listing) {
+      return ranges.groupOf(listing.hash()) == member.id;
     }
 
     void finish(Supplier<List<Disk.Step>> ending) {
