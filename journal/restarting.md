@@ -23,6 +23,8 @@ listings to whichever server finished counting last, and then back again, in 1,7
 
 ## The checkpoint
 
+It has since been [removed](index-agreement.md), because it hid listings.
+
 | Way | Verdict |
 |---|---|
 | Scan only the keys | A key has no version, so an edit would not show. |

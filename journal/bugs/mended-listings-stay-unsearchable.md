@@ -12,5 +12,6 @@ Kind: wrong answer
 **Fix.** A scan of a flawed copy gives no point to go on from. Nor does the point at which a copy or a repair started the log, which covers a copy that the scrub replaced.
 
 **Test.** The tester's script holds. So does `EditedScanTest`, which fails without either half. It used to go on from the very start of the kept log, which is refused now.
+The checkpoint and that test have since been [removed](../index-agreement.md). `IndexRestartTest.aRestartMendsAnIndexThatWasWrong` now covers listings that change with no log entry.
 
 **Cost.** A checkpoint at exactly that start means comparing the group's listings once.
