@@ -117,6 +117,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [JVM options](jvm-options.md)
 - [A server's memory](server-memory.md)
 - [Restarting, and the first 30 seconds](restarting.md)
+- [Showing that a search index agrees with the record store](index-agreement.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Starting and stopping nodes](starting-nodes.md)
 - [Loading files](loading-files.md)
