@@ -45,6 +45,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** If this fails after a change of format, teach the code the old one. Never remake a zip file. */
 class EarlierReleasesIT {
+  private static final Path WITH_REPOSITORY = Path.of("src/test/resources/releases/2e4dda70.zip");
+
   @TempDir Path dir;
   private ClusterClient client;
 
@@ -70,6 +72,49 @@ class EarlierReleasesIT {
             assertThat(node.log()).content().doesNotContain("damaged");
           }
         });
+  }
+
+  @Test
+  void itsFilteredAliasesTemplatesAndPipelinesStillApply() throws IOException {
+    withFolder(
+        WITH_REPOSITORY,
+        cluster -> {
+          cluster.up();
+
+          long inOslo =
+              IntStream.range(0, LISTINGS).filter(n -> n % 2 == 0 && Fate.of(n).isLive()).count();
+          assertThat(send("GET", "/oslo/_count", "").json().path("count").asLong())
+              .isEqualTo(inOslo);
+          assertThat(send("GET", "/_search/pipeline/blend", "").status()).isEqualTo(200);
+          send("PUT", "/daily-1", "").orThrow();
+          JsonNode daily = send("GET", "/days", "").orThrow().json();
+          assertThat(daily.at("/daily-1/mappings/properties/pay/type").asText()).isEqualTo("short");
+        });
+  }
+
+  @Test
+  void itsRepositoryRestoresAndTakesFurtherSnapshots() throws IOException {
+    withFolder(
+        WITH_REPOSITORY,
+        cluster -> {
+          cluster.up();
+          send("PUT", "/_snapshot/backups/third?wait_for_completion=true", "").orThrow();
+
+          assertRestoresEverything("first", "{\"until\": \"latest\"}");
+          assertRestoresEverything("second", "{}");
+          assertRestoresEverything("third", "{}");
+          assertVersionsGoOn();
+        });
+  }
+
+  private void assertRestoresEverything(String snapshot, String options) throws IOException {
+    send("DELETE", "/jobs", "").orThrow();
+    String restore = "/_snapshot/backups/" + snapshot + "/_restore?wait_for_completion=true";
+    send("POST", restore, options).orThrow();
+    send("POST", "/jobs/_refresh", "").orThrow();
+
+    assertEveryListingIsAsItWasLeft();
+    assertSearchesFindThem();
   }
 
   @Test

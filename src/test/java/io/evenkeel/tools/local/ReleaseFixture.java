@@ -1,8 +1,11 @@
 package io.evenkeel.tools.local;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.config.ClusterConfig.Placement;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +24,11 @@ import org.apache.lucene.util.IOUtils;
  */
 public final class ReleaseFixture {
   static final int LISTINGS = 300;
-  static final int SERVERS = 4;
+  private static final int FIRST_SERVERS = 3;
+  private static final int SERVERS = 5;
+
+  /** So few that they split when the servers are added. */
+  private static final int FIRST_GROUPS = 6;
 
   private static final String DEFINITION =
       """
@@ -67,11 +74,14 @@ public final class ReleaseFixture {
         LocalCluster cluster =
             LocalCluster.create(
                 dir,
-                new NodeLayout(SERVERS - 1, 1, ports.port()),
+                new NodeLayout(FIRST_SERVERS, 1, ports.port()),
                 Placement.TWO_CHOICE,
                 false,
                 Lifetime.BRIEF);
         var client = new ClusterClient(cluster.endpoint())) {
+      File settings = dir.resolve("cluster.json").toFile();
+      var edited = ((ObjectNode) ClientJson.MAPPER.readTree(settings)).put("groups", FIRST_GROUPS);
+      ClientJson.MAPPER.writeValue(settings, edited);
       live(cluster, client);
     }
     zip(dir, Path.of(args[0]));
@@ -83,6 +93,24 @@ public final class ReleaseFixture {
     cluster.up();
     client.send(Request.put("/jobs", DEFINITION)).orThrow();
     bulk(client, ReleaseFixture::firstWrite);
+    put(client, "/jobs/_alias/oslo", "{'filter': {'term': {'city': 'Oslo'}}}");
+    put(
+        client,
+        "/_component_template/paid",
+        "{'template': {'mappings': {'properties': {'pay': {'type': 'short'}}}}}");
+    put(
+        client,
+        "/_index_template/daily",
+        "{'index_patterns': ['daily-*'], 'composed_of': ['paid'], 'template': {'aliases': {'days': {}}}}");
+    put(
+        client,
+        "/_search/pipeline/blend",
+        "{'phase_results_processors': [{'normalization-processor': {}}]}");
+    put(
+        client,
+        "/_snapshot/backups",
+        "{'type': 'fs', 'settings': {'location': 'backups', 'log_interval': '1s'}}");
+    put(client, "/_snapshot/backups/first?wait_for_completion=true", "");
     cluster.down();
     cluster.grow(SERVERS, 1);
     cluster.up();
@@ -92,11 +120,26 @@ public final class ReleaseFixture {
       throw new IllegalStateException("the new server was not filled");
     }
     client.send(Request.post("/jobs/_refresh")).orThrow();
+    put(client, "/_snapshot/backups/second?wait_for_completion=true", "");
+    // A restore waits until its moment has been shipped.
+    String restore =
+        "{'until': %d, 'rename_pattern': 'jobs', 'rename_replacement': 'trial', 'include_aliases': false}"
+            .formatted(System.currentTimeMillis())
+            .replace('\'', '"');
+    client
+        .send(Request.of("POST", "/_snapshot/backups/first/_restore?wait_for_completion", restore))
+        .orThrow();
+    client.send(Request.delete("/trial")).orThrow();
+  }
+
+  private static void put(ClusterClient client, String path, String body) {
+    client.send(Request.of("PUT", path, body.replace('\'', '"'))).orThrow();
   }
 
   private static boolean hasMovedListings(ClusterClient client) {
     var status = client.send(Request.get("/_evenkeel/status")).orThrow().json();
-    return status.path("health").asText().equals("green")
+    return status.at("/groups/total").asInt() > FIRST_GROUPS
+        && status.path("health").asText().equals("green")
         && status.path("servers").path(SERVERS - 1).path("listings").asInt() > 0;
   }
 
@@ -147,13 +190,15 @@ public final class ReleaseFixture {
         .replace('\'', '"');
   }
 
-  /** Leaves out what is not data: logs, locks, pids, and the router's cache of addresses. */
+  /**
+   * Leaves out what is not data: logs, locks, pids, reserves, and the router's cache of addresses.
+   */
   private static void zip(Path dir, Path target) throws IOException {
     try (Stream<Path> files = Files.walk(dir);
         var out = new ZipOutputStream(Files.newOutputStream(target))) {
       for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
         String name = dir.relativize(file).toString();
-        if (!name.matches("(.*/)?(log|pid|lock|LOG.*)|nodes/router-.*")) {
+        if (!name.matches("(.*/)?(log|pid|lock|LOG.*|.*RESERVE)|nodes/router-.*")) {
           out.putNextEntry(new ZipEntry(name));
           Files.copy(file, out);
         }
