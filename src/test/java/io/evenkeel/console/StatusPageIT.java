@@ -1,7 +1,6 @@
 package io.evenkeel.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -13,11 +12,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,28 +29,32 @@ class StatusPageIT {
         .send("PUT", "/jobs/_doc/1?refresh=true", "{\"title\":\"nurse " + MARKUP + "\"}")
         .orThrow();
 
-    String page = open(cluster.url() + "/_evenkeel/#q=nurse", "status-page-real.png");
+    try (var browser = new Browser(profile, "status-page-real.png")) {
+      browser.open(cluster.url() + "/_evenkeel/#q=nurse");
 
-    assertThat(page)
-        .contains("badge green", "4 up", "<td>server-3</td>", "1 matches", "nurse " + AS_TEXT);
-    assertThat(page).doesNotContain("<img");
+      String page =
+          browser.assertComesToShow(
+              "badge green", "4 up", "<td>server-3</td>", "1 matches", "nurse " + AS_TEXT);
+      assertThat(page).doesNotContain("<img");
+    }
   }
 
   @Test
   void namesTheMissingAmongTwoThousandServers() throws Exception {
-    try (var server = new StubServer((path, _) -> largeCluster(path))) {
-      String page = open(server.url() + "/_evenkeel/index.html", "status-page-2000.png");
+    try (var server = new StubServer((path, _) -> largeCluster(path));
+        var browser = new Browser(profile, "status-page-2000.png")) {
+      browser.open(server.url() + "/_evenkeel/index.html");
 
-      assertThat(page)
-          .contains(
-              "1,980 up",
-              "<dt>Listings</dt><dd>unknown</dd>",
-              "no count from 1 of 2,000 servers",
-              "1 slow (server-1234)",
-              "<code>" + AS_TEXT + "</code>",
-              "20 down (server-7, server-107,",
-              "and 10 more");
-      assertThat(page).contains("server-1950 to server-1999", "<span>" + AS_TEXT + "</span>");
+      browser.assertComesToShow(
+          "1,980 up",
+          "<dt>Listings</dt><dd>unknown</dd>",
+          "no count from 1 of 2,000 servers",
+          "1 slow (server-1234)",
+          "<code>" + AS_TEXT + "</code>",
+          "20 down (server-7, server-107,",
+          "and 10 more",
+          "server-1950 to server-1999",
+          "<span>" + AS_TEXT + "</span>");
     }
   }
 
@@ -123,46 +121,5 @@ class StatusPageIT {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** Returns the page's markup after its scripts have run. */
-  private String open(String url, String screenshot) throws Exception {
-    Optional<Path> chromium =
-        Stream.of(System.getenv("PATH").split(":", -1))
-            .map(folder -> Path.of(folder, "chromium"))
-            .filter(Files::isExecutable)
-            .findFirst();
-    assumeTrue(chromium.isPresent(), "chromium is not on the PATH");
-    var command = new ArrayList<>(List.of(chromium.get().toString()));
-    command.addAll(
-        List.of(
-            "--headless",
-            "--disable-gpu",
-            "--disable-quic",
-            "--no-first-run",
-            "--disable-background-networking",
-            "--disable-component-update",
-            "--disable-sync",
-            "--window-size=1400,1200",
-            "--virtual-time-budget=3000",
-            "--dump-dom",
-            "--user-data-dir=" + profile,
-            "--screenshot=target/" + screenshot,
-            url));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox");
-    }
-    Path page = profile.resolve("page.html");
-    Process browser =
-        new ProcessBuilder(command)
-            .redirectOutput(page.toFile())
-            .redirectError(Path.of("target/chromium.log").toFile())
-            .start();
-    try {
-      assertThat(browser.waitFor(2, TimeUnit.MINUTES)).as("the browser finished").isTrue();
-    } finally {
-      browser.destroyForcibly();
-    }
-    return Files.readString(page);
   }
 }
