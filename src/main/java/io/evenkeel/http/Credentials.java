@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -113,7 +114,13 @@ public final class Credentials {
   }
 
   public static Credentials read(Path file) throws IOException {
-    JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(file));
+    try (InputStream content = Files.newInputStream(file)) {
+      return parse(file, content);
+    }
+  }
+
+  static Credentials parse(Path file, InputStream content) throws IOException {
+    JsonNode json = Json.MAPPER.readTree(content);
     if (json.path("format").asInt() != FORMAT) {
       throw new IOException(file + " is not a credentials file of format " + FORMAT);
     }

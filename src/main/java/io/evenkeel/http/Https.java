@@ -13,15 +13,17 @@ import java.util.List;
 record Https(HttpSecurity files, Reloaded<SslContext> tls, Reloaded<Credentials> users)
     implements AutoCloseable {
   static Https read(HttpSecurity files) throws IOException {
-    var users =
-        new Reloaded<>(List.of(files.credentials()), () -> Credentials.read(files.credentials()));
+    var users = new Reloaded<>(List.of(files.credentials()), contents -> users(files, contents));
     return new Https(
-        files, new Reloaded<>(List.of(files.certificate(), files.key()), () -> load(files)), users);
+        files,
+        new Reloaded<>(
+            List.of(files.certificate(), files.key()), contents -> load(files, contents)),
+        users);
   }
 
   void watch() {
-    tls.watch(() -> load(files), _ -> {});
-    users.watch(() -> Credentials.read(files.credentials()), _ -> {});
+    tls.watch(contents -> load(files, contents), _ -> {});
+    users.watch(contents -> users(files, contents), _ -> {});
   }
 
   @Override
@@ -30,11 +32,18 @@ record Https(HttpSecurity files, Reloaded<SslContext> tls, Reloaded<Credentials>
     users.close();
   }
 
-  private static SslContext load(HttpSecurity security) throws IOException {
+  private static Credentials users(HttpSecurity security, Reloaded.Contents contents)
+      throws IOException {
+    return Credentials.parse(security.credentials(), contents.open(security.credentials()));
+  }
+
+  private static SslContext load(HttpSecurity security, Reloaded.Contents contents)
+      throws IOException {
     SslContext context;
     try {
       context =
-          SslContextBuilder.forServer(security.certificate().toFile(), security.key().toFile())
+          SslContextBuilder.forServer(
+                  contents.open(security.certificate()), contents.open(security.key()))
               .protocols("TLSv1.3", "TLSv1.2")
               .build();
     } catch (IllegalArgumentException e) {

@@ -10,7 +10,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.GlobalEventExecutor;
-import java.io.File;
 import java.io.IOException;
 import java.util.List;
 
@@ -33,9 +32,7 @@ final class MutualTls implements AutoCloseable {
 
   MutualTls(TlsFiles files) throws IOException {
     this.files = files;
-    ends =
-        new Reloaded<>(
-            List.of(files.authority(), files.certificate(), files.key()), () -> load(files));
+    ends = new Reloaded<>(List.of(files.authority(), files.certificate(), files.key()), this::load);
   }
 
   /**
@@ -44,8 +41,8 @@ final class MutualTls implements AutoCloseable {
    */
   void watch(Runnable replaceConnections) {
     ends.watch(
-        () -> {
-          Ends next = load(files);
+        contents -> {
+          Ends next = load(contents);
           Handshake.attempt(next.accepting, next.dialling);
           return next;
         },
@@ -82,18 +79,16 @@ final class MutualTls implements AutoCloseable {
             });
   }
 
-  private static Ends load(TlsFiles files) throws IOException {
-    File certificate = files.certificate().toFile();
-    File key = files.key().toFile();
-    var nodes = NodeTrust.load(files.authority());
+  private Ends load(Reloaded.Contents contents) throws IOException {
+    var nodes = NodeTrust.load(contents, files.authority());
     return new Ends(
-        SslContextBuilder.forServer(certificate, key)
+        SslContextBuilder.forServer(contents.open(files.certificate()), contents.open(files.key()))
             .trustManager(nodes)
             .clientAuth(ClientAuth.REQUIRE)
             .protocols("TLSv1.3")
             .build(),
         SslContextBuilder.forClient()
-            .keyManager(certificate, key)
+            .keyManager(contents.open(files.certificate()), contents.open(files.key()))
             .trustManager(nodes)
             .endpointIdentificationAlgorithm(null)
             .protocols("TLSv1.3")

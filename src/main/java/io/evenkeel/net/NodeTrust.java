@@ -1,8 +1,8 @@
 package io.evenkeel.net;
 
+import io.evenkeel.runtime.Reloaded;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -22,8 +22,8 @@ import javax.net.ssl.X509TrustManager;
  * that it is valid for a client.
  */
 record NodeTrust(X509TrustManager authority) implements X509TrustManager {
-  static NodeTrust load(Path authorityFile) throws IOException {
-    try (InputStream pem = Files.newInputStream(authorityFile)) {
+  static NodeTrust load(Reloaded.Contents contents, Path authorityFile) throws IOException {
+    try (InputStream pem = contents.open(authorityFile)) {
       KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
       anchors.load(null, null);
       for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {

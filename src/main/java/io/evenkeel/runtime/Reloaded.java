@@ -1,11 +1,17 @@
 package io.evenkeel.runtime;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -20,22 +26,38 @@ public final class Reloaded<T> implements Supplier<T>, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Reloaded.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
-  /** Reads the files, and throws if they are of no use. */
+  /** The files' bytes at one look. A reader gets these, since the files may have changed again. */
+  public record Contents(Map<Path, ByteBuffer> bytes) {
+    static Contents of(List<Path> files) throws IOException {
+      var bytes = new HashMap<Path, ByteBuffer>();
+      for (Path file : files) {
+        bytes.put(file, ByteBuffer.wrap(Files.readAllBytes(file)));
+      }
+      return new Contents(bytes);
+    }
+
+    public InputStream open(Path file) {
+      return new ByteArrayInputStream(requireNonNull(bytes.get(file)).array());
+    }
+  }
+
+  /** Parses the files, and throws if they are of no use. */
   @FunctionalInterface
   public interface Reader<T> {
-    T read() throws IOException;
+    T read(Contents contents) throws IOException;
   }
 
   private final List<Path> files;
-  private List<String> texts;
+  private Contents inUse;
+  private String loggedProblem = "";
   private volatile T value;
   private volatile boolean closed;
 
   /** Reads them for the first time. */
   public Reloaded(List<Path> files, Reader<T> reader) throws IOException {
     this.files = files;
-    texts = texts();
-    value = reader.read();
+    inUse = Contents.of(files);
+    value = reader.read(inUse);
   }
 
   /** From now on reads them at each change, and then tells the listener. */
@@ -51,30 +73,23 @@ public final class Reloaded<T> implements Supplier<T>, AutoCloseable {
             });
   }
 
+  /** A failure is tried again, since it can pass, as for a certificate that is not valid yet. */
   private void check(Reader<T> reader, Consumer<T> listener) {
-    List<String> now = texts();
-    if (!now.equals(texts)) {
-      texts = now;
-      try {
-        value = reader.read();
+    try {
+      Contents now = Contents.of(files);
+      if (!now.equals(inUse)) {
+        value = reader.read(now);
+        inUse = now;
         listener.accept(value);
         LOG.info("Reloaded {}", files);
-      } catch (IOException | RuntimeException e) {
-        LOG.warn("Going on with the earlier contents of {}: {}", files, e.toString());
+      }
+      loggedProblem = "";
+    } catch (IOException | RuntimeException e) {
+      if (!e.toString().equals(loggedProblem)) {
+        loggedProblem = e.toString();
+        LOG.warn("Going on with the earlier contents of {}: {}", files, loggedProblem);
       }
     }
-  }
-
-  private List<String> texts() {
-    return Lists.map(
-        files,
-        file -> {
-          try {
-            return Files.readString(file, StandardCharsets.ISO_8859_1);
-          } catch (IOException e) {
-            return e.toString();
-          }
-        });
   }
 
   @Override
