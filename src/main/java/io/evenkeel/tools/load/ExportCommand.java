@@ -23,6 +23,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import me.tongfei.progressbar.ProgressBar;
@@ -86,6 +87,11 @@ public final class ExportCommand implements Callable<Integer> {
   /** An alias may be switched meanwhile, so the index is asked for by its own name. */
   private void export(ClusterClient client, OutputStream file) throws IOException {
     Definitions.Found first = find(client, index);
+    if (mayBeFiltered(first)) {
+      throw new CommandException(
+          "An export has every listing of the index '%s', but '%s' may stand for a filtered alias of it. Name the index."
+              .formatted(first.name(), index));
+    }
     String base = "/" + Request.escape(first.name());
     ExportFormat.Index before = describe(client, first);
     long expected = client.send(Request.get(base + "/_count")).json().path("count").asLong();
@@ -108,6 +114,14 @@ public final class ExportCommand implements Callable<Integer> {
       ExportFormat.Index after = describe(client, last);
       writeLine(out, ExportFormat.end(listings, deleted, after.equals(before) ? null : after));
     }
+  }
+
+  /** A pattern or a list can have reached the index through any of its aliases. */
+  private boolean mayBeFiltered(Definitions.Found found) {
+    JsonNode aliases = found.definition().path("aliases");
+    Stream<JsonNode> meant =
+        aliases.has(index) ? Stream.of(aliases.get(index)) : aliases.valueStream();
+    return !index.equals(found.name()) && meant.anyMatch(alias -> alias.has("filter"));
   }
 
   private static Definitions.Found find(ClusterClient client, String name) {
