@@ -43,8 +43,8 @@ public final class Member implements GroupLog.Observer {
   /** Whether the scrub has found this copy wrong, and the member has yet to leave the set. */
   private boolean unsound;
 
-  /** The last epoch in which this run was in a set that could commit. */
-  private long writableEpoch;
+  /** The last epoch in which this run led a set that could commit. */
+  private long ledEpoch;
 
   /** The epoch in which it has offered its place to another. */
   private long resignedEpoch;
@@ -73,7 +73,7 @@ public final class Member implements GroupLog.Observer {
     clearance.promise(whole.clearance.promised());
     releases.owe(whole.releases.debt().due());
     unsound = whole.unsound;
-    writableEpoch = whole.writableEpoch;
+    ledEpoch = whole.ledEpoch;
     resignedEpoch = whole.resignedEpoch;
     justSplit = whole.inSync();
   }
@@ -182,9 +182,9 @@ public final class Member implements GroupLog.Observer {
     publish();
   }
 
-  /** Whether this run was in the holders' set, and saw it commit. */
+  /** Whether this run led the holders' set, and saw it commit. A follower hears of commits late. */
   boolean knowsHoldersCommits() {
-    return writableEpoch == group.holdersEpoch() && log.state().applied().epoch() == writableEpoch;
+    return ledEpoch == group.holdersEpoch() && log.state().applied().epoch() == ledEpoch;
   }
 
   boolean hasResigned() {
@@ -261,7 +261,8 @@ public final class Member implements GroupLog.Observer {
 
     group = next;
     writable = host.map.machinesOf(next.inSyncServers()) >= 2;
-    writableEpoch = writable && next.inSync().contains(host.self) ? next.epoch() : writableEpoch;
+    ledEpoch =
+        writable && host.self.equals(next.replicaOn(next.leader())) ? next.epoch() : ledEpoch;
     settling.observe(next);
     boolean newEpoch = next.epoch() != previous.epoch();
     if (newEpoch) {

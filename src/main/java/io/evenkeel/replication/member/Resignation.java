@@ -105,8 +105,8 @@ public final class Resignation {
   }
 
   /**
-   * A run that saw the holders' set commit has applied every write that was acknowledged or shown.
-   * A later one may have lost that knowledge to a power cut, so any entry of their time may be one.
+   * Only the run that led the holders' set knows of all its commits. For a follower, or after a
+   * power cut, any entry of their time may have been committed and shown.
    */
   private LogPoint lastPossibleCommit() {
     long position = member.log().committed();
