@@ -26,7 +26,30 @@ final class CommandBatcher {
   /** The gap for each server that has registered, while the layout waits for the rest anyway. */
   private static final long FOUNDER_GAP_NANOS = 150_000;
 
-  private record Waiting(List<Command> commands, CompletableFuture<CoordinatorCalls.Reply> reply) {}
+  /** An entry takes no further request once it has this much of definitions. */
+  private static final long FULL_ENTRY_CHARS = 1 << 20;
+
+  /** While this much of definitions waits, whoever brings more is told to ask again. */
+  private static final long FULL_QUEUE_CHARS = 16 << 20;
+
+  private record Waiting(List<Command> commands, CompletableFuture<CoordinatorCalls.Reply> reply) {
+    long definitionChars() {
+      return commands.stream().mapToLong(Command::definitionChars).sum();
+    }
+
+    /** An order for an earlier version is rejected whatever it says, so an empty one will do. */
+    Waiting emptiedIfOutdated(long version) {
+      return new Waiting(
+          commands.stream()
+              .map(
+                  command ->
+                      command instanceof Command.AsOf asOf && asOf.mapVersion() < version
+                          ? new Command.AsOf(asOf.mapVersion(), (Command.Order) Command.NOTHING)
+                          : command)
+              .toList(),
+          reply);
+    }
+  }
 
   private final RaftRunner runner;
   private final Loop loop;
@@ -56,7 +79,12 @@ final class CommandBatcher {
     if (commands.stream().allMatch(Command.NOTHING::equals)) {
       return reads.get();
     }
-    var next = new Waiting(commands, new CompletableFuture<>());
+    var next =
+        new Waiting(commands, new CompletableFuture<>()).emptiedIfOutdated(runner.map().version());
+    if (next.definitionChars() > 0
+        && waiting.stream().mapToLong(Waiting::definitionChars).sum() >= FULL_QUEUE_CHARS) {
+      return CompletableFuture.completedFuture(new CoordinatorCalls.NotLeader(runner.leader()));
+    }
     waiting.add(next);
     boolean wasUrgent = urgent;
     if (!canWait) {
@@ -107,10 +135,15 @@ final class CommandBatcher {
   }
 
   private void flush() {
-    List<Waiting> batch = List.copyOf(waiting);
-    waiting.clear();
+    waiting.replaceAll(each -> each.emptiedIfOutdated(runner.map().version()));
+    int count = 0;
+    for (long chars = 0; count < waiting.size() && chars < FULL_ENTRY_CHARS; count++) {
+      chars += waiting.get(count).definitionChars();
+    }
+    List<Waiting> batch = List.copyOf(waiting.subList(0, count));
+    waiting.subList(0, count).clear();
     timer = null;
-    urgent = false;
+    urgent = !waiting.isEmpty();
     replicating = true;
     lastEntryNanos = loop.nowNanos();
     Replies.onLoop(

@@ -76,7 +76,7 @@ public final class Coordinator {
 
   /** The first-time step: gives one of a new cluster's coordinators its first store. */
   public static void create(ClusterConfig cluster, int index, DurableFile disk) {
-    if (disk.read().length > 0) {
+    if (disk.contents().byteSize() > 0) {
       throw new IllegalStateException(disk + " exists already.");
     }
     List<RaftMember> founders =

@@ -1,9 +1,15 @@
 package io.evenkeel.coordinator;
 
+import java.lang.foreign.MemorySegment;
+import java.util.Iterator;
+
 /** One file. A method that fails throws {@link java.io.UncheckedIOException}. */
 public interface DurableFile {
-  /** The whole file, which is empty if there is none. */
-  byte[] read();
+  /**
+   * The whole file, which is empty if there is none. It may be larger than the heap, and can still
+   * be read after the file has been replaced.
+   */
+  MemorySegment contents();
 
   /** Adds to the end. A power loss before {@link #sync} keeps any part of it. */
   void append(byte[] bytes);
@@ -11,5 +17,5 @@ public interface DurableFile {
   void sync();
 
   /** Swaps in new contents, all or nothing, and durably. */
-  void replace(byte[] bytes);
+  void replace(Iterator<byte[]> parts);
 }

@@ -1,11 +1,13 @@
 package io.evenkeel.coordinator;
 
+import io.evenkeel.coordinator.RecordFile.Encoded;
 import io.evenkeel.coordinator.Stored.Checkpoint;
 import io.evenkeel.coordinator.Stored.Entry;
 import io.evenkeel.coordinator.Stored.Identity;
 import io.evenkeel.coordinator.Stored.Vote;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapState;
+import io.evenkeel.map.Outcome;
 import io.microraft.model.impl.log.DefaultSnapshotEntryOrBuilder;
 import io.microraft.model.impl.persistence.DefaultRaftEndpointPersistentStateOrBuilder;
 import io.microraft.model.impl.persistence.DefaultRaftTermPersistentStateOrBuilder;
@@ -19,33 +21,38 @@ import io.microraft.persistence.RaftStore;
 import io.microraft.persistence.RestoredRaftState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One member's Raft state, on disk and mirrored in memory. Each checkpoint rewrites the file. */
 final class LogStore implements RaftStore {
+  /** An entry, and its size in the file. */
+  private record Sized(LogEntry entry, long bytes) {}
+
   private final RecordFile file;
   private final Identity identity;
   private Vote vote = new Vote(0, null);
   private @Nullable Checkpoint checkpoint;
 
   // Invariant: consecutive, starting right after the checkpoint, and of the same history as it.
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<Sized> entries = new ArrayList<>();
 
   private Survey.Origin origin = new Survey.Origin(0, false);
 
-  private LogStore(RecordFile file, Identity identity, List<Stored> records) {
+  private LogStore(RecordFile file, Identity identity) {
     this.file = file;
     this.identity = identity;
-    records.forEach(this::replay);
   }
 
   /** The store in the file, or null if there is none. It takes writes after a {@link #rewrite}. */
   static @Nullable LogStore open(RecordFile file, String clusterId, int index) {
-    List<Stored> records = file.read();
+    List<Encoded> records = file.read();
     if (records.isEmpty()) {
       return null;
     }
-    var identity = (Identity) records.getFirst();
+    var identity = (Identity) records.getFirst().decode();
     if (!identity.clusterId().equals(clusterId) || identity.self().index() != index) {
       throw new IllegalStateException(
           "%s belongs to %s of cluster %s, not to %s of cluster %s."
@@ -56,29 +63,67 @@ final class LogStore implements RaftStore {
                   RaftMember.name(index),
                   clusterId));
     }
-    return new LogStore(file, identity, records);
+    var store = new LogStore(file, identity);
+    records.forEach(store::load);
+    return store;
+  }
+
+  private void load(Encoded encoded) {
+    Stored record = encoded.decode();
+    if (encoded.bytes() >= LargeBatch.LEAST_BYTES
+        && record instanceof Entry(long index, int term, Operation.Batch _)) {
+      entries.add(new Sized(new LargeBatch(index, term, encoded, Set.of()), encoded.bytes()));
+    } else {
+      replay(record, encoded.bytes());
+    }
+  }
+
+  /** Leaves out of a newly opened store's {@link LargeBatch}es what has no effect on the map. */
+  void dropFutileOrders(int groupSize) {
+    if (entries.stream().anyMatch(each -> each.entry() instanceof LargeBatch)) {
+      var _ =
+          replayAll(
+              groupSize,
+              (outcomes, at) -> {
+                if (entries.get(at) instanceof Sized(LargeBatch batch, long bytes)) {
+                  entries.set(at, new Sized(batch.withoutFutileOrders(outcomes), bytes));
+                }
+              });
+    }
   }
 
   /** Replaces whatever the disk holds, in one step. */
   static LogStore create(RecordFile file, Identity identity, List<Stored> records) {
-    var store = new LogStore(file, identity, records);
+    var store = new LogStore(file, identity);
+    records.forEach(record -> store.replay(record, Encoded.of(record).bytes()));
     store.rewrite();
     return store;
   }
 
-  private void replay(Stored record) {
+  private void replay(Stored record, long bytes) {
     switch (record) {
       case Identity _ -> {}
       case Vote next -> vote = next;
-      case Entry entry -> entries.add(entry);
-      case Stored.Truncation(long index) -> entries.removeIf(entry -> entry.index() >= index);
-      case Checkpoint next -> {
-        Position end = next.position();
-        boolean sameHistory = termAt(end.index()) == end.term();
-        entries.removeIf(entry -> !sameHistory || entry.index() <= end.index());
-        checkpoint = next;
-      }
+      case Entry entry -> entries.add(new Sized(entry, bytes));
+      case Stored.Truncation(long index) ->
+          entries.removeIf(each -> each.entry().getIndex() >= index);
+      case Checkpoint next -> cutAt(next);
     }
+  }
+
+  private void cutAt(Checkpoint next) {
+    Position end = next.position();
+    boolean sameHistory = termAt(end.index()) == end.term();
+    entries.removeIf(each -> !sameHistory || each.entry().getIndex() <= end.index());
+    checkpoint = next;
+  }
+
+  /** The bytes of the entries that a checkpoint at that index would replace. */
+  long bytesUpTo(long index) {
+    return entries.stream()
+        .filter(each -> each.entry().getIndex() <= index)
+        .mapToLong(Sized::bytes)
+        .sum();
   }
 
   /** Whether the file may differ from the memory, which holds all that was ever acknowledged. */
@@ -91,13 +136,16 @@ final class LogStore implements RaftStore {
     if (checkpoint != null) {
       records.add(checkpoint);
     }
-    records.addAll(entries);
-    file.replace(records);
+    file.replace(
+        Stream.concat(records.stream(), entries.stream().map(each -> Entry.of(each.entry()))));
   }
 
   private void write(List<? extends Stored> records) {
-    file.append(records);
-    records.forEach(this::replay);
+    List<Encoded> encoded = records.stream().map(Encoded::of).toList();
+    file.append(encoded);
+    for (int i = 0; i < records.size(); i++) {
+      replay(records.get(i), encoded.get(i).bytes());
+    }
   }
 
   RaftMember self() {
@@ -128,7 +176,8 @@ final class LogStore implements RaftStore {
 
   Position last() {
     if (!entries.isEmpty()) {
-      return new Position(entries.getLast().term(), entries.getLast().index());
+      LogEntry last = entries.getLast().entry();
+      return new Position(last.getTerm(), last.getIndex());
     }
     return checkpoint == null ? Position.START : checkpoint.position();
   }
@@ -137,7 +186,7 @@ final class LogStore implements RaftStore {
   int termAt(long index) {
     long offset = index - (last().index() - entries.size()) - 1;
     if (offset >= 0 && offset < entries.size()) {
-      return entries.get((int) offset).term();
+      return entries.get((int) offset).entry().getTerm();
     }
     boolean atCheckpoint = checkpoint != null && checkpoint.position().index() == index;
     return checkpoint != null && atCheckpoint ? checkpoint.position().term() : -1;
@@ -150,9 +199,9 @@ final class LogStore implements RaftStore {
 
   private List<Roster> rosters() {
     var rosters = new ArrayList<>(List.of(checkpoint == null ? founders() : checkpoint.roster()));
-    for (Entry entry : entries) {
-      if (entry.operation() instanceof Operation.Enrol change) {
-        rosters.add(change.roster(entry.index()));
+    for (Sized each : entries) {
+      if (each.entry() instanceof Entry(long index, int _, Operation.Enrol change)) {
+        rosters.add(change.roster(index));
       }
     }
     return rosters;
@@ -168,11 +217,16 @@ final class LogStore implements RaftStore {
 
   /** The state that the whole log gives, as if all of it were committed. */
   MapState.Snapshot replayAll(int groupSize) {
+    return replayAll(groupSize, (_, _) -> {});
+  }
+
+  /** Gives each batch's outcomes to {@code observer}, with its place among the entries. */
+  private MapState.Snapshot replayAll(int groupSize, ObjIntConsumer<List<Outcome>> observer) {
     var state =
         new MapState(groupSize, checkpoint == null ? MapState.Snapshot.EMPTY : checkpoint.state());
-    for (Entry entry : entries) {
-      switch (entry.operation()) {
-        case Operation.Batch batch -> state.apply(batch.commands());
+    for (int at = 0; at < entries.size(); at++) {
+      switch ((Operation) entries.get(at).entry().getOperation()) {
+        case Operation.Batch batch -> observer.accept(state.apply(batch.commands()).outcomes(), at);
         case Operation.Inherit inherit -> state = new MapState(groupSize, inherit.state());
         case Operation.Enrol _ -> {}
       }
@@ -193,7 +247,7 @@ final class LogStore implements RaftStore {
             .setVotedFor(vote.candidate())
             .build(),
         checkpoint == null ? null : snapshotOf(checkpoint),
-        List.copyOf(entries));
+        entries.stream().map(Sized::entry).toList());
   }
 
   private static SnapshotEntry snapshotOf(Checkpoint checkpoint) {
@@ -228,7 +282,7 @@ final class LogStore implements RaftStore {
 
   @Override
   public void persistSnapshotChunk(SnapshotChunk chunk) {
-    replay(Checkpoint.of(chunk));
+    cutAt(Checkpoint.of(chunk));
     rewrite();
   }
 

@@ -8,6 +8,7 @@ import io.microraft.statemachine.StateMachine;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** The map's state machine as MicroRaft drives it. */
 final class MapReplica implements StateMachine {
@@ -22,9 +23,12 @@ final class MapReplica implements StateMachine {
   private final int groupSize;
   private final Executor loop;
   private final Listener listener;
+  private final LongConsumer onApplied;
   private MapState state;
 
-  MapReplica(int groupSize, Executor loop, Listener listener) {
+  /** {@code onApplied} is given the log index of each operation that has been run. */
+  MapReplica(int groupSize, Executor loop, Listener listener, LongConsumer onApplied) {
+    this.onApplied = onApplied;
     this.groupSize = groupSize;
     this.loop = loop;
     this.listener = listener;
@@ -42,7 +46,9 @@ final class MapReplica implements StateMachine {
   @Override
   public MapState.Result runOperation(long commitIndex, Object operation) {
     try {
-      return apply((Operation) operation);
+      MapState.Result result = apply((Operation) operation);
+      onApplied.accept(commitIndex);
+      return result;
     } catch (RuntimeException failure) {
       // MicroRaft would log this and go on, with a state that may differ from its peers'.
       loop.execute(

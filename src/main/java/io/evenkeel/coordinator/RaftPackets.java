@@ -10,6 +10,7 @@ import io.evenkeel.coordinator.RaftPacket.Sequence;
 import io.evenkeel.coordinator.RaftPacket.WantSnapshot;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
@@ -20,6 +21,7 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Translates between MicroRaft's messages and our records. */
@@ -27,6 +29,9 @@ final class RaftPackets {
   static final String GROUP = "map";
 
   private static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
+
+  /** An append takes no further entry once it has this much. */
+  private static final long FULL_APPEND_BYTES = 4 << 20;
 
   private RaftPackets() {}
 
@@ -40,7 +45,7 @@ final class RaftPackets {
           new Append(
               new Position(m.getPreviousLogTerm(), m.getPreviousLogIndex()),
               m.getCommitIndex(),
-              m.getLogEntries().stream().map(Stored.Entry::of).toList(),
+              firstOf(m.getLogEntries()),
               new Sequence(m.getQuerySequenceNumber(), m.getFlowControlSequenceNumber()));
       case AppendEntriesSuccessResponse m ->
           new Appended(
@@ -70,6 +75,23 @@ final class RaftPackets {
       case VoteResponse m -> new Ballot(false, m.isGranted());
       default -> throw new IllegalArgumentException("leadership is never handed over: " + message);
     };
+  }
+
+  /**
+   * MicroRaft counts an append's entries, and not their bytes. A follower acknowledges and commits
+   * no further than the last one that it was sent, and is then sent the rest.
+   */
+  private static List<Stored.Entry> firstOf(List<LogEntry> entries) {
+    var first = new ArrayList<Stored.Entry>();
+    long bytes = 0;
+    for (LogEntry entry : entries) {
+      bytes += first.isEmpty() ? 0 : RecordFile.Encoded.of(first.getLast()).bytes();
+      if (bytes >= FULL_APPEND_BYTES) {
+        break;
+      }
+      first.add(Stored.Entry.of(entry));
+    }
+    return first;
   }
 
   static RaftMessage unpack(RaftPacket packet) {

@@ -40,6 +40,9 @@ final class RaftRunner implements Transport {
 
   private static final long SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** The log is cut once it has this much, however few its entries: all of it is on the heap. */
+  private static final long CHECKPOINT_BYTES = 16 << 20;
+
   private final Parts parts;
   private final LogStore store;
   private final LoopExecutor executor;
@@ -57,7 +60,8 @@ final class RaftRunner implements Transport {
     this.store = store;
     this.floor = floor;
     executor = new LoopExecutor(parts.loop());
-    replica = new MapReplica(parts.cluster().groupSize(), parts.loop(), parts.listener());
+    replica =
+        new MapReplica(parts.cluster().groupSize(), parts.loop(), parts.listener(), this::applied);
     node =
         RaftNode.newBuilder()
             .setGroupId(RaftPackets.GROUP)
@@ -86,6 +90,15 @@ final class RaftRunner implements Transport {
         .setTransferSnapshotsFromFollowersEnabled(false)
         .setRaftNodeReportPublishPeriodSecs(3_600)
         .build();
+  }
+
+  /**
+   * MicroRaft takes the snapshot in a later task, and only one for all that was applied by then.
+   */
+  private void applied(long index) {
+    if (store.bytesUpTo(index) >= CHECKPOINT_BYTES) {
+      var _ = node.takeSnapshot();
+    }
   }
 
   /** A failed write is mended by whoever owns the store. Anything else ends the process. */

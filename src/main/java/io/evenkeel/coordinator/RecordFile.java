@@ -4,11 +4,15 @@ import io.evenkeel.wire.Codec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +40,24 @@ final class RecordFile {
   private static final int MAGIC = 0x454b434f; // "EKCO"
   private static final int HEADER_BYTES = 8;
 
+  private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+
+  /** A record as the file holds it. */
+  record Encoded(MemorySegment payload, int format) {
+    static Encoded of(Stored record) {
+      return new Encoded(MemorySegment.ofArray(CODEC.encode(record)), FORMAT);
+    }
+
+    Stored decode() {
+      return CODEC.decode(payload.toArray(ValueLayout.JAVA_BYTE), format);
+    }
+
+    long bytes() {
+      return payload.byteSize();
+    }
+  }
+
   private final DurableFile disk;
   private boolean dirty;
 
@@ -46,44 +68,45 @@ final class RecordFile {
     this.disk = disk;
   }
 
-  List<Stored> read() {
-    var in = ByteBuffer.wrap(disk.read());
-    var records = new ArrayList<Stored>();
-    if (!in.hasRemaining()) {
+  List<Encoded> read() {
+    MemorySegment in = disk.contents();
+    long size = in.byteSize();
+    var records = new ArrayList<Encoded>();
+    if (size == 0) {
       return records;
     }
-    OptionalInt format = readHeader(in);
+    ByteBuffer start = in.asSlice(0, Math.min(size, HEADER_BYTES + Integer.BYTES)).asByteBuffer();
+    OptionalInt format = readHeader(start);
     if (format.isEmpty()) {
       return damagedAt(0);
     }
-    int good = in.position();
-    for (byte[] payload;
+    long good = start.position();
+    for (MemorySegment payload;
         (payload = payloadAt(in, good)) != null;
-        good += HEADER_BYTES + payload.length) {
-      records.add(CODEC.decode(payload, format.getAsInt()));
+        good += HEADER_BYTES + payload.byteSize()) {
+      records.add(new Encoded(payload, format.getAsInt()));
     }
-    if (IntStream.range(good, in.limit()).anyMatch(at -> payloadAt(in, at) != null)) {
+    if (LongStream.range(good, size).anyMatch(at -> payloadAt(in, at) != null)) {
       return damagedAt(good);
     }
-    if (good < in.limit()) {
-      LOG.warn("Ignoring the last {} bytes of {}, which are cut short", in.limit() - good, disk);
+    if (good < size) {
+      LOG.warn("Ignoring the last {} bytes of {}, which are cut short", size - good, disk);
     }
     return records;
   }
 
   /** Null unless a whole, sound record starts there. */
-  private static byte @Nullable [] payloadAt(ByteBuffer in, int at) {
-    int room = in.limit() - at - HEADER_BYTES;
-    int length = room > 0 ? in.getInt(at) : 0;
+  private static @Nullable MemorySegment payloadAt(MemorySegment in, long at) {
+    long room = in.byteSize() - at - HEADER_BYTES;
+    int length = room > 0 ? in.get(INT, at) : 0;
     if (length <= 0 || length > room) {
       return null;
     }
-    byte[] payload = new byte[length];
-    in.get(at + HEADER_BYTES, payload);
-    return checksum(payload) == in.getInt(at + Integer.BYTES) ? payload : null;
+    MemorySegment payload = in.asSlice(at + HEADER_BYTES, length);
+    return checksum(payload.asByteBuffer()) == in.get(INT, at + Integer.BYTES) ? payload : null;
   }
 
-  private List<Stored> damagedAt(int at) {
+  private List<Encoded> damagedAt(long at) {
     LOG.error("{} is damaged at byte {}. It counts as empty, until a leader replaces it", disk, at);
     return List.of();
   }
@@ -117,9 +140,10 @@ final class RecordFile {
         .array();
   }
 
-  void append(List<? extends Stored> records) {
+  /** The records must be in this release's format. */
+  void append(List<Encoded> records) {
     var out = new ByteArrayOutputStream();
-    records.forEach(record -> frame(out, record));
+    records.forEach(record -> out.writeBytes(frame(record)));
     onSoundFile(() -> disk.append(out.toByteArray()));
     dirty = true;
   }
@@ -145,12 +169,13 @@ final class RecordFile {
     return suspect;
   }
 
-  void replace(List<Stored> records) {
-    var out = new ByteArrayOutputStream();
-    out.writeBytes(fileHeader(FORMAT));
-    records.forEach(record -> frame(out, record));
+  /** It holds only one of the records at a time. */
+  void replace(Stream<? extends Stored> records) {
+    Stream<byte[]> parts =
+        Stream.concat(
+            Stream.of(fileHeader(FORMAT)), records.map(Encoded::of).map(RecordFile::frame));
     suspect = true;
-    disk.replace(out.toByteArray());
+    disk.replace(parts.iterator());
     suspect = false;
     dirty = false;
   }
@@ -160,17 +185,23 @@ final class RecordFile {
     return disk.toString();
   }
 
-  private static void frame(ByteArrayOutputStream out, Stored record) {
-    byte[] payload = CODEC.encode(record);
-    out.writeBytes(header(payload.length, checksum(payload)));
-    out.writeBytes(payload);
+  private static byte[] frame(Encoded record) {
+    ByteBuffer payload = record.payload().asByteBuffer();
+    return ByteBuffer.allocate(HEADER_BYTES + payload.remaining())
+        .put(header(payload.remaining(), checksum(payload.duplicate())))
+        .put(payload)
+        .array();
   }
 
   private static byte[] header(int first, int second) {
     return ByteBuffer.allocate(HEADER_BYTES).putInt(first).putInt(second).array();
   }
 
-  private static int checksum(byte[] payload) {
+  private static int checksum(byte[] bytes) {
+    return checksum(ByteBuffer.wrap(bytes));
+  }
+
+  private static int checksum(ByteBuffer payload) {
     var crc = new CRC32C();
     crc.update(payload);
     return (int) crc.getValue();

@@ -22,6 +22,9 @@ final class Seat {
     this.parts = parts;
     file = new RecordFile(disk);
     store = LogStore.open(file, parts.cluster().clusterId(), index);
+    if (store != null) {
+      store.dropFutileOrders(parts.cluster().groupSize());
+    }
   }
 
   @Nullable RaftRunner runner() {

@@ -11,6 +11,21 @@ public sealed interface Command {
   /** Changes nothing, and by itself writes nothing. Its outcome tells the newest version. */
   Command NOTHING = new PinWords(List.of(), List.of());
 
+  /** The length of the definitions that it carries, which are all that makes a command large. */
+  default long definitionChars() {
+    return switch (this) {
+      case AsOf asOf -> asOf.order().definitionChars();
+      case CreateIndex create -> create.definition().length();
+      case UpdateIndex update -> update.definition().length();
+      case ChangeIndexes change ->
+          change.redefined().values().stream().mapToLong(String::length).sum()
+              + (change.created() == null ? 0 : change.created().definition().length());
+      case Adopt(ClusterMap found) -> IndexInfo.definitionChars(found.indexes());
+      case Merge(ClusterMap found) -> IndexInfo.definitionChars(found.indexes());
+      default -> 0;
+    };
+  }
+
   /**
    * A person's command, which does not say what it expects to find. It travels in an {@link AsOf},
    * or a late copy could take effect after the person was told that it was refused.

@@ -31,6 +31,10 @@ final class Draft {
     growth = base.growth();
   }
 
+  int featureLevel() {
+    return base.featureLevel();
+  }
+
   long version() {
     return base.version() + 1;
   }

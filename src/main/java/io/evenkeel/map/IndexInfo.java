@@ -20,6 +20,11 @@ public record IndexInfo(
     return versions;
   }
 
+  /** The length of their definitions together. */
+  static long definitionChars(List<IndexInfo> indexes) {
+    return indexes.stream().mapToLong(index -> index.definition.length()).sum();
+  }
+
   IndexInfo named(String next) {
     return new IndexInfo(id, next, definition, mappingVersion + 1, createdMillis);
   }

@@ -8,7 +8,6 @@ import static io.evenkeel.map.Rejection.unless;
 
 import io.evenkeel.map.Command.ChangeIndexes.NewIndex;
 import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -16,13 +15,14 @@ import java.util.TreeSet;
 /** The commands that change the indexes and the pinned words. */
 final class IndexRules {
   /** Every node holds the map, so what users can put in it is bounded. */
-  private static final int MAX_DEFINITION_CHARS = 1 << 20;
-
-  private static final int MAX_CHARS_IN_ALL = 8 << 20;
   private static final int MAX_INDEXES = 64;
+
   private static final int MAX_PINNED_WORDS = 1_000;
   private static final int MAX_WORD_CHARS = 256;
   private static final int REQUESTS_REMEMBERED = 256;
+
+  /** Below this feature level, a second index of one name is taken. */
+  private static final int UNIQUE_NAMES_LEVEL = 16;
 
   private final Draft draft;
   private final List<Long> recentRequests;
@@ -54,6 +54,11 @@ final class IndexRules {
     next.removeIf(index -> command.deleted().contains(index.id()));
     NewIndex created = command.created();
     if (created != null) {
+      unless(
+          draft.featureLevel() < UNIQUE_NAMES_LEVEL
+              || next.stream().noneMatch(index -> index.name().equals(created.name())),
+          INVALID,
+          "index [" + created.name() + "] already exists");
       // An order is judged only while the draft is unchanged, so a version has at most one new
       // index.
       next.add(
@@ -100,18 +105,10 @@ final class IndexRules {
         next.size() <= MAX_INDEXES,
         INVALID,
         "a cluster may hold at most " + MAX_INDEXES + " indexes");
-    IntSummaryStatistics chars =
-        next.stream().mapToInt(index -> index.definition().length()).summaryStatistics();
-    unless(
-        chars.getMax() <= MAX_DEFINITION_CHARS,
-        INVALID,
-        "settings and mappings may have at most " + MAX_DEFINITION_CHARS + " characters");
-    unless(
-        chars.getSum() <= MAX_CHARS_IN_ALL,
-        INVALID,
-        "all indexes' settings and mappings together may have at most "
-            + MAX_CHARS_IN_ALL
-            + " characters");
+    String problem = DefinitionLimits.problem(next.stream().map(IndexInfo::definition));
+    if (problem != null) {
+      throw new Rejection(INVALID, problem);
+    }
     draft.indexes = next;
   }
 

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,16 @@ public record MapDelta(
         lineageAfter(before),
         registry == null ? before.registry() : registry,
         growth == null ? before.growth() : growth);
+  }
+
+  /** The length of the text that users have put in it. */
+  long chars() {
+    return IndexInfo.definitionChars(indexes)
+        + Stream.concat(
+                pinnedWords == null ? Stream.<String>empty() : pinnedWords.stream(),
+                registry == null ? Stream.<String>empty() : registry.values().stream())
+            .mapToLong(String::length)
+            .sum();
   }
 
   private Lineage lineageAfter(ClusterMap before) {

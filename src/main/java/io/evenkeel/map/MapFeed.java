@@ -21,6 +21,9 @@ public final class MapFeed {
 
   private static final long DELTAS_KEPT_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** Past this much text, the whole map is the smaller answer. */
+  private static final long MOST_CHARS_KEPT = DefinitionLimits.MOST_CHARS_IN_ALL;
+
   /** Servers and groups sent per second in answer to pulls: ten maps of 2,000 servers. */
   private static final int ENTRIES_PER_SECOND = 100_000;
 
@@ -38,6 +41,7 @@ public final class MapFeed {
   private final ArrayDeque<Kept> deltas = new ArrayDeque<>();
   private final List<Address> recipients = new ArrayList<>();
   private volatile ClusterMap map = ClusterMap.EMPTY;
+  private long keptChars;
   private int budget = ENTRIES_PER_SECOND;
 
   MapFeed(Loop loop, Network network) {
@@ -78,6 +82,10 @@ public final class MapFeed {
     }
     map = next;
     deltas.add(new Kept(delta, loop.nowNanos()));
+    keptChars += delta.chars();
+    while (keptChars > MOST_CHARS_KEPT) {
+      dropOldest();
+    }
     announce(new MapMessage.Deltas(next.version(), List.of(delta)));
   }
 
@@ -86,6 +94,7 @@ public final class MapFeed {
     if (next.version() > map.version()) {
       map = next;
       deltas.clear();
+      keptChars = 0;
       announce(new MapMessage.Deltas(next.version(), List.of()));
     }
   }
@@ -155,11 +164,15 @@ public final class MapFeed {
     watchers.keySet().forEach(watcher -> network.send(watcher, message));
   }
 
+  private void dropOldest() {
+    keptChars -= deltas.removeFirst().delta().chars();
+  }
+
   private void expire() {
     long now = loop.nowNanos();
     watchers.values().removeIf(since -> now - since > WATCH_NANOS);
     while (!deltas.isEmpty() && now - deltas.getFirst().atNanos() > DELTAS_KEPT_NANOS) {
-      deltas.removeFirst();
+      dropOldest();
     }
     budget = ENTRIES_PER_SECOND;
   }

@@ -14,13 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The keeping half of a {@link MapSource}. One thread advances it, and any may read it. */
 public abstract class MapHistory implements MapSource {
-  private record Superseded(ClusterMap map, long atNanos) {}
+  /** The oldest versions go before their time once replaced definitions come to this length. */
+  private static final long MOST_CHARS_KEPT = 2L * DefinitionLimits.MOST_CHARS_IN_ALL;
+
+  /** {@code chars} is the length of the definitions that the next version did not keep. */
+  private record Superseded(ClusterMap map, long atNanos, long chars) {}
 
   private final Clock clock;
   private final NavigableMap<Long, Superseded> older = new ConcurrentSkipListMap<>();
   private final NavigableMap<Long, CompletableFuture<ClusterMap>> awaited = new TreeMap<>();
   private final List<Consumer<ClusterMap>> listeners = new CopyOnWriteArrayList<>();
   private volatile ClusterMap current = ClusterMap.EMPTY;
+  private long keptChars;
 
   protected MapHistory(Clock clock) {
     this.clock = clock;
@@ -64,18 +69,31 @@ public abstract class MapHistory implements MapSource {
   /** Makes a newer map the current one. */
   protected final void advance(ClusterMap next) {
     List<CompletableFuture<ClusterMap>> due;
+    long chars = replacedChars(current, next);
+    keptChars += chars;
     synchronized (this) {
-      older.put(current.version(), new Superseded(current, clock.nowNanos()));
+      older.put(current.version(), new Superseded(current, clock.nowNanos(), chars));
       current = next;
       var reached = awaited.headMap(next.version(), true);
       due = new ArrayList<>(reached.values());
       reached.clear();
       listeners.forEach(listener -> listener.accept(next));
     }
-    while (!older.isEmpty() && hasExpired(older.firstEntry().getValue())) {
-      older.pollFirstEntry();
+    while (!older.isEmpty()
+        && (keptChars > MOST_CHARS_KEPT || hasExpired(older.firstEntry().getValue()))) {
+      keptChars -= older.pollFirstEntry().getValue().chars();
     }
     due.forEach(future -> future.complete(next));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A map that came whole has its own copy of each string.
+  private static long replacedChars(ClusterMap before, ClusterMap after) {
+    long chars = 0;
+    for (IndexInfo old : before.indexes()) {
+      IndexInfo now = after.index(old.id());
+      chars += now != null && now.definition() == old.definition() ? 0 : old.definition().length();
+    }
+    return chars;
   }
 
   private boolean hasExpired(Superseded kept) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's view of the map. Every version is a committed one, and may be out of date. */
 public interface MapSource {
-  /** How long a version stays available after this node has seen a newer one. */
+  /** How long a version stays available after this node has seen a newer one, at most. */
   Duration KEPT = Duration.ofSeconds(5);
 
   /** The newest version here: {@link ClusterMap#EMPTY} at first, and never an older one later. */

@@ -23,6 +23,11 @@ public final class RemoteCoordinators implements CoordinatorClient {
   private static final Duration FIRST_TIMEOUT = Duration.ofMillis(250);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
+  /**
+   * Definitions take time to send and to log, and a copy that is sent meanwhile only adds to it.
+   */
+  private static final long NANOS_PER_CHAR = 250;
+
   private static final int DIRECT_PUBLISHERS = 32;
 
   private record Waiting(
@@ -78,8 +83,9 @@ public final class RemoteCoordinators implements CoordinatorClient {
     boolean canWait = relayed || Publications.canWait(command, maps.current());
     var waiting =
         new Waiting(command, new CompletableFuture<>(), loop.nowNanos(), relayed, canWait, permit);
-    if (!permit.equals(Permit.ALWAYS)) {
-      loop.execute(() -> send(List.of(waiting), 0)); // Its permit is its own, so it goes alone.
+    // One with a permit of its own goes alone, and so does one that may be large.
+    if (!permit.equals(Permit.ALWAYS) || command.definitionChars() > 0) {
+      loop.execute(() -> send(List.of(waiting), 0));
       return waiting.outcome();
     }
     List<Waiting> queue = canWait ? unhurried : urgent;
@@ -204,7 +210,11 @@ public final class RemoteCoordinators implements CoordinatorClient {
     int asked = leader;
     // A dead leader must not hold up an eviction. One that is only slow is soon asked again.
     boolean canWait = batch.getFirst().canWait();
-    Duration timeout = FIRST_TIMEOUT.multipliedBy(1L << (canWait ? 3 : Math.min(attempt / 2, 3)));
+    long chars = batch.stream().mapToLong(each -> each.command().definitionChars()).sum();
+    Duration timeout =
+        FIRST_TIMEOUT
+            .multipliedBy(1L << (canWait ? 3 : Math.min(attempt / 2, 3)))
+            .plusNanos(NANOS_PER_CHAR * chars);
     var _ =
         call(coordinators.get(asked), batch, timeout)
             .whenCompleteAsync((reply, _) -> answered(batch, attempt, asked, reply), loop);

@@ -17,9 +17,9 @@ public final class OlderMaps {
     var file = new RecordFile(new FileDisk(data));
     file.replace(
         file.read().stream()
+            .map(RecordFile.Encoded::decode)
             .filter(record -> !(record instanceof Stored.Entry))
-            .map(record -> record instanceof Stored.Checkpoint saved ? older(saved) : record)
-            .toList());
+            .map(record -> record instanceof Stored.Checkpoint saved ? older(saved) : record));
   }
 
   static ClusterMap withUndatedPins(ClusterMap map, List<String> words) {
@@ -33,13 +33,13 @@ public final class OlderMaps {
     var disk = new SimDisk();
     disk.replace(store);
     var file = new RecordFile(disk);
-    var records = new ArrayList<>(file.read());
+    var records = new ArrayList<>(file.read().stream().map(RecordFile.Encoded::decode).toList());
     var last =
         (Stored.Entry) records.stream().filter(Stored.Entry.class::isInstance).toList().getLast();
     records.add(
         new Stored.Entry(
             last.index() + 1, last.term(), new Operation.Inherit(MapState.Snapshot.of(map))));
-    file.replace(records);
+    file.replace(records.stream());
     return disk.read();
   }
 

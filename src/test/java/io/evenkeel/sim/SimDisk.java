@@ -4,7 +4,9 @@ import io.evenkeel.coordinator.DurableFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.random.RandomGenerator;
 
 /** A coordinator's file in memory, which can lose what was not synced. */
@@ -41,6 +43,10 @@ public final class SimDisk implements DurableFile {
   }
 
   @Override
+  public MemorySegment contents() {
+    return MemorySegment.ofArray(read());
+  }
+
   public byte[] read() {
     return contents.toByteArray();
   }
@@ -58,6 +64,12 @@ public final class SimDisk implements DurableFile {
   }
 
   @Override
+  public void replace(Iterator<byte[]> parts) {
+    var whole = new ByteArrayOutputStream();
+    parts.forEachRemaining(whole::writeBytes);
+    replace(whole.toByteArray());
+  }
+
   public void replace(byte[] bytes) {
     failIfFull();
     restore(bytes);
