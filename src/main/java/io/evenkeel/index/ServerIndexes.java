@@ -121,7 +121,10 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
    */
   public View open(long indexId, ClusterMap asOf, List<Share> wanted) {
     IndexInfo info = asOf.index(indexId);
-    ServerIndex index = info == null ? null : index(Edition.searched(info));
+    Edition edition = info == null ? null : Edition.searched(info);
+    // A router of another release may be able to read a definition that this server cannot.
+    ServerIndex index =
+        edition == null || edition.number() == Schema.UNREADABLE_EDITION ? null : index(edition);
     return index == null ? View.refusing(wanted) : index.open(asOf, wanted);
   }
 

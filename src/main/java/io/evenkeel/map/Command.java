@@ -12,9 +12,9 @@ public sealed interface Command {
   Command NOTHING = new PinWords(List.of(), List.of());
 
   /** The length of the definitions that it carries, which are all that makes a command large. */
-  default long definitionChars() {
-    return switch (this) {
-      case AsOf asOf -> asOf.order().definitionChars();
+  static long definitionChars(Command command) {
+    return switch (command) {
+      case AsOf asOf -> definitionChars(asOf.order());
       case CreateIndex create -> create.definition().length();
       case UpdateIndex update -> update.definition().length();
       case ChangeIndexes change ->

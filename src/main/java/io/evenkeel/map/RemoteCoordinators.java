@@ -84,7 +84,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
     var waiting =
         new Waiting(command, new CompletableFuture<>(), loop.nowNanos(), relayed, canWait, permit);
     // One with a permit of its own goes alone, and so does one that may be large.
-    if (!permit.equals(Permit.ALWAYS) || command.definitionChars() > 0) {
+    if (!permit.equals(Permit.ALWAYS) || Command.definitionChars(command) > 0) {
       loop.execute(() -> send(List.of(waiting), 0));
       return waiting.outcome();
     }
@@ -210,7 +210,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
     int asked = leader;
     // A dead leader must not hold up an eviction. One that is only slow is soon asked again.
     boolean canWait = batch.getFirst().canWait();
-    long chars = batch.stream().mapToLong(each -> each.command().definitionChars()).sum();
+    long chars = batch.stream().map(Waiting::command).mapToLong(Command::definitionChars).sum();
     Duration timeout =
         FIRST_TIMEOUT
             .multipliedBy(1L << (canWait ? 3 : Math.min(attempt / 2, 3)))

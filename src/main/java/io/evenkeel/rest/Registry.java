@@ -7,6 +7,8 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.json.Surrogates;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -54,10 +56,13 @@ public final class Registry<T> {
 
   /** Returns false if the entry is not as expected. A null stands for no entry. */
   public boolean set(String key, @Nullable T expected, @Nullable T value, Permit permit) {
+    if (value != null) {
+      checkReadable(key, text(value));
+    }
     var command =
         new Command.SetEntry(
             prefix + key,
-            expected == null ? null : text(expected),
+            expected == null ? null : storedText(key, expected),
             value == null ? null : text(value));
     Optional<Outcome.Rejected> rejected = coordination.submit(command, permit);
     if (rejected.isPresent() && rejected.get().reason() == Outcome.Reason.INVALID) {
@@ -66,11 +71,25 @@ public final class Registry<T> {
     return rejected.isEmpty();
   }
 
+  /** Throws a 400 unless every router, also of an earlier release, can read the entry back. */
+  private void checkReadable(String key, String text) {
+    if (Surrogates.hasHalf(key)) {
+      throw ApiException.badRequest("[" + key + "] has half of a surrogate pair");
+    }
+    var _ = Json.MAPPER.convertValue(Json.parseObject(text.getBytes(UTF_8)), type);
+  }
+
+  /** The coordinators compare text, and a value that was read need not be written the same. */
+  private String storedText(String key, T value) {
+    String stored = coordination.map().registry().get(prefix + key);
+    return stored != null && parse(stored, type).equals(value) ? stored : text(value);
+  }
+
   public static String text(Object value) {
-    return Json.MAPPER.valueToTree(value).toString();
+    return Surrogates.escaped(Json.MAPPER.valueToTree(value).toString());
   }
 
   public static <T> T parse(String text, Class<T> type) {
-    return Json.MAPPER.convertValue(Json.parseObject(text.getBytes(UTF_8)), type);
+    return Json.MAPPER.convertValue(StrictJson.stored(text), type);
   }
 }

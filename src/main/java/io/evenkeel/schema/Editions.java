@@ -54,10 +54,10 @@ public final class Editions {
       definition.setAll(next);
       schema.countSearchAnalyzerChange(definition);
       var end = new Redefinition.End(Redefinition.Outcome.APPLIED, nowMillis, 0, "");
-      return with(definition, new Redefinition(mappingVersion, nowMillis, end));
+      return with(schema, definition, new Redefinition(mappingVersion, nowMillis, end));
     }
     definition.set("next", next.put("edition", mappingVersion));
-    return with(definition, new Redefinition(mappingVersion, nowMillis, null));
+    return with(schema, definition, new Redefinition(mappingVersion, nowMillis, null));
   }
 
   private static void remember(ObjectNode definition) {
@@ -92,14 +92,14 @@ public final class Editions {
         .put("edition", mappingVersion)
         .put("word_space", schema.wordSpace())
         .remove("added");
-    return Schema.checked(definition.toString());
+    return schema.checked(definition.toString());
   }
 
   /** Has placement count and level the next edition's words, in a word space that is not in use. */
   public static String countNext(Schema schema, int wordSpace) {
     ObjectNode definition = schema.definition();
     definition.withObjectProperty("next").put("word_space", wordSpace);
-    return Schema.checked(definition.toString());
+    return schema.checked(definition.toString());
   }
 
   /** Switches to the edition that is being built, or drops it. */
@@ -111,11 +111,11 @@ public final class Editions {
       definition.remove(OWN).setAll(next.retain(OWN));
       definition.put("since", mappingVersion);
     }
-    return with(definition, new Redefinition(begun.number(), begun.startedMillis(), end));
+    return with(schema, definition, new Redefinition(begun.number(), begun.startedMillis(), end));
   }
 
-  private static String with(ObjectNode definition, Redefinition redefinition) {
-    return Schema.checked(
+  private static String with(Schema schema, ObjectNode definition, Redefinition redefinition) {
+    return schema.checked(
         definition.set("redefinition", StrictJson.MAPPER.valueToTree(redefinition)).toString());
   }
 

@@ -37,6 +37,16 @@ public final class IndexSettings {
 
   private IndexSettings() {}
 
+  /** Respells what only earlier releases took: a synonym filter's {@code "lenient": "False"}. */
+  static void respell(JsonNode settings) {
+    for (JsonNode filter : settings.path("analysis").path("filter")) {
+      JsonNode lenient = filter.path("lenient");
+      if (lenient.isTextual() && lenient.asText().equalsIgnoreCase("false")) {
+        ((ObjectNode) filter).put("lenient", "false");
+      }
+    }
+  }
+
   /** How many nested objects a listing may have. */
   static int mostNestedObjects(JsonNode settings) {
     JsonNode given = settings.path("mapping").path("nested_objects");

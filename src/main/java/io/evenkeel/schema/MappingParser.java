@@ -28,6 +28,7 @@ final class MappingParser {
   private final Analyzers analyzers;
   private final JsonNode added;
   private final Map<String, Mapped> byPath = new TreeMap<>();
+  private final List<ApiException> flaws = new ArrayList<>();
   private int nestedFields;
 
   /** {@code added} maps a path to the mapping version that added it. */
@@ -117,9 +118,21 @@ final class MappingParser {
     // Every node parses the mappings, under no budget, so a normalizer must not run here.
     boolean analysed = type instanceof FieldType.Keyword keyword && keyword.normalizer() != null;
     if (nullValue != null && !(analysed && nullValue.isValueNode())) {
-      ValueSink.DISCARD.read(leaf, nullValue);
+      try {
+        ValueSink.DISCARD.read(leaf, nullValue);
+        if (type instanceof FieldType.Date date && !date.format().accepts(nullValue.asText())) {
+          flaws.add(options.error("is invalid: [null_value] does not follow [format]"));
+        }
+      } catch (IllegalArgumentException e) {
+        flaws.add(options.error("is invalid: " + e.getMessage()));
+      }
     }
     return leaf;
+  }
+
+  /** What was parsed that a new mapping is refused for, though a stored one is not. */
+  List<ApiException> flaws() {
+    return flaws;
   }
 
   private List<Mapped.Leaf> subFields(String path, Options fields) {

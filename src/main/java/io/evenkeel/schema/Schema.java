@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -20,16 +21,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** An index's parsed definition. */
+/**
+ * An index's parsed definition. One that cannot be read has a {@link #problem} and no fields, so
+ * that servers go on storing, copying and moving its listings, and index nothing of them.
+ */
 public final class Schema {
   /** The version of the definition's layout. */
   private static final int FORMAT = 1;
+
+  /**
+   * The edition of an unreadable definition. No readable one has it, so a release that can read the
+   * definition builds its search index afresh.
+   */
+  public static final int UNREADABLE_EDITION = -1;
 
   /**
    * Keeps a schema for as long as something else, such as a recent map, holds the very string that
@@ -40,7 +50,7 @@ public final class Schema {
 
   /** Finds one of those by an equal string. */
   private static final LoadingCache<String, Schema> BY_TEXT =
-      Caffeine.newBuilder().weakValues().executor(Runnable::run).build(Schema::new);
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build(Schema::readOrStandIn);
 
   /**
    * A listing that passed its check.
@@ -56,6 +66,9 @@ public final class Schema {
     }
   }
 
+  /** A definition that this release cannot read. */
+  private record Unreadable(String text, ApiException cause) {}
+
   private final ObjectNode definition;
   private final Analyzers analyzers;
   private final Map<String, Mapped> byPath;
@@ -68,8 +81,26 @@ public final class Schema {
   private final @Nullable Schema next;
   private final @Nullable Redefinition redefinition;
 
-  private Schema(String text) {
-    definition = StrictJson.object(text.getBytes(UTF_8), MappingParser.ERROR);
+  private final @Nullable Unreadable unreadable;
+
+  /** What a new definition is refused for, though an earlier release may have stored it. */
+  private final List<ApiException> flaws;
+
+  /**
+   * The aliases stay text until they are asked for. Their tree is large, and no server needs it.
+   */
+  private final String aliasesText;
+
+  private volatile @Nullable ObjectNode aliasesTree;
+
+  private Schema(ObjectNode tree, @Nullable Unreadable unreadable) {
+    this.unreadable = unreadable;
+    definition = tree;
+    aliasesText = tree.get("aliases") instanceof ObjectNode all ? all.toString() : "{}";
+    if (tree.has("aliases")) {
+      tree.putRawValue("aliases", new RawValue(aliasesText));
+    }
+    IndexSettings.respell(tree.path("settings"));
     if (definition.path("format").asInt() != FORMAT) {
       throw new IllegalStateException(
           "the index definition has format ["
@@ -81,8 +112,8 @@ public final class Schema {
     if (definition.path("settings").has("analysis")) {
       definition.withObjectProperty("settings").set("analysis", analyzers.settings());
     }
-    var sorted =
-        new MappingParser(analyzers, definition.path("added")).parse(definition.get("mappings"));
+    var parser = new MappingParser(analyzers, definition.path("added"));
+    var sorted = parser.parse(definition.path("mappings"));
     MappingMerge.checkCount(sorted.size() - 1);
     byPath = new HashMap<>(sorted);
     root = (Mapped.Branch) requireNonNull(byPath.get(""));
@@ -95,11 +126,36 @@ public final class Schema {
     resultWindow = IndexSettings.resultWindow(definition.path("settings"));
     edition = definition.path("edition").asInt();
     searchedSince = definition.path("since").asInt();
-    next = definition.has("next") ? new Schema(definition.get("next").toString()) : null;
+    next = definition.has("next") ? new Schema(definition.get("next").deepCopy(), null) : null;
+    flaws =
+        next == null
+            ? parser.flaws()
+            : Stream.concat(parser.flaws().stream(), next.flaws.stream()).toList();
     redefinition =
         definition.has("redefinition")
             ? StrictJson.MAPPER.convertValue(definition.get("redefinition"), Redefinition.class)
             : null;
+  }
+
+  private static Schema readOrStandIn(String text) {
+    ObjectNode standIn = StrictJson.newObject();
+    try {
+      ObjectNode tree = StrictJson.stored(text);
+      // No other index may take its aliases' names or its word space.
+      standIn.<ObjectNode>setAll(tree).retain("aliases", "word_space");
+      return new Schema(tree, null);
+    } catch (RuntimeException e) {
+      standIn.put("format", FORMAT).put("edition", UNREADABLE_EDITION);
+      standIn.put("since", Integer.MAX_VALUE); // So that no analysis is taken or passed on.
+      standIn.putObject("settings");
+      standIn.putObject("mappings");
+      ApiException cause =
+          e instanceof ApiException refusal
+              ? refusal
+              : new ApiException(
+                  400, MappingParser.ERROR, Objects.toString(e.getMessage(), e.toString()));
+      return new Schema(standIn, new Unreadable(text, cause));
+    }
   }
 
   static JsonNode analysisOf(JsonNode definition) {
@@ -109,15 +165,20 @@ public final class Schema {
 
   /** Checks the body of a request to create an index, which may be empty, and defines it. */
   public static String define(byte[] body) {
-    return define(body, new MappingMerge(), Analyzers::check);
+    ObjectNode definition = define(body, new MappingMerge());
+    Analyzers.check(analysisOf(definition));
+    return checked(definition.toString(), _ -> false);
   }
 
   /** The same for the definition in an export, which an earlier release may have stored. */
   public static String defineRestored(byte[] body) {
-    return define(body, MappingMerge.ofRestored(), Analyzers::checkRestored);
+    ObjectNode definition = define(body, MappingMerge.ofRestored());
+    IndexSettings.respell(definition.get("settings"));
+    Analyzers.checkRestored(analysisOf(definition));
+    return checked(definition.toString(), _ -> true);
   }
 
-  private static String define(byte[] body, MappingMerge merge, Consumer<JsonNode> checkAnalysis) {
+  private static ObjectNode define(byte[] body, MappingMerge merge) {
     var request =
         new Options(StrictJson.body(body, "parse_exception"), "create index", "parse_exception");
     ObjectNode definition = StrictJson.newObject().put("format", FORMAT);
@@ -129,19 +190,42 @@ public final class Schema {
         mappings, Objects.requireNonNullElse(request.get("mappings"), StrictJson.newObject()));
     request.object("aliases").finish();
     request.finish();
-    checkAnalysis.accept(analysisOf(definition));
-    return checked(definition.toString());
+    return definition;
   }
 
-  /** The schema of a definition. Those in use are cached. */
+  /** The schema of any text, which may have a {@link #problem}. Those in use are cached. */
   @SuppressWarnings("StringOperationCanBeSimplified") // The copy is a key that HELD does not have.
   public static Schema parse(String definition) {
     return HELD.get(definition, text -> BY_TEXT.get(new String(text)));
   }
 
-  static String checked(String given) {
+  /** Why this release cannot read the definition, or null if it can. */
+  public @Nullable String problem() {
+    return unreadable == null ? null : unreadable.cause().reason();
+  }
+
+  /** Whether it breaks a rule for new definitions that came after it was first stored. */
+  public boolean isFlawed() {
+    return !flaws.isEmpty();
+  }
+
+  /** Throws a 400 unless a definition to follow this one can be read, and has no new flaw. */
+  String checked(String given) {
+    return checked(
+        given, flaw -> flaws.stream().anyMatch(old -> old.reason().equals(flaw.reason())));
+  }
+
+  private static String checked(String given, Predicate<ApiException> tolerated) {
     String definition = Surrogates.mended(given);
-    var _ = parse(definition);
+    Schema schema = parse(definition);
+    if (schema.unreadable != null) {
+      throw schema.unreadable.cause();
+    }
+    for (ApiException flaw : schema.flaws) {
+      if (!tolerated.test(flaw)) {
+        throw flaw;
+      }
+    }
     return definition;
   }
 
@@ -198,8 +282,14 @@ public final class Schema {
     return checked(changed.toString());
   }
 
-  /** The definition with these aliases, which this package does not read, in place of its own. */
+  /**
+   * The definition with these aliases, which this package does not read, in place of its own. One
+   * that cannot be read stays as it is.
+   */
   public String withAliases(ObjectNode aliases) {
+    if (unreadable != null) {
+      return unreadable.text();
+    }
     ObjectNode copy = definition();
     return (aliases.isEmpty() ? copy.without("aliases") : copy.set("aliases", aliases)).toString();
   }
@@ -235,18 +325,25 @@ public final class Schema {
 
   /** A copy of the aliases, as {@code GET _alias} shows them. */
   public ObjectNode aliases() {
-    return definition.get("aliases") instanceof ObjectNode all
-        ? all.deepCopy()
-        : StrictJson.newObject();
+    return aliasesTree().deepCopy();
+  }
+
+  private ObjectNode aliasesTree() {
+    ObjectNode tree = aliasesTree;
+    if (tree == null) {
+      tree = StrictJson.stored(aliasesText);
+      aliasesTree = tree;
+    }
+    return tree;
   }
 
   public Iterable<String> aliasNames() {
-    return definition.path("aliases")::fieldNames;
+    return aliasesTree()::fieldNames;
   }
 
   /** What an alias is shown with, or a missing node. It must not be changed. */
   public JsonNode aliasOptions(String name) {
-    return definition.path("aliases").path(name);
+    return aliasesTree().path(name);
   }
 
   private ObjectNode merged(JsonNode mappings, int mappingVersion) {
@@ -366,7 +463,8 @@ public final class Schema {
     }
 
     // Checked under its new fields too, so that a bad listing never changes the mapping.
-    Schema grown = new Schema(merged(newFields, 0).toString());
+    byte[] text = merged(newFields, 0).without("aliases").toString().getBytes(UTF_8);
+    Schema grown = new Schema(StrictJson.object(text, MappingParser.ERROR), null);
     checked =
         new Checked(
             source, grown.analyseStrictly(source, Integer.MAX_VALUE), wordSpace(), newFields);

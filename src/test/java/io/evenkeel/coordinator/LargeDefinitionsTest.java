@@ -180,7 +180,7 @@ class LargeDefinitionsTest {
     assertThat(rig.submit(command)).isInstanceOf(Outcome.Applied.class);
   }
 
-  private static void append(LogStore store, List<Command> commands) {
+  static void append(LogStore store, List<Command> commands) {
     Position last = store.last();
     store.persistLogEntries(
         List.of(new Stored.Entry(last.index() + 1, last.term(), new Operation.Batch(commands))));

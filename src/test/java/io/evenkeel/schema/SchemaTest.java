@@ -121,7 +121,7 @@ class SchemaTest {
 
   @Test
   void refusesADefinitionOfAnUnknownFormat() {
-    assertThatThrownBy(() -> Schema.parse("{\"format\":2}")).hasMessageContaining("format [2]");
+    assertThat(Schema.parse("{\"format\":2}").problem()).contains("format [2]");
   }
 
   @Test

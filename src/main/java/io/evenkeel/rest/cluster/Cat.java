@@ -132,7 +132,10 @@ public record Cat(Coordination coordination, Searcher searcher) {
 
   private Table count(Params params) {
     Instant now = searcher.clock().instant();
-    long count = select(params).stream().mapToLong(index -> searcher.count(index).join()).sum();
+    long count =
+        searcher.indexes().select(IndexExpression.of(params)).join().stream()
+            .mapToLong(index -> searcher.count(index).join())
+            .sum();
     return new Table("epoch", "timestamp", "count")
         .add(now.getEpochSecond(), TIME.format(now), count);
   }
@@ -151,10 +154,12 @@ public record Cat(Coordination coordination, Searcher searcher) {
                     index.uuid(),
                     map.groups().size(),
                     searcher.indexes().replicas(),
-                    searcher
-                        .count(index.withFilter(null))
-                        .handle((count, _) -> count == null ? "" : count)
-                        .join()));
+                    index.schema().problem() != null
+                        ? ""
+                        : searcher
+                            .count(index.withFilter(null))
+                            .handle((count, _) -> count == null ? "" : count)
+                            .join()));
     return table;
   }
 
@@ -182,6 +187,6 @@ public record Cat(Coordination coordination, Searcher searcher) {
   }
 
   private List<OpenIndex> select(Params params) {
-    return searcher.indexes().select(IndexExpression.of(params)).join();
+    return searcher.indexes().select(IndexExpression.of(params).withUnreadable()).join();
   }
 }

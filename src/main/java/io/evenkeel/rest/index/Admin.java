@@ -123,7 +123,8 @@ public final class Admin {
   }
 
   private RestResponse refresh(RestRequest request) {
-    List<OpenIndex> selected = indexes.select(IndexExpression.of(request.params())).join();
+    List<OpenIndex> selected =
+        indexes.select(IndexExpression.of(request.params()).withUnreadable()).join();
     Shards shards =
         selected.isEmpty()
             ? Shards.NONE

@@ -28,9 +28,12 @@ public final class Catalog {
 
   Catalog(List<IndexInfo> infos) {
     this.infos = infos;
-    infos.forEach(info -> byName.put(info.name(), OpenIndex.of(info)));
-    for (OpenIndex index : byName.values()) {
+    for (IndexInfo info : infos) {
+      OpenIndex index = OpenIndex.of(info);
+      byName.put(index.name(), index);
       byId.put(index.id(), index);
+    }
+    for (OpenIndex index : byName.values()) {
       meanings.put(index.name(), List.of(index));
       index
           .schema()
@@ -87,7 +90,7 @@ public final class Catalog {
   /** The one index that a read by id of that name goes to, or null if there is no such one. */
   @Nullable OpenIndex toRead(String name) {
     List<OpenIndex> found = resolve(name);
-    return found.size() == 1 && found.getFirst().isWhole() ? found.getFirst() : null;
+    return found.size() == 1 && isUsable(found.getFirst()) ? found.getFirst() : null;
   }
 
   /** The index that writes to that name go to, or null if there is none. */
@@ -95,14 +98,23 @@ public final class Catalog {
     List<OpenIndex> found = resolve(name);
     for (OpenIndex index : found) {
       if (index.schema().aliasOptions(name).path("is_write_index").asBoolean(found.size() == 1)) {
-        return index.isWhole() ? index : null;
+        return isUsable(index) ? index : null;
       }
     }
     return null;
   }
 
-  /** Why a name stands for no whole index. */
+  private static boolean isUsable(OpenIndex index) {
+    return index.isWhole() && !UnreadableIndexes.includes(index);
+  }
+
+  /** Why a name stands for no index that can be used. */
   ApiException absent(String name) {
+    for (OpenIndex index : resolve(name)) {
+      if (UnreadableIndexes.includes(index)) {
+        return UnreadableIndexes.refusal(index);
+      }
+    }
     OpenIndex unrestored = index(name);
     return unrestored == null
         ? ApiException.noSuchIndex(name)
@@ -111,7 +123,7 @@ public final class Catalog {
 
   /** Why {@link #toRead} gives none. */
   ApiException unreadable(String name) {
-    return resolve(name).stream().noneMatch(OpenIndex::isWhole)
+    return resolve(name).stream().noneMatch(Catalog::isUsable)
         ? absent(name)
         : ApiException.badRequest(
             "alias [%s] has more than one index associated with it %s, can't execute a single index op"
@@ -120,7 +132,7 @@ public final class Catalog {
 
   /** Why {@link #toWrite} gives none. */
   ApiException unwritable(String name) {
-    return resolve(name).stream().noneMatch(OpenIndex::isWhole)
+    return resolve(name).stream().noneMatch(Catalog::isUsable)
         ? absent(name)
         : ApiException.badRequest(
             "no write index is defined for alias ["

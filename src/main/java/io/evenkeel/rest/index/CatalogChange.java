@@ -8,9 +8,9 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.WordKeys;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -50,13 +50,14 @@ final class CatalogChange {
       throw IndexNames.invalid("index", name, "already exists as alias");
     }
     checkFilters(name, schema, ownAliases);
-    String definition = Schema.parse(schema.withAliases(ownAliases)).inWordSpace(freeWordSpace());
+    String definition = Schema.parse(schema.inWordSpace(freeWordSpace())).withAliases(ownAliases);
     created = new Command.ChangeIndexes.NewIndex(name, definition, nowMillis);
     aliases.put(name, ownAliases);
   }
 
   private int freeWordSpace() {
-    return WordKeys.freeSpace(before.all().stream().map(OpenIndex::schema), Platform.random());
+    return WordKeys.freeSpace(
+        before.infos().stream().map(OpenIndex::of).map(OpenIndex::schema), Platform.random());
   }
 
   /**
@@ -84,23 +85,26 @@ final class CatalogChange {
   }
 
   /** Throws a 400 if a name would mean two things. */
-  Command command() {
+  Command.ChangeIndexes command() {
     checkAliases();
     Set<String> touched = touchedAliases();
     var redefined = new TreeMap<Long, String>();
-    var deleted = new ArrayList<Long>();
+    // An earlier release could make several indexes of one name, which all go together.
+    List<Long> deleted =
+        before.infos().stream()
+            .filter(index -> !aliases.containsKey(index.name()))
+            .map(IndexInfo::id)
+            .toList();
     for (OpenIndex index : before.all()) {
       ObjectNode next = aliases.get(index.name());
-      if (next == null) {
-        deleted.add(index.id());
-      } else if (schemas.containsKey(index.id())
-          || touched.stream()
-              .anyMatch(alias -> next.has(alias) || before.resolve(alias).contains(index))) {
+      if (next != null
+          && (schemas.containsKey(index.id())
+              || touched.stream()
+                  .anyMatch(alias -> next.has(alias) || before.resolve(alias).contains(index)))) {
         checkFilters(index.name(), index.schema(), next);
         // Even if its own aliases stay. The new mapping version is what makes its servers turn away
         // a router that has the old meaning.
-        redefined.put(
-            index.id(), schemas.getOrDefault(index.id(), index.schema()).withAliases(next));
+        redefined.put(index.id(), withAliases(index, next));
       }
     }
     return new Command.ChangeIndexes(
@@ -109,6 +113,15 @@ final class CatalogChange {
         created,
         redefined,
         deleted);
+  }
+
+  private String withAliases(OpenIndex index, ObjectNode next) {
+    if (UnreadableIndexes.includes(index) && !next.equals(index.schema().aliases())) {
+      throw UnreadableIndexes.refusal(index);
+    }
+    String definition = schemas.getOrDefault(index.id(), index.schema()).withAliases(next);
+    Proposals.checkLengths(Stream.of(definition)); // Before the next index's takes more memory.
+    return definition;
   }
 
   /** The aliases that some index gains, loses, or has with other options. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param throughAliases an alias stands for its indexes, as it does except in changes to their
  *     names
  * @param unrestored it selects indexes that are still being restored too
+ * @param unreadable it is no error to select an index whose definition cannot be read
  */
 public record IndexExpression(
     List<String> parts,
@@ -25,7 +26,8 @@ public record IndexExpression(
     boolean allowNone,
     boolean expands,
     boolean throughAliases,
-    boolean unrestored) {
+    boolean unrestored,
+    boolean unreadable) {
   /** The URL parameters that {@link #of} reads, and one for frozen indexes, which do not exist. */
   public static final List<String> PARAMETERS =
       List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled");
@@ -46,6 +48,7 @@ public record IndexExpression(
         params.flag("allow_no_indices", true),
         !params.has("expand_wildcards") || expandsOpen(params.list("expand_wildcards")),
         true,
+        false,
         false);
   }
 
@@ -56,22 +59,36 @@ public record IndexExpression(
 
   public static IndexExpression of(List<String> parts, boolean ignoreUnavailable) {
     return new IndexExpression(
-        parts.equals(List.of("_all")) ? ALL : parts, ignoreUnavailable, true, true, true, false);
+        parts.equals(List.of("_all")) ? ALL : parts,
+        ignoreUnavailable,
+        true,
+        true,
+        true,
+        false,
+        false);
   }
 
   /** The indexes of an action on aliases. */
   static IndexExpression concrete(List<String> parts) {
     return new IndexExpression(
-        parts.equals(List.of("_all")) ? ALL : parts, false, false, true, false, false);
+        parts.equals(List.of("_all")) ? ALL : parts, false, false, true, false, false, true);
   }
 
   IndexExpression withoutAliases() {
-    return new IndexExpression(parts, ignoreUnavailable, allowNone, expands, false, unrestored);
+    return new IndexExpression(
+        parts, ignoreUnavailable, allowNone, expands, false, unrestored, unreadable);
   }
 
   /** For requests that read no listing. */
   public IndexExpression withUnrestored() {
-    return new IndexExpression(parts, ignoreUnavailable, allowNone, expands, throughAliases, true);
+    return new IndexExpression(
+        parts, ignoreUnavailable, allowNone, expands, throughAliases, true, true);
+  }
+
+  /** For requests that need no index's settings or mappings. */
+  public IndexExpression withUnreadable() {
+    return new IndexExpression(
+        parts, ignoreUnavailable, allowNone, expands, throughAliases, unrestored, true);
   }
 
   private static boolean expandsOpen(List<String> states) {
@@ -82,9 +99,23 @@ public record IndexExpression(
   }
 
   /**
-   * The indexes that it selects, in order of name. Throws a 404 if it names one that is not there.
+   * The indexes that it selects, in order of name. Throws a 404 if it names one that is not there,
+   * and a 503 for one that cannot be read.
    */
   List<OpenIndex> select(Catalog catalog) {
+    List<OpenIndex> named = named(catalog);
+    for (OpenIndex index : named) {
+      if (!unreadable && UnreadableIndexes.includes(index)) {
+        return named.stream()
+            .filter(each -> !(ignoreUnavailable && UnreadableIndexes.includes(each)))
+            .map(UnreadableIndexes::refuse)
+            .toList();
+      }
+    }
+    return named;
+  }
+
+  private List<OpenIndex> named(Catalog catalog) {
     List<OpenIndex> plain =
         parts.size() == 1 && throughAliases ? catalog.searched(parts.getFirst()) : List.of();
     if (!plain.isEmpty() && plain.getFirst().isWhole()) {

@@ -3,6 +3,7 @@ package io.evenkeel.rest.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.Surrogates;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,9 @@ public final class IndexNames {
     }
     if (name.chars().anyMatch(c -> FORBIDDEN.indexOf(c) >= 0 || Character.isISOControl(c))) {
       return "must not contain control characters or any of [" + FORBIDDEN + "]";
+    }
+    if (Surrogates.hasHalf(name)) {
+      return "must not contain half of a surrogate pair";
     }
     if ("_-+".indexOf(name.charAt(0)) >= 0) {
       return "must not start with '_', '-', or '+'";

@@ -214,7 +214,13 @@ public final class Indexes {
   }
 
   private boolean submit(CatalogChange change, Permit permit) {
-    return refuseInvalid(coordination.submit(change.command(), permit)).isEmpty();
+    Command.ChangeIndexes command = change.command();
+    proposals().check(command, change.before().infos());
+    return refuseInvalid(coordination.submit(command, permit)).isEmpty();
+  }
+
+  private Proposals proposals() {
+    return new Proposals(coordination.map().featureLevel());
   }
 
   /** Other rejections mean that another change came first, which the map then shows. */
@@ -246,6 +252,7 @@ public final class Indexes {
   /** Returns false if another change came first. */
   private boolean propose(OpenIndex index, String definition, Permit permit) {
     var command = new Command.UpdateIndex(index.id(), index.info().mappingVersion(), definition);
+    proposals().check(command, index.info());
     return refuseInvalid(coordination.submit(command, permit)).isEmpty();
   }
 
@@ -263,6 +270,6 @@ public final class Indexes {
     if (index == null) {
       throw why.get();
     }
-    return index;
+    return UnreadableIndexes.refuse(index);
   }
 }

@@ -49,9 +49,17 @@ public final class Inspection {
             Role.READ,
             request -> {
               ObjectNode byName = Json.object();
-              select(indexes, request.params())
+              List<String> named = request.params().names("index");
+              // An index that has no definition to show is an error only if it is asked for by
+              // name.
+              select(indexes, request.params()).stream()
+                  .filter(
+                      index -> named.contains(index.name()) || !UnreadableIndexes.includes(index))
                   .forEach(
-                      index -> byName.set(index.name(), describe.apply(index, request.params())));
+                      index ->
+                          byName.set(
+                              index.name(),
+                              describe.apply(UnreadableIndexes.refuse(index), request.params())));
               return RestResponse.ok(byName);
             }));
   }

@@ -70,11 +70,14 @@ public record RestoredIndexes(Indexes indexes) {
         : "The restore of " + what + " has failed: " + note.failure + ". Delete the index.";
   }
 
-  /** That health, but at best yellow while any index is not whole. */
+  /** That health, but at best yellow while any index is not whole, or cannot be read. */
   public static Health addTo(Health health, ClusterMap map) {
     Health all = health;
     for (OpenIndex index : Lists.map(map.indexes(), OpenIndex::of)) {
       all = index.isWhole() ? all : all.with(Health.Status.YELLOW, describe(index));
+      if (UnreadableIndexes.includes(index)) {
+        all = all.with(Health.Status.YELLOW, UnreadableIndexes.describe(index));
+      }
     }
     return all;
   }

@@ -126,7 +126,9 @@ record Snapshots(SnapshotParts parts, Repositories repositories) {
     var which =
         IndexExpression.of(SnapshotApi.indices(body), options.flag("ignore_unavailable", false));
     List<IndexId> indexes =
-        Lists.map(parts.indexes().selectLatest(which), index -> IndexId.of(index.info()));
+        Lists.map(
+            parts.indexes().selectLatest(which.withUnreadable()),
+            index -> IndexId.of(index.info()));
     Map<IndexId, SnapshotId> newest = archive.newest();
     return new Archive.Start(
         parts.time().millis(),

@@ -1,6 +1,7 @@
 package io.evenkeel.schema.analysis;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -91,9 +92,29 @@ public final class Analyzers {
             Analyzers built = Budget.run(Budget.For.LIGHT_DEFINITION, () -> stored(settings));
             return SpareAnalyzers.takeRoom(built) ? built : standIns(settings);
           } catch (Budget.Exceeded _) {
+            checkWithoutWords(settings);
             return standIns(settings);
           }
         });
+  }
+
+  /** Finds a mistake in the options of slow analyzers now, and not when they are first used. */
+  private static void checkWithoutWords(JsonNode settings) {
+    JsonNode bare = settings.deepCopy();
+    for (JsonNode part : bare.valueStream().flatMap(JsonNode::valueStream).toList()) {
+      part.forEachEntry(
+          (key, value) -> {
+            if (value instanceof ArrayNode words
+                && (key.equals("synonyms") || WORD_LISTS.contains(key))) {
+              words.removeAll().add("a");
+            }
+          });
+    }
+    try {
+      var _ = Budget.run(Budget.For.LIGHT_DEFINITION, () -> stored(bare));
+    } catch (Budget.Exceeded _) {
+      // What was built had no mistake.
+    }
   }
 
   private static Analyzers stored(JsonNode settings) {

@@ -59,6 +59,24 @@ public final class StrictJson {
   private static final AtomicLong BYTES_READ = new AtomicLong();
   private static volatile JsonFactory factory = MAPPER.getFactory().copy();
 
+  /** Stored text is bounded by its length, and by the depth that Jackson writes. */
+  private static final JsonFactory FOR_STORED =
+      MAPPER
+          .getFactory()
+          .rebuild()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .build())
+          .build();
+
+  @FunctionalInterface
+  private interface Source {
+    JsonParser open() throws IOException;
+  }
+
   private StrictJson() {}
 
   private static JsonParser parser(byte[] json) throws IOException {
@@ -72,12 +90,24 @@ public final class StrictJson {
 
   /** Parses one object. Anything else is a 400 of type {@code errorType}. */
   public static ObjectNode object(byte[] json, String errorType) {
+    return read(() -> parser(json), false, errorType);
+  }
+
+  /**
+   * Parses an object that the cluster has stored. Many requests may have added to it, so the limits
+   * on one request do not apply. Of a repeated key, the last value counts.
+   */
+  public static ObjectNode stored(String json) {
+    return read(() -> FOR_STORED.createParser(json), true, "json_parse_exception");
+  }
+
+  private static ObjectNode read(Source source, boolean repeats, String errorType) {
     String problem;
-    try (JsonParser parser = parser(json)) {
+    try (JsonParser parser = source.open()) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new JsonParseException(parser, "expected a JSON object");
       }
-      ObjectNode object = readObject(parser);
+      ObjectNode object = readObject(parser, repeats);
       if (parser.nextToken() == null) {
         return object;
       }
@@ -91,28 +121,29 @@ public final class StrictJson {
   }
 
   /** The mapper would make the same tree at twice the cost, but for the spelling of decimals. */
-  private static ObjectNode readObject(JsonParser parser) throws IOException {
+  private static ObjectNode readObject(JsonParser parser, boolean repeats) throws IOException {
     ObjectNode object = newObject();
     for (String key; (key = parser.nextFieldName()) != null; ) {
-      if (object.replace(key, readValue(parser, parser.nextToken())) != null) {
+      if (object.replace(key, readValue(parser, parser.nextToken(), repeats)) != null && !repeats) {
         throw new JsonParseException(parser, "Duplicate field '" + key + "'");
       }
     }
     return object;
   }
 
-  private static ArrayNode readArray(JsonParser parser) throws IOException {
+  private static ArrayNode readArray(JsonParser parser, boolean repeats) throws IOException {
     ArrayNode array = MAPPER.createArrayNode();
     for (JsonToken token; (token = parser.nextToken()) != JsonToken.END_ARRAY; ) {
-      array.add(readValue(parser, token));
+      array.add(readValue(parser, token, repeats));
     }
     return array;
   }
 
-  private static JsonNode readValue(JsonParser parser, JsonToken first) throws IOException {
+  private static JsonNode readValue(JsonParser parser, JsonToken first, boolean repeats)
+      throws IOException {
     return switch (first) {
-      case START_OBJECT -> readObject(parser);
-      case START_ARRAY -> readArray(parser);
+      case START_OBJECT -> readObject(parser, repeats);
+      case START_ARRAY -> readArray(parser, repeats);
       case VALUE_STRING -> TextNode.valueOf(parser.getText());
       case VALUE_NUMBER_INT ->
           switch (parser.getNumberType()) {

@@ -26,10 +26,15 @@ public final class DateFormat {
   private final List<DateSpelling> spellings;
   private final DateSpelling printer;
 
+  /** The parts that earlier releases read otherwise, as they did. Stored dates may follow those. */
+  private final List<DateSpelling> earlier;
+
   /** Whether a part has spaces around it. Dates that follow it to the letter have them too. */
   private final boolean padded;
 
-  private DateFormat(String name, List<DateSpelling> spellings, DateSpelling printer) {
+  private DateFormat(
+      String name, List<DateSpelling> spellings, List<DateSpelling> earlier, DateSpelling printer) {
+    this.earlier = earlier;
     this.name = name;
     this.spellings = spellings;
     this.printer = printer;
@@ -45,7 +50,17 @@ public final class DateFormat {
     String parts = name.replaceFirst("^8(?=[\\s\\[]*[A-Za-z])", "");
     var spellings =
         Stream.of(parts.split("\\|\\|", -1)).map(String::trim).map(DateSpelling::named).toList();
-    return new DateFormat(name, spellings, spellings.getFirst());
+    boolean plain = parts.equals(name) && !PADDING.matcher(name).find();
+    return new DateFormat(name, spellings, plain ? List.of() : literal(name), spellings.getFirst());
+  }
+
+  /** The parts with a leading 8, and the spaces around them, as text that a date must have. */
+  private static List<DateSpelling> literal(String name) {
+    try {
+      return Stream.of(name.split("\\|\\|", -1)).map(DateSpelling::named).toList();
+    } catch (IllegalArgumentException _) {
+      return List.of(); // Earlier releases refused this format.
+    }
   }
 
   public static DateFormat of(String name) {
@@ -54,7 +69,7 @@ public final class DateFormat {
 
   /** One that reads as this does, and prints as the other does. */
   public DateFormat printingAs(DateFormat other) {
-    return new DateFormat(name, spellings, other.printer);
+    return new DateFormat(name, spellings, earlier, other.printer);
   }
 
   /** Reads a date as epoch milliseconds, in UTC unless it names a zone. */
@@ -71,12 +86,16 @@ public final class DateFormat {
   public long parse(String text, ZoneId zone, boolean roundUp) {
     Long millis = tryParse(text, zone, roundUp);
     if (millis == null) {
+      millis = tryParse(earlier, text, zone, roundUp);
+    }
+    if (millis == null) {
       throw new IllegalArgumentException(
           "failed to parse date field [%.100s] with format [%s]".formatted(text, name));
     }
     return millis;
   }
 
+  /** Whether the text is a date by this release's own rules. */
   public boolean accepts(String text) {
     return tryParse(text, ZoneOffset.UTC, false) != null;
   }
@@ -86,12 +105,17 @@ public final class DateFormat {
   }
 
   private @Nullable Long tryParse(String text, ZoneId zone, boolean roundUp) {
+    return tryParse(spellings, padded ? text.trim() : text, zone, roundUp);
+  }
+
+  private static @Nullable Long tryParse(
+      List<DateSpelling> spellings, String text, ZoneId zone, boolean roundUp) {
     if (text.length() > MAX_LENGTH) {
       return null;
     }
     for (DateSpelling spelling : spellings) {
       try {
-        Long millis = spelling.parse(padded ? text.trim() : text, zone, roundUp);
+        Long millis = spelling.parse(text, zone, roundUp);
         if (millis != null) {
           return millis;
         }

@@ -1,0 +1,79 @@
+package io.evenkeel.rest.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.map.DefinitionLimits;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.json.Surrogates;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last check of each definition that a router proposes. The coordinators commit any text, so it
+ * is read here as every node will read it. Each method throws a 400.
+ *
+ * @param featureLevel the cluster's
+ */
+record Proposals(int featureLevel) {
+  /** A node of an earlier level ends when it meets a {@linkplain Schema#isFlawed flaw}. */
+  private static final int FLAWS_LEVEL = 16;
+
+  void check(Command.ChangeIndexes change, List<IndexInfo> before) {
+    List<String> created =
+        change.created() == null ? List.of() : List.of(change.created().definition());
+    checkLengths(Stream.concat(created.stream(), change.redefined().values().stream()));
+    created.forEach(definition -> checkText(definition, null));
+    for (IndexInfo index : before) {
+      String definition = change.redefined().get(index.id());
+      if (definition != null && !definition.equals(index.definition())) {
+        checkText(definition, index.definition());
+      }
+    }
+  }
+
+  void check(Command.UpdateIndex update, IndexInfo before) {
+    checkLengths(Stream.of(update.definition()));
+    checkText(update.definition(), before.definition());
+  }
+
+  /** The coordinators check this too, but a command may be too large to reach them. */
+  static void checkLengths(Stream<String> definitions) {
+    refuse(DefinitionLimits.problem(definitions));
+  }
+
+  private void checkText(String definition, @Nullable String replaced) {
+    if (Surrogates.hasHalf(definition)) {
+      refuse("the index's definition would have half of a surrogate pair");
+    }
+    String excess = excess(definition);
+    if (excess != null && (replaced == null || excess(replaced) == null)) {
+      refuse("the index's settings, mappings and aliases must fit in one request: " + excess);
+    }
+    Schema schema = Schema.parse(definition);
+    refuse(schema.problem());
+    if (replaced == null && schema.isFlawed() && featureLevel < FLAWS_LEVEL) {
+      refuse("a [null_value] of this mapping can be restored only once every node is upgraded");
+    }
+  }
+
+  /** Why it could not be one request, as it is when an export is loaded, or null if it could. */
+  private static @Nullable String excess(String definition) {
+    try {
+      var _ = StrictJson.object(definition.getBytes(UTF_8), "parse_exception");
+      return null;
+    } catch (ApiException e) {
+      return e.reason();
+    }
+  }
+
+  private static void refuse(@Nullable String problem) {
+    if (problem != null) {
+      throw ApiException.badRequest(problem);
+    }
+  }
+}
