@@ -14,6 +14,15 @@ The [checkpoint](restarting.md#the-checkpoint) caused the first two, and carried
 A stamp is a hash of a listing's id, sequence number, term, mapping version, owner and source. So the comparison does not notice a listing that was analysed wrongly.
 The files are still reused. A start does not rest between slices if they were all whole.
 
+One of three servers, each with all of 50,000 listings of 400 words, was restarted twice on each build. The files were cached, and the machine was busy.
+
+| Until it is in all its groups | `2e4dda70` | With the comparison |
+|---|--:|--:|
+| The indexer's CPU, s | 0.14; 0.14 | 0.57; 0.56 |
+| All threads' CPU, s | 2.8; 2.8 | 3.1; 3.1 |
+
+That is 8.5 µs for each listing held. It comes to about 5 s for a server that serves 200,000 and holds 600,000, which was not measured again. Nor was a cold disk.
+
 ## At a split
 
 All members split at once. To refuse the halves until they are compared would make searches partial at every split, and to compare on the spot would stall the index's other groups.

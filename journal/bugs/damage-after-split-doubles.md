@@ -12,6 +12,6 @@ Kind: wrong answer
 **Fix.** Giving up drops the rows outside the group's range. That alone would lose listings whose rows in the child were damaged while the parent's were whole.
 So a rescue now offers each listing that it reads to every flawed copy whose range has it, under whichever group it was found.
 
-**Test.** `GroupSplitTest.damageJustBeforeASplitLeavesEachListingInItsOwnHalf`.
+**Test.** `GroupSplitTest.damageJustBeforeASplitLeavesEachListingInItsOwnHalf`. With only the first half of the fix, it failed for listings that the child had lost.
 
 **Cost.** None. A store that an earlier release recovered in this way keeps its extra rows, since its index agrees with it.

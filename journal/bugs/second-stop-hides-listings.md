@@ -16,4 +16,4 @@ Not absorbing during a start would have closed only this hole, the second in tha
 **Test.** `IndexRestartTest.aSecondStopHidesNothingThatLeftASmallBaseBeforeItsGroupWasOpened` found 41,598 of 41,880 without the fix. `aRestartMendsAnIndexThatWasWrong` failed too.
 The first two drafts of the former never made a small base: calm writes leave one only as a delta's backup.
 
-**Cost.** A start reads all of the server's listings.
+**Cost.** A start reads all of the server's listings, at 8.5 µs each.
