@@ -38,6 +38,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Control work that grew with routers, probes and indexes](asking-every-server.md)
 - [Routers that have missed a change to the index](trailing-routers.md)
 - [The leader alone decides whether a write is outdated](outdated-writes.md)
+- [What a write by query may rest on](exact-writes-by-query.md)
 - [The fault simulator](fault-simulator.md)
 - [Checking the promises from outside](verification.md)
 - [What checks each promise](what-checks-what.md)

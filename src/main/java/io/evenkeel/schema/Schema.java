@@ -74,6 +74,7 @@ public final class Schema {
   private final Map<String, Mapped> byPath;
   private final Mapped.Branch root;
   private final List<Mapped.Leaf> leaves;
+  private final boolean hasCompletions;
   private final int mostNestedObjects;
   private final int resultWindow;
   private final int edition;
@@ -122,6 +123,7 @@ public final class Schema {
             .filter(Mapped.Leaf.class::isInstance)
             .map(Mapped.Leaf.class::cast)
             .toList();
+    hasCompletions = leaves.stream().anyMatch(leaf -> leaf.type() instanceof FieldType.Completion);
     mostNestedObjects = IndexSettings.mostNestedObjects(definition.path("settings"));
     resultWindow = IndexSettings.resultWindow(definition.path("settings"));
     edition = definition.path("edition").asInt();
@@ -528,10 +530,11 @@ public final class Schema {
 
   /**
    * As {@link #analyse}, from the {@linkplain Checked#analysis check's analysis} unless that is
-   * empty or an earlier edition's.
+   * empty or an earlier edition's. Nor is it used where there are completions, since a router whose
+   * newest feature level is 15 leaves out those without terms.
    */
   public AnalysedListing analyse(byte[] source, int mappingVersion, byte[] analysis) {
-    return analysis.length > 0 && wasSearchedAt(mappingVersion)
+    return analysis.length > 0 && wasSearchedAt(mappingVersion) && !hasCompletions
         ? AnalysedListing.unpack(analysis)
         : analyse(source, mappingVersion);
   }

@@ -86,11 +86,12 @@ public record Suggestion(String text, int weight) {
       throw new IllegalArgumentException("an input cannot have the character U+0000");
     }
     List<String> spellings = spellings(type, type.analyzer(), text);
+    // An input without terms is never suggested, but its field exists.
+    ValueSink sink = holder.child(path, NullNode.getInstance());
+    sink.hiddenTerm(TEXT, text);
     if (!spellings.isEmpty()) {
-      ValueSink sink = holder.child(path, NullNode.getInstance());
       spellings.forEach(spelling -> sink.hiddenTerm(SPELLING, spelling));
       contexts.forEach(context -> sink.hiddenTerm(CONTEXT, context));
-      sink.hiddenTerm(TEXT, text);
       sink.hiddenTerm(RANK, rank(spellings.getFirst()));
     }
   }

@@ -48,29 +48,6 @@ class LongOperationsIT extends SixtyListings {
   }
 
   @Test
-  void aDeleteByQueryKeepsTheWeightsThatItBeganWith() {
-    String nurses = "{'query': {'match': {'title': 'nurse'}}, 'size': 60}";
-    assertThat(
-            Wait.until(
-                Duration.ofSeconds(30),
-                () -> Stream.of(1, 2).allMatch(_ -> bestScore(nurses) < 0.00595)))
-        .as("both routers weigh the word by all 60 listings")
-        .isTrue();
-    String above =
-        "{'query': {'function_score': {'query': {'match': {'title': 'nurse'}}, 'min_score': %s}}}"
-            .formatted(0.999 * bestScore(nurses));
-    assertThat(send("POST", "/jobs/_count", above).get("count").asInt()).isEqualTo(LISTINGS / 4);
-
-    String task = send("POST", "/jobs/_delete_by_query" + SLOWLY + 2, above).get("task").asText();
-    // The word becomes rare, which would lift every other listing over the threshold.
-    String others = "{'index': {}}\n{'title': 'line cook'}\n".repeat(600).replace('\'', '"');
-    awaitDeleted(task, 5);
-    cluster.client().send(Request.ndjson("/jobs/_bulk?refresh", others)).orThrow();
-
-    assertThat(finished(task).at("/response/deleted").asInt()).isEqualTo(LISTINGS / 4);
-  }
-
-  @Test
   void aDeleteByQuerySparesWhatIsWrittenWhileItRuns() {
     String task =
         send("POST", "/jobs/_delete_by_query" + SLOWLY + "4&q=*&conflicts=proceed&refresh", "")

@@ -7,6 +7,7 @@ import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.VectorField;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.schema.value.VectorSpace;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scores slots by the nearness of their vectors to one. It finds what scoring every slot from its
@@ -24,28 +25,53 @@ final class NearClause extends Scoring {
   private final Scratch scratch;
   private final double length;
   private final float[] direction;
-  private final float[] other;
+  private final VectorDistance distance;
+  private final boolean ranked;
   private final long[] addresses = new long[AT_ONCE + 3];
   private final float[] most = new float[AT_ONCE + 3];
 
-  private NearClause(Node.Near node, VectorField field, Scratch scratch) {
+  private NearClause(
+      Node.Near node, Clause matches, boolean ranked, VectorField field, Scratch scratch) {
     super(
-        present(field, scratch),
-        node.space() == VectorSpace.INNERPRODUCT ? Float.POSITIVE_INFINITY : node.boost());
+        matches,
+        ranked || node.space() == VectorSpace.INNERPRODUCT
+            ? Float.POSITIVE_INFINITY
+            : node.boost());
+    this.ranked = ranked;
     this.node = node;
     this.field = field;
     this.scratch = scratch;
     length = Quantized.length(node.vector());
     direction = Quantized.direction(node.vector());
-    other = new float[field.dimension()];
+    distance = new VectorDistance(node, field, scratch);
   }
 
   static Clause of(Node.Near node, Segment in, boolean scored, Scratch scratch) {
-    VectorField field = in.vectorFields().get(node.field());
-    if (field == null || field.dimension() != node.vector().length) {
+    VectorField field = fieldOf(node, in);
+    if (field == null) {
       return NONE;
     }
-    return scored ? new NearClause(node, field, scratch) : present(field, scratch);
+    Clause matches = present(field, scratch);
+    return scored ? new NearClause(node, matches, false, field, scratch) : matches;
+  }
+
+  static Clause within(Node.Within node, Segment in, boolean scored, Scratch scratch) {
+    VectorField field = fieldOf(node.near(), in);
+    if (field == null) {
+      return NONE;
+    }
+    Clause matches =
+        node.maxDistance() == Double.POSITIVE_INFINITY
+            ? present(field, scratch)
+            : new VectorDistance(node.near(), field, scratch).atMost(node.maxDistance());
+    return scored && node.ranked()
+        ? new NearClause(node.near(), matches, true, field, scratch)
+        : matches;
+  }
+
+  private static @Nullable VectorField fieldOf(Node.Near node, Segment in) {
+    VectorField field = in.vectorFields().get(node.field());
+    return field != null && field.dimension() == node.vector().length ? field : null;
   }
 
   /** The slots that have a vector. */
@@ -65,31 +91,17 @@ final class NearClause extends Scoring {
         };
   }
 
-  /** It adds in one order, without the processor's vectors, so every machine gets the same. */
   @Override
   public void score(int[] slots, int count, float[] out) {
-    float[] own = node.vector();
-    scratch.budget.spend(count * (1 + own.length / 64));
     for (int i = 0; i < count; i++) {
-      field.read(slots[i], other);
-      double product = 0;
-      double squares = 0;
-      for (int at = 0; at < own.length; at++) {
-        double apart = (double) own[at] - other[at];
-        product += (double) own[at] * other[at];
-        squares += apart * apart;
-      }
-      out[i] =
-          scoreAt(
-              node.space() == VectorSpace.L2
-                  ? squares
-                  : node.space()
-                      .distance(product, length, Quantized.lengthAt(field.quantized(slots[i]))));
+      out[i] = scoreAt(distance.to(slots[i]));
     }
   }
 
-  private float scoreAt(double distance) {
-    return (float) Math.min(Float.MAX_VALUE, node.boost() * node.space().score(distance));
+  private float scoreAt(double apart) {
+    return ranked
+        ? node.space().rank(apart)
+        : (float) Math.min(Float.MAX_VALUE, node.boost() * node.space().score(apart));
   }
 
   /** Writes the most that each of some slots, from an index on, can score. */

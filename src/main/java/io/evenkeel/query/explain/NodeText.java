@@ -79,6 +79,7 @@ public final class NodeText {
               .formatted(n.field(), n.latitude(), n.longitude(), n.fromMeters(), n.toMeters());
       case Node.Near n ->
           n.field() + ":nearness by " + lower(n.space()) + (n.boost() == 1 ? "" : "^" + n.boost());
+      case Node.Within n -> n.near().field() + ":distance of at most " + n.maxDistance();
       case Node.Listed n ->
           "normalized score among the " + n.scores().size() + " best of a hybrid query's part";
       case Node.Blend n -> "(" + of(n.query()) + ") rescored by (" + of(n.other()) + ")";

@@ -1,6 +1,7 @@
 package io.evenkeel.query.parse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.schema.json.StrictJson;
 import java.util.List;
 import java.util.function.Function;
@@ -14,25 +15,55 @@ import org.jspecify.annotations.Nullable;
  * @param pipelines gives the stored search pipeline of a name, or throws
  * @param findings those of the {@link Preliminaries} that have run so far
  * @param expansions those of its words that are known
+ * @param featureLevel the cluster's, which says what its servers can read in a plan
  */
 public record Circumstances(
     @Nullable JsonNode filter,
     Function<String, JsonNode> pipelines,
     List<Preliminaries.Finding> findings,
-    List<Expansions.Known> expansions) {
+    List<Expansions.Known> expansions,
+    Purpose purpose,
+    int featureLevel) {
+
+  /** What the matches are for. */
+  public enum Purpose {
+    SEARCH,
+    /** Its later pages have only what the scroll id holds. */
+    SCROLL,
+    /** A write by query, whose matches must rest on no estimate. */
+    WRITE
+  }
+
   public static final Circumstances NONE =
-      new Circumstances(null, _ -> StrictJson.newObject(), List.of(), List.of());
+      new Circumstances(
+          null,
+          _ -> StrictJson.newObject(),
+          List.of(),
+          List.of(),
+          Purpose.SEARCH,
+          FeatureLevel.NEWEST);
+
+  public Circumstances withPurpose(Purpose other) {
+    return new Circumstances(filter, pipelines, findings, expansions, other, featureLevel);
+  }
 
   public Circumstances withEarlier(Preliminaries.Finding finding) {
     return new Circumstances(
         filter,
         pipelines,
         Stream.concat(Stream.of(finding), findings.stream()).toList(),
-        expansions);
+        expansions,
+        purpose,
+        featureLevel);
   }
 
   public Circumstances withExpansions(List<Expansions.Known> more) {
     return new Circumstances(
-        filter, pipelines, findings, Stream.concat(more.stream(), expansions.stream()).toList());
+        filter,
+        pipelines,
+        findings,
+        Stream.concat(more.stream(), expansions.stream()).toList(),
+        purpose,
+        featureLevel);
   }
 }

@@ -54,9 +54,13 @@ record Fuzziness(
     return oneFrom == NEVER;
   }
 
+  boolean isIgnoredFor(String term) {
+    return !isOff() && term.codePointCount(0, term.length()) > MAX_LENGTH;
+  }
+
   int edits(String term) {
     int length = term.codePointCount(0, term.length());
-    if (length < oneFrom || length > MAX_LENGTH) {
+    if (length < oneFrom || isIgnoredFor(term)) {
       return 0;
     }
     return length < twoFrom ? 1 : 2;

@@ -1,5 +1,6 @@
 package io.evenkeel.query.parse;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
@@ -82,11 +83,12 @@ public final class GeoQueries {
 
   private static Node.Box byCorners(String path, Options corners) {
     boolean falling = corners.has("top_left");
-    GeoPoint top = GeoPoint.parse(corners.require(falling ? "top_left" : "top_right"));
-    GeoPoint bottom = GeoPoint.parse(corners.require(falling ? "bottom_right" : "bottom_left"));
-    double left = (falling ? top : bottom).longitude();
-    double right = (falling ? bottom : top).longitude();
-    return new Node.Box(path, bottom.latitude(), top.latitude(), left, right);
+    JsonNode top = corners.require(falling ? "top_left" : "top_right");
+    JsonNode bottom = corners.require(falling ? "bottom_right" : "bottom_left");
+    double left = GeoPoint.parse(falling ? top : bottom).longitude();
+    double right = GeoPoint.northEastOf(falling ? bottom : top).longitude();
+    return new Node.Box(
+        path, GeoPoint.parse(bottom).latitude(), GeoPoint.northEastOf(top).latitude(), left, right);
   }
 
   private static GeoPoint corner(Options edges, String latitude, String longitude) {

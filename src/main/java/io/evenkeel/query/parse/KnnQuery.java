@@ -40,20 +40,38 @@ final class KnnQuery {
       throw options.error("is not supported on nested objects");
     }
 
-    // With a boost of 0, nearness must still decide the matches.
-    float scale = boost == 0 ? 1 : boost;
-    Node near = new Node.Near(path, type.read(vector), type.space(), scale);
-    double least = options.has("max_distance") ? type.space().score(maxDistance) : minScore;
-    Node candidates =
-        Nodes.filtered(
-            k > 0 ? near : new Node.MinScore(near, (float) (scale * least)),
-            filter == null ? Node.ALL : queries.filter(filter));
+    // No boost has a part in which listings match.
+    var near = new Node.Near(path, type.read(vector), type.space(), 1);
+    Node allowed = filter == null ? Node.ALL : queries.filter(filter);
+    Node chosen;
+    if (k > 0) {
+      Node ranking =
+          measuresDistances(context) ? new Node.Within(near, Double.POSITIVE_INFINITY, true) : near;
+      chosen =
+          Preliminaries.idsOf(context.preliminaries().best(Nodes.filtered(ranking, allowed), k));
+    } else if (options.has("max_distance")) {
+      chosen = within(context, near, maxDistance);
+    } else {
+      chosen = new Node.MinScore(near, (float) minScore);
+    }
     // The nearest are scored and filtered again, since they may have changed in between.
-    Node matches =
-        k == 0
-            ? candidates
-            : Nodes.filtered(
-                candidates, Preliminaries.idsOf(context.preliminaries().best(candidates, k)));
-    return boost == 0 ? Nodes.unscored(matches) : matches;
+    Node scored =
+        boost == 0 ? Nodes.unscored(near) : new Node.Near(path, near.vector(), near.space(), boost);
+    return Nodes.filtered(Nodes.filtered(scored, allowed), chosen);
+  }
+
+  /** The score rules out most listings cheaply, but is too coarse to decide. */
+  private static Node within(ParseContext context, Node.Near near, double maxDistance) {
+    float least = (float) near.space().score(maxDistance);
+    if (!measuresDistances(context)) {
+      context.refuseInWrite("[max_distance] until every node is upgraded");
+      return new Node.MinScore(near, least);
+    }
+    return Nodes.filtered(
+        Nodes.unscored(new Node.MinScore(near, least)), new Node.Within(near, maxDistance, false));
+  }
+
+  private static boolean measuresDistances(ParseContext context) {
+    return context.circumstances().featureLevel() >= Node.Within.LEVEL;
   }
 }

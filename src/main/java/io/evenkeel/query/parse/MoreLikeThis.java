@@ -3,6 +3,7 @@ package io.evenkeel.query.parse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.schema.FieldType;
@@ -17,14 +18,20 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
 import org.apache.lucene.search.similarities.ClassicSimilarity;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code more_like_this} query. It chooses its terms by the cluster's statistics. */
+/** The {@code more_like_this} query. It chooses its terms by their {@link WordCounts}. */
 final class MoreLikeThis {
   private record Choice(String field, String term, float merit) {}
+
+  /** Terms that may be looked for in some fields, with how often the examples have each. */
+  private record Candidates(List<Mapped.Leaf> fields, Map<String, Integer> frequencies) {}
 
   /** What {@code like} or {@code unlike} gives: bare texts, listings' texts by field, and ids. */
   private record Examples(
@@ -71,20 +78,31 @@ final class MoreLikeThis {
     if (options.list("like").isEmpty()) {
       throw options.error("requires [like]");
     }
+    context.refuseInWrite("[more_like_this], whose words depend on the other listings");
     List<Mapped.Leaf> fields = fields();
     Examples like = examples("like");
     Examples unlike = examples("unlike");
-    List<Node> ofListings = new ArrayList<>();
-    fields.forEach(
-        field ->
-            ofListings.addAll(
-                terms(
-                    List.of(field),
-                    like.ofListings.getOrDefault(field.path(), List.of()),
-                    unlike)));
-
-    List<Node> ofTexts = fields.isEmpty() ? List.of() : terms(fields, like.texts, unlike);
     Node own = options.flag("include", false) ? Node.NONE : Nodes.ids(like.ids);
+    if (fields.isEmpty()) {
+      return Node.NONE;
+    }
+    Candidates inTexts = candidates(fields, like.texts, unlike);
+    AggPlan.checkBuckets((long) fields.size() * inTexts.frequencies.size());
+    List<Candidates> inListings = new ArrayList<>();
+    var wanted = new TreeMap<String, Set<String>>();
+    for (Mapped.Leaf field : fields) {
+      inListings.add(
+          candidates(
+              List.of(field), like.ofListings.getOrDefault(field.path(), List.of()), unlike));
+      var terms = new TreeSet<>(inTexts.frequencies.keySet());
+      terms.addAll(inListings.getLast().frequencies.keySet());
+      wanted.put(field.path(), terms);
+    }
+    Map<String, WordCounts> counts = WordCounts.of(context, wanted);
+    Function<String, WordCounts> countsIn = path -> Objects.requireNonNull(counts.get(path));
+    List<Node> ofListings = new ArrayList<>();
+    inListings.forEach(each -> ofListings.addAll(terms(each, countsIn)));
+    List<Node> ofTexts = terms(inTexts, countsIn);
     return Nodes.bool(
         List.of(), List.of(enoughOf(ofListings), enoughOf(ofTexts)), List.of(), List.of(own), 1);
   }
@@ -151,11 +169,8 @@ final class MoreLikeThis {
     return examples;
   }
 
-  /**
-   * The terms of some texts that tell most about them. As in Lucene, they are analysed as for the
-   * first field, and each is looked for in the field where it is commonest.
-   */
-  private List<Node> terms(List<Mapped.Leaf> fields, List<String> texts, Examples unlike) {
+  /** As in Lucene, the texts are analysed as for the first field. */
+  private Candidates candidates(List<Mapped.Leaf> fields, List<String> texts, Examples unlike) {
     Mapped.Leaf field = fields.getFirst();
     Map<String, Integer> frequencies = frequencies(field, texts);
     frequencies.keySet().removeAll(frequencies(field, unlike.texts).keySet());
@@ -164,22 +179,27 @@ final class MoreLikeThis {
         .removeAll(
             frequencies(field, unlike.ofListings.getOrDefault(field.path(), List.of())).keySet());
 
+    frequencies
+        .entrySet()
+        .removeIf(each -> each.getValue() < minTermFreq || isNoise(each.getKey()));
+    return new Candidates(fields, frequencies);
+  }
+
+  /** The candidates that tell most. Each is looked for in the field where it is commonest. */
+  private List<Node> terms(Candidates candidates, Function<String, WordCounts> countsIn) {
     List<Choice> choices = new ArrayList<>();
-    frequencies.forEach(
+    candidates.frequencies.forEach(
         (term, frequency) -> {
           String path =
-              Collections.max(fields, Comparator.comparingLong(each -> having(each.path(), term)))
+              Collections.max(
+                      candidates.fields,
+                      Comparator.comparingLong(each -> countsIn.apply(each.path()).having(term)))
                   .path();
-          long having = having(path, term);
-          if (frequency >= minTermFreq
-              && having >= Math.max(1, minDocFreq)
-              && having <= maxDocFreq
-              && !isNoise(term)) {
+          long having = countsIn.apply(path).having(term);
+          if (having >= Math.max(1, minDocFreq) && having <= maxDocFreq) {
             choices.add(
                 new Choice(
-                    path,
-                    term,
-                    frequency * TF_IDF.idf(having, context.statistics().docCount(path))));
+                    path, term, frequency * TF_IDF.idf(having, countsIn.apply(path).listings())));
           }
         });
     choices.sort(Comparator.comparingDouble(Choice::merit).reversed());
@@ -197,12 +217,6 @@ final class MoreLikeThis {
                       termBoost == 0 ? 1 : termBoost * choice.merit / choices.getFirst().merit)));
     }
     return terms;
-  }
-
-  private long having(String field, String term) {
-    return context.statistics().mayExist(field, term)
-        ? context.statistics().docFreq(field, term)
-        : 0;
   }
 
   private boolean isNoise(String term) {

@@ -45,6 +45,7 @@ public final class ParseContext {
   private final Nesting nesting;
   private final Preliminaries preliminaries;
   private final long nowMillis;
+  private final Circumstances circumstances;
   private Map<String, Node> named = Map.of();
   private boolean filtersByScore;
   private int clauses;
@@ -61,13 +62,15 @@ public final class ParseContext {
       Circumstances circumstances) {
     var expansions = new Expansions(schema, circumstances.expansions());
     this.preliminaries = new Preliminaries(circumstances.findings(), expansions);
+    this.circumstances = circumstances;
     this.aliases = aliases;
     this.beside = beside;
     this.automata = new AutomatonBudget(beforeAutomaton);
     this.index = index;
     this.schema = schema;
     this.nesting = new Nesting(schema);
-    this.weights = new Weights(statistics, this::countAutomaton, automata, expansions);
+    this.weights =
+        new Weights(statistics, this::countAutomaton, this::refuseInWrite, automata, expansions);
     this.nowMillis = nowMillis;
   }
 
@@ -131,6 +134,18 @@ public final class ParseContext {
 
   public Node startingWith(String field, String prefix) {
     return automata.count(new Node.Prefix(field, ValueQueries.limitedPattern(prefix)));
+  }
+
+  Circumstances circumstances() {
+    return circumstances;
+  }
+
+  /** Throws a 400 in a write by query, for something whose matches are not exact. */
+  void refuseInWrite(String what) {
+    if (circumstances.purpose() == Circumstances.Purpose.WRITE) {
+      throw ApiException.badRequest(
+          "a write by query does not support " + what + ". Search first, and write by id");
+    }
   }
 
   long nowMillis() {
@@ -266,6 +281,9 @@ public final class ParseContext {
   public Node withMinScore(Node query, Options options) {
     float least = (float) options.number("min_score", 0);
     filtersByScore |= least > 0;
+    if (least > 0 && Nodes.weighsWords(query)) {
+      refuseInWrite("[min_score] on the scores of words, which rest on estimated statistics");
+    }
     return least > 0 ? new Node.MinScore(query, least) : query;
   }
 

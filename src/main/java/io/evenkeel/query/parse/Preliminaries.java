@@ -1,8 +1,10 @@
 package io.evenkeel.query.parse;
 
+import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.ApiException;
@@ -64,6 +66,13 @@ public final class Preliminaries {
   /** The listings with those ids. As with any read by id, they need not be in the scope. */
   List<Source> read(List<String> ids) {
     return run(Plan.of(Nodes.ids(ids), ids.size()), Node.ALL, true).listings();
+  }
+
+  /** The results over the whole index, whatever the scope. There are none until it has run. */
+  List<AggPartial> aggregate(List<AggPlan> aggs) {
+    return run(new Plan(Node.ALL, null, List.of(), List.of(), 0, false, aggs), Node.ALL, false)
+        .merged()
+        .aggs();
   }
 
   private Finding run(Plan plan, Node within, boolean fetches) {

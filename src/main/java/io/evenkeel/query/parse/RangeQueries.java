@@ -22,8 +22,8 @@ final class RangeQueries {
   private RangeQueries() {}
 
   static Node parse(ParseContext context, String path, Options options) {
-    Bound lower = bound(options, "gt", "from", "include_lower");
-    Bound upper = bound(options, "lt", "to", "include_upper");
+    Bound lower = bound(context, options, "gt", "from", "include_lower");
+    Bound upper = bound(context, options, "lt", "to", "include_upper");
     options.allowOnly("relation", "intersects");
     Mapped.Leaf field = context.searchable(path);
     DateMath dates =
@@ -57,7 +57,8 @@ final class RangeQueries {
     };
   }
 
-  private static Bound bound(Options options, String exclusive, String plain, String includeKey) {
+  private static Bound bound(
+      ParseContext context, Options options, String exclusive, String plain, String includeKey) {
     var bound = new Bound(options.optionalText(plain), options.flag(includeKey, true));
     for (String key : List.of(exclusive, exclusive + "e")) {
       String value = options.optionalText(key);
@@ -65,6 +66,9 @@ final class RangeQueries {
         throw options.error("has two bounds on the side of [" + key + "]");
       }
       bound = value == null ? bound : new Bound(value, !key.equals(exclusive));
+    }
+    if (options.flag(includeKey, bound.included()) != bound.included()) {
+      context.refuseInWrite("an [" + includeKey + "] that contradicts its bound");
     }
     return bound;
   }

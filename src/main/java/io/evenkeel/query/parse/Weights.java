@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the nodes that score by BM25, from the cluster's statistics. */
@@ -31,6 +32,7 @@ final class Weights {
 
   private final TermStatistics statistics;
   private final Runnable countAutomaton;
+  private final Consumer<String> refuseInWrite;
   private final AutomatonBudget automata;
   private final Expansions expansions;
   private int phrasePrefixes;
@@ -40,8 +42,10 @@ final class Weights {
   Weights(
       TermStatistics statistics,
       Runnable countAutomaton,
+      Consumer<String> refuseInWrite,
       AutomatonBudget automata,
       Expansions expansions) {
+    this.refuseInWrite = refuseInWrite;
     this.expansions = expansions;
     this.automata = automata;
     this.countAutomaton = countAutomaton;
@@ -126,8 +130,10 @@ final class Weights {
 
   /** Unfinished words on their own. All their completions match, and the first ones score. */
   Node completions(String field, List<String> prefixes, float boost) {
+    List<String> first = firstCompletions(field, prefixes);
     List<Node> scoring =
-        firstCompletions(field, prefixes).stream().map(text -> term(field, text, boost)).toList();
+        (first.isEmpty() ? prefixes : first)
+            .stream().map(text -> term(field, text, boost)).toList();
     List<Node> matching = new ArrayList<>();
     for (String prefix : prefixes) {
       countAutomaton.run();
@@ -194,6 +200,9 @@ final class Weights {
 
   /** Every near term weighs as the commonest of them, so that a rare misspelling does not win. */
   Node fuzzy(String field, String text, Fuzziness fuzziness, float boost) {
+    if (fuzziness.isIgnoredFor(text)) {
+      refuseInWrite.accept("[fuzziness] for a term that is too long to be matched with it");
+    }
     int edits = fuzziness.edits(text);
     if (edits == 0) {
       return term(field, text, boost);

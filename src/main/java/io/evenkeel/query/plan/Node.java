@@ -1,6 +1,7 @@
 package io.evenkeel.query.plan;
 
 import io.evenkeel.schema.value.VectorSpace;
+import io.evenkeel.wire.Since;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +173,16 @@ public sealed interface Node {
 
   /** Those with a vector, scored by its nearness to this one, times a boost. */
   record Near(String field, float[] vector, VectorSpace space, float boost) implements Node {}
+
+  /**
+   * Those whose vector is at most that far from the one of a {@link Near}.
+   *
+   * @param ranked whether it scores {@link VectorSpace#rank}, and not 0
+   */
+  @Since(Within.LEVEL)
+  record Within(Near near, double maxDistance, boolean ranked) implements Node {
+    public static final int LEVEL = 16;
+  }
 
   /** Those with these ids, each with its own score. */
   record Listed(Map<String, Float> scores) implements Node {}

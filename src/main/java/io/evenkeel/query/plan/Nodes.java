@@ -106,6 +106,7 @@ public final class Nodes {
       case Node.FunctionScore n -> unscored(n.query());
       case Node.Blend n -> unscored(n.query());
       case Node.Near n -> new Node.Exists(n.field());
+      case Node.Within n -> new Node.Within(n.near(), n.maxDistance(), false);
       case Node.Listed n -> ids(n.scores().keySet());
       case Node.Nested n -> nested(n.paths(), n.query(), Node.Nested.Mode.NONE);
       case Node.Bool n -> {
@@ -121,6 +122,24 @@ public final class Nodes {
         yield clauses.build(n.minimumShould());
       }
       default -> node;
+    };
+  }
+
+  /** Whether the term statistics have a part in its scores. */
+  public static boolean weighsWords(Node node) {
+    return switch (node) {
+      case Node.Term _, Node.Words _, Node.Synonyms _, Node.Fuzzy _ -> true;
+      case Node.Phrase _, Node.PhrasePrefix _, Node.AnyPhrase _ -> true;
+      case Node.Bool n ->
+          n.must().stream().anyMatch(Nodes::weighsWords)
+              || n.should().stream().anyMatch(Nodes::weighsWords);
+      case Node.DisMax n -> n.choices().stream().anyMatch(Nodes::weighsWords);
+      case Node.FunctionScore n ->
+          n.rescoring().boostMode() != Rescoring.BoostMode.REPLACE && weighsWords(n.query());
+      case Node.MinScore n -> weighsWords(n.query());
+      case Node.Nested n -> n.mode() != Node.Nested.Mode.NONE && weighsWords(n.query());
+      case Node.Blend n -> weighsWords(n.query()) || weighsWords(n.other());
+      default -> false;
     };
   }
 

@@ -46,6 +46,9 @@ record AliasChange(
     } else if (!verb.equals("add") && !verb.equals("remove")) {
       throw ApiException.badRequest("the alias action [" + verb + "] is not supported");
     }
+    if (action.path("filter").isNull()) {
+      throw ApiException.badRequest("[filter] is null. Leave it out for an alias of every listing");
+    }
     boolean adds = verb.equals("add");
     Invalid.refuseUnknownFields(
         "[" + verb + "]",

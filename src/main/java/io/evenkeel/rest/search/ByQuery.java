@@ -9,6 +9,7 @@ import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.parse.Circumstances.Purpose;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Invalid;
@@ -26,7 +27,6 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.search.CursorWeights;
 import io.evenkeel.search.SearchResult;
-import io.evenkeel.statistics.Statistics;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Stamps;
 import io.evenkeel.tasks.Task;
@@ -121,8 +121,17 @@ public final class ByQuery implements TaskWork {
             .map(
                 index ->
                     new MatchPages(
-                        searcher, index, nowMillis, request.search(), request.queryParameters()))
+                        searcher,
+                        Purpose.WRITE,
+                        index,
+                        nowMillis,
+                        request.search(),
+                        request.queryParameters()))
             .toList();
+    for (MatchPages source : sources) {
+      var _ =
+          source.check(); // A refusal by the last index must come before any write to the first.
+    }
     Destination destination = request.destination();
     if (destination != null) {
       target = indexes.catalog().toWrite(destination.index());
@@ -197,16 +206,14 @@ public final class ByQuery implements TaskWork {
 
   private void writePages(MatchPages asked, Task task) {
     MatchPages matches = search(asked::expanded, task);
-    // The writes change the weights, and with them what a min_score lets through.
-    Statistics weights = matches.weights();
-    Page page = search(() -> page(matches, null, weights), task);
+    Page page = search(() -> page(matches, null), task);
     tally.matched(page.total());
     while (!page.listings().isEmpty()) {
       List<Listing> found = page.listings();
       JsonNode last = Json.MAPPER.createArrayNode().add(found.getLast().id());
       var next =
           CompletableFuture.supplyAsync(
-              () -> search(() -> page(matches, last, weights), task),
+              () -> search(() -> page(matches, last), task),
               Platform.threads(Thread::startVirtualThread));
       // A conflict does not count towards max_docs, so the page's rest may be needed after all.
       for (int from = 0; from < found.size() && mayGoOn(task); ) {
@@ -229,8 +236,8 @@ public final class ByQuery implements TaskWork {
     return tally.room() > 0;
   }
 
-  private Page page(MatchPages matches, @Nullable JsonNode after, @Nullable Statistics weights) {
-    SearchResult result = matches.page(after, weights);
+  private Page page(MatchPages matches, @Nullable JsonNode after) {
+    SearchResult result = matches.page(after, null);
     return new Page(
         matches,
         unchanged(matches),

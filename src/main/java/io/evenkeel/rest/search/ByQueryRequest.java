@@ -92,6 +92,9 @@ record ByQueryRequest(
       if (kind == Kind.DELETE && !body.has("query") && !values.containsKey("q")) {
         throw Invalid.request("query is missing");
       }
+      if (body.has("query") && values.containsKey("q")) {
+        throw Invalid.request("give [q] or [query], since one would be ignored");
+      }
       return parse(kind, IndexExpression.of(request.params()), null, body, values);
     }
     ObjectNode source = body.get("source") instanceof ObjectNode given ? given : Json.object();
@@ -99,8 +102,8 @@ record ByQueryRequest(
     JsonNode named = source.path("index");
     List<String> indexes =
         (named.isArray() ? named.valueStream() : Stream.of(named))
-            .filter(JsonNode::isTextual)
-            .flatMap(name -> Stream.of(name.asText().split(",", -1)))
+            .filter(name -> !name.isMissingNode())
+            .flatMap(ByQueryRequest::sourceNames)
             .toList();
     if (indexes.isEmpty()) {
       throw Invalid.request("use _all if you really want to copy from all existing indexes");
@@ -129,12 +132,17 @@ record ByQueryRequest(
     var params = new Params(values);
     WriteEndpoints.checkIdleParameters(params);
     params.duration("scroll", Duration.ZERO); // Nothing is held between pages.
+    params.choice("search_type", "query_then_fetch", "dfs_query_then_fetch");
     // Each page is written to all servers at once, however many slices are asked for.
     if (!params.get("slices", "auto").equals("auto") && params.number("slices", 1) < 1) {
       throw ApiException.badRequest("[slices] must be a positive integer or the string \"auto\"");
     }
     int maxDocs = params.count("max_docs", Integer.MAX_VALUE, Integer.MAX_VALUE);
-    int pageSize = Math.max(1, params.count("scroll_size", DEFAULT_PAGE, SearchParser.MAX_WINDOW));
+    int pageSize = params.count("scroll_size", DEFAULT_PAGE, SearchParser.MAX_WINDOW);
+    if (pageSize == 0 || Json.scalars(body).count("size", 1, SearchParser.MAX_WINDOW) == 0) {
+      throw Invalid.request(
+          "[size] and [scroll_size] cannot be [0]. Use [_count] to see how many listings match");
+    }
     ObjectNode search =
         body.retain("query")
             .put("_source", false)
@@ -152,6 +160,13 @@ record ByQueryRequest(
         maxDocs,
         perSecond(params.get("requests_per_second", "-1")),
         params.flag("refresh", false));
+  }
+
+  private static Stream<String> sourceNames(JsonNode names) {
+    if (!names.isTextual()) {
+      throw Invalid.request("[source.index] takes only names, as strings");
+    }
+    return Stream.of(names.asText().split(",", -1));
   }
 
   private static void refuseTwoLimits(Params body, Params url) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.parse.Circumstances.Purpose;
 import io.evenkeel.query.parse.Expansions;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.Plan;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 record MatchPages(
     Searcher searcher,
+    Purpose purpose,
     OpenIndex index,
     long nowMillis,
     ObjectNode body,
@@ -51,11 +53,20 @@ record MatchPages(
   /** With the aliases that the index has at the first page. */
   MatchPages(
       Searcher searcher,
+      Purpose purpose,
       OpenIndex index,
       long nowMillis,
       ObjectNode body,
       Map<String, String> parameters) {
-    this(searcher, index, nowMillis, body, parameters, index.schema().aliasNames(), List.of());
+    this(
+        searcher,
+        purpose,
+        index,
+        nowMillis,
+        body,
+        parameters,
+        index.schema().aliasNames(),
+        List.of());
   }
 
   /**
@@ -72,12 +83,15 @@ record MatchPages(
             parser -> {
               List<Expansions.Known> known = parser.circumstances().expansions();
               found.set(known);
-              return known.isEmpty() ? parse(parser, body) : parser.count(NO_LISTING, Map.of());
+              return known.isEmpty()
+                  ? parse(parser, body)
+                  : forPages(parser).count(NO_LISTING, Map.of());
             },
             null);
     var fixed =
         new MatchPages(
             searcher,
+            purpose,
             index,
             nowMillis,
             body,
@@ -96,7 +110,9 @@ record MatchPages(
           aliases.forEach(asked::add);
           return aliases.iterator();
         };
-    var _ = new MatchPages(searcher, index, nowMillis, body, parameters, noted, expansions).check();
+    var _ =
+        new MatchPages(searcher, purpose, index, nowMillis, body, parameters, noted, expansions)
+            .check();
     return List.copyOf(asked);
   }
 
@@ -116,10 +132,15 @@ record MatchPages(
   }
 
   private SearchRequest parse(SearchParser parser, ObjectNode search) {
-    return parser
-        .withAliases(aliases)
-        .withExpansions(expansions)
+    return forPages(parser)
         .search(Surrogates.escaped(search.toString()).getBytes(UTF_8), parameters);
+  }
+
+  private SearchParser forPages(SearchParser parser) {
+    return parser
+        .under(parser.circumstances().withPurpose(purpose))
+        .withAliases(aliases)
+        .withExpansions(expansions);
   }
 
   /**
@@ -130,6 +151,7 @@ record MatchPages(
     Plan plan =
         new MatchPages(
                 searcher,
+                purpose,
                 mapped.withFilter(index.filter()),
                 nowMillis,
                 body,

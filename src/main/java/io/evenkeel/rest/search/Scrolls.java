@@ -14,6 +14,7 @@ import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.parse.Circumstances.Purpose;
 import io.evenkeel.query.parse.SortField;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.result.Hit;
@@ -85,7 +86,13 @@ public record Scrolls(Searcher searcher) {
     parameters.keySet().retainAll(SearchParser.PARAMETERS);
     ObjectNode body = request.json();
     var matches =
-        new MatchPages(searcher.paidBy(request), index, searcher.clock().millis(), body, parameters)
+        new MatchPages(
+                searcher.paidBy(request),
+                Purpose.SCROLL,
+                index,
+                searcher.clock().millis(),
+                body,
+                parameters)
             .expanded();
     List<SortField> sort = SearchEndpoints.reserved(request, check(matches)).sortFields();
     if (sort.stream().noneMatch(field -> field.key() instanceof SortKey.Id)) {
@@ -183,6 +190,7 @@ public record Scrolls(Searcher searcher) {
     var matches =
         new MatchPages(
             searcher.paidBy(request),
+            Purpose.SCROLL,
             indexOf(id).withFilter(id.filter() == null ? null : parse(id.filter())),
             id.nowMillis(),
             parse(id.body()),

@@ -234,7 +234,12 @@ public record Searcher(
     return new SearchParser(index.name(), index.schema(), statistics, nowMillis)
         .under(
             new Circumstances(
-                index.filter(), name -> Pipelines.find(coordination, name), List.of(), List.of()));
+                index.filter(),
+                name -> Pipelines.find(coordination, name),
+                List.of(),
+                List.of(),
+                Circumstances.Purpose.SEARCH,
+                coordination.map().featureLevel()));
   }
 
   /** There is nothing to find, but a search that could never work is still refused. */

@@ -36,7 +36,7 @@ public record GeoPoint(double latitude, double longitude) {
       return of(degrees(value.get(1)), degrees(value.get(0)), wraps);
     }
     if (value.size() == 1 && value.has("geohash")) {
-      return geohash(value.get("geohash").asText());
+      return geohash(value.get("geohash").asText(), 0);
     }
     if (value.size() == 2 && value.has("lat") && value.has("lon")) {
       return of(degrees(value.get("lat")), degrees(value.get("lon")), wraps);
@@ -75,7 +75,7 @@ public record GeoPoint(double latitude, double longitude) {
     if (parts.length == 2 || parts.length == 3) {
       return of(Double.parseDouble(parts[0]), Double.parseDouble(parts[1]), wraps);
     }
-    return geohash(text);
+    return geohash(text, 0);
   }
 
   /** Whether the value is one point written as an array, and not an array of points. */
@@ -83,9 +83,23 @@ public record GeoPoint(double latitude, double longitude) {
     return value.isArray() && value.path(0).isNumber();
   }
 
-  /** The south-west corner of a geohash's cell. */
-  private static GeoPoint geohash(String hash) {
-    if (hash.isEmpty() || !hash.chars().allMatch(c -> GEOHASH_DIGITS.indexOf(c) >= 0)) {
+  /**
+   * The north-east corner of a geohash's cell, where {@link #parse} gives the south-west. Any other
+   * point is itself.
+   */
+  public static GeoPoint northEastOf(JsonNode value) {
+    GeoPoint point = parse(value);
+    String text = (value.isTextual() ? value : value.path("geohash")).asText().trim();
+    return isGeohash(text) ? geohash(text, 1) : point;
+  }
+
+  private static boolean isGeohash(String text) {
+    return !text.isEmpty() && text.chars().allMatch(c -> GEOHASH_DIGITS.indexOf(c) >= 0);
+  }
+
+  /** The point that many cells north and east of a geohash's south-west corner. */
+  private static GeoPoint geohash(String hash, int cells) {
+    if (!isGeohash(hash)) {
       throw new IllegalArgumentException("[" + hash + "] is not a geo_point");
     }
     double[] corner = {-180, -90};
@@ -95,7 +109,7 @@ public record GeoPoint(double latitude, double longitude) {
       span[bit % 2] /= 2;
       corner[bit % 2] += span[bit % 2] * ((digit >> (4 - bit % 5)) & 1);
     }
-    return new GeoPoint(corner[1], corner[0]);
+    return new GeoPoint(corner[1] + cells * span[1], corner[0] + cells * span[0]);
   }
 
   private static double degrees(JsonNode value) {

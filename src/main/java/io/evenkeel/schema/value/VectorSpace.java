@@ -23,4 +23,17 @@ public enum VectorSpace {
       case INNERPRODUCT -> -product;
     };
   }
+
+  /**
+   * A score that only puts distances in order. It tells small ones apart as well as large ones,
+   * where {@link #score} rounds all small ones to the same float.
+   */
+  public float rank(double distance) {
+    // The bits of positive floats have the same order as the floats.
+    int most = Float.floatToIntBits(Float.MAX_VALUE);
+    int size = Math.min(most, Float.floatToIntBits((float) Math.abs(distance)));
+    int signed = distance < 0 ? -size : size;
+    return Float.intBitsToFloat(
+        this == INNERPRODUCT ? most / 2 - signed / 2 : most - Math.max(0, signed));
+  }
 }
