@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.stream.Collectors;
 import me.tongfei.progressbar.ProgressBar;
@@ -79,7 +80,8 @@ final class RestoreCommand extends SnapshotCommand.InRepository {
             .propertyStream()
             .map(Map.Entry::getKey)
             .collect(Collectors.joining(","));
-    follow(client, "/" + Request.escape(targets));
+    follow(client, path, accepted);
+    requireOpen(client, accepted);
     System.out.printf(
         Locale.ROOT, "Restored %s in %.1f s.%n", targets, (System.nanoTime() - startNanos) / 1e9);
     JsonNode given = get(client, "/" + Request.escape(targets) + "/_alias");
@@ -98,16 +100,53 @@ final class RestoreCommand extends SnapshotCommand.InRepository {
                                 "The alias %s is in use, and stays where it is.%n", alias)));
   }
 
-  private void follow(ClusterClient client, String targets) {
+  /**
+   * An index may be deleted during its restore, and the next write then creates another of that
+   * name.
+   */
+  private void requireOpen(ClusterClient client, JsonNode accepted) {
+    JsonNode open = get(client, "/_settings");
+    accepted
+        .path("indices")
+        .forEachEntry(
+            (index, created) -> {
+              if (!open.has(index)
+                  || differ(created.path("uuid"), open.get(index).at("/settings/index/uuid"))) {
+                throw failure("index [" + index + "] was deleted meanwhile");
+              }
+            });
+  }
+
+  /** The recovery of some index that this restore has yet to open. */
+  private static Optional<JsonNode> unfinished(ClusterClient client, JsonNode accepted) {
+    return get(client, "/_recovery?active_only")
+        .propertyStream()
+        .filter(index -> accepted.path("indices").has(index.getKey()))
+        .map(index -> index.getValue().at("/shards/0"))
+        .filter(shard -> !differ(accepted.path("restore_uuid"), shard.at("/source/restoreUUID")))
+        .findFirst();
+  }
+
+  /** A router of the last release gives no uuids. */
+  private static boolean differ(JsonNode uuid, JsonNode other) {
+    return uuid.isTextual() && other.isTextual() && !uuid.equals(other);
+  }
+
+  private CommandException failure(String why) {
+    return new CommandException("Snapshot " + name + " cannot be restored: " + why);
+  }
+
+  private void follow(ClusterClient client, String path, JsonNode accepted) {
     var told = new HashSet<String>();
     try (ProgressBar bar = Progress.bar("Restoring", 1).build()) {
-      String path = targets + "/_recovery?active_only";
-      for (JsonNode active = get(client, path); !active.isEmpty(); active = get(client, path)) {
-        JsonNode shard = active.elements().next().at("/shards/0");
+      for (JsonNode shard; (shard = unfinished(client, accepted).orElse(null)) != null; ) {
         if (shard.path("stage").asText().equals("FAILED")) {
-          client.send(Request.delete(targets)).orThrow();
-          throw new CommandException(
-              "Snapshot " + name + " cannot be restored: " + shard.path("reason").asText());
+          String uuid = accepted.path("restore_uuid").asText();
+          boolean deleted =
+              !uuid.isEmpty() && client.send(Request.delete(path + "/_restore/" + uuid)).ok();
+          throw failure(
+              shard.path("reason").asText()
+                  + (deleted ? "" : ". Delete the unfinished indexes, which health names."));
         }
         tell(shard.path("reason"), told);
         if (shard.at("/listings/total").asLong() > 0) {

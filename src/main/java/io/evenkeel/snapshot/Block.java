@@ -5,6 +5,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -45,6 +46,12 @@ public record Block(int file, int offset, int length) {
   /** Reads blocks that were written one after another, with one request for each file. */
   static <T> void read(
       Blobs blobs, String name, List<Block> blocks, ValueFormat<T> packing, Consumer<T> reader) {
+    readPacked(blobs, name, blocks, (place, bytes) -> reader.accept(packing.unpack(place, bytes)));
+  }
+
+  /** The same, but gives each block's place and its bytes as they are stored. */
+  static void readPacked(
+      Blobs blobs, String name, List<Block> blocks, BiConsumer<String, byte[]> reader) {
     for (List<Block> run :
         blocks.stream()
             .collect(Collectors.groupingBy(Block::file, TreeMap::new, Collectors.toList()))
@@ -59,9 +66,8 @@ public record Block(int file, int offset, int length) {
       for (Block block : run) {
         int from = block.offset - start;
         reader.accept(
-            packing.unpack(
-                place(name, block.file, block.offset),
-                Arrays.copyOfRange(bytes, from, from + block.length)));
+            place(name, block.file, block.offset),
+            Arrays.copyOfRange(bytes, from, from + block.length));
       }
     }
   }

@@ -2,6 +2,8 @@ package io.evenkeel.snapshot;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongLongHashMap;
+import io.evenkeel.runtime.Lists;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
@@ -20,7 +22,11 @@ public record Layer(String name, long items, int files, long storedBytes) {
 
   record Listed(HashRange range, Block block) {}
 
-  record Contents(List<Listed> blocks) {}
+  record Contents(List<Listed> blocks) {
+    List<Block> in(HashRange range) {
+      return Lists.map(range.select(blocks, Listed::range), Listed::block);
+    }
+  }
 
   /** Each hash, and after it a hash of its items. The next snapshot finds what changed by these. */
   record Fingerprints(long[] pairs) {}
@@ -51,6 +57,21 @@ public record Layer(String name, long items, int files, long storedBytes) {
       }
     }
     return byHash;
+  }
+
+  /**
+   * Reads all that a restore of the range would, and throws {@link Damage} if any of it is not as
+   * written.
+   */
+  public void verify(Blobs blobs, HashRange range, Permit permit) {
+    Block.readPacked(
+        blobs,
+        name,
+        contents(blobs).in(range),
+        (place, bytes) -> {
+          permit.require();
+          ValueFormat.verify(place, bytes);
+        });
   }
 
   Contents contents(Blobs blobs) {

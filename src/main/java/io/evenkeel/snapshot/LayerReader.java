@@ -2,7 +2,6 @@ package io.evenkeel.snapshot;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.blob.Blobs;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,14 +23,10 @@ public final class LayerReader {
   public List<Item> read(Blobs blobs, List<Layer> layers, HashRange range) {
     var byId = new LinkedHashMap<String, Item>();
     for (Layer layer : layers) {
-      List<Block> blocks =
-          Lists.map(
-              range.select(contentsOf(layer, blobs).blocks(), Layer.Listed::range),
-              Layer.Listed::block);
       Block.read(
           blobs,
           layer.name(),
-          blocks,
+          contentsOf(layer, blobs).in(range),
           Layer.ITEMS,
           block -> block.items().forEach(item -> byId.put(item.id(), item)));
     }

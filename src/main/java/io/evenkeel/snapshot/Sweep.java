@@ -19,8 +19,21 @@ public final class Sweep {
   /** What a sweep deleted. */
   public record Freed(long files, long bytes) {}
 
-  /** Others' files in the same place are left alone. */
-  private static final Pattern OURS = Pattern.compile(".*[./][0-9a-f]{24}\\.[^/]+");
+  /**
+   * The whole name of every file that a repository writes, or of its draft. Anything else in the
+   * same place is left alone: it may be another repository, in a subfolder.
+   */
+  private static final Pattern OURS =
+      Pattern.compile(
+          """
+          ( snapshots/ [\\w.*+%-]+ \\.UUID \\.(start|end)
+          | layers/UUID/ UUID \\.(\\d+|contents|fingerprints|manifest)
+          | log/ \\d{13} \\.UUID \\.round
+          | changes/\\d+/ \\d{13} \\.UUID \\.\\d+
+          ) (\\.[0-9a-f]{1,16}\\.partial)?
+          """
+              .replace("UUID", "[0-9a-f]{24}"),
+          Pattern.COMMENTS);
 
   private final Archive archive;
   private final NavigableMap<String, Long> unneeded = new TreeMap<>();

@@ -55,13 +55,18 @@ record ValueFormat<T>(Codec<T> codec) {
     return bytes;
   }
 
+  /** Throws {@link Damage} unless the bytes are as they were packed for that place. */
+  static void verify(String place, byte[] bytes) {
+    if (bytes.length < HEAD_BYTES || ByteBuffer.wrap(bytes).getLong() != checksum(place, bytes)) {
+      throw new Damage(place, "is damaged: it fails its checksum");
+    }
+  }
+
   T unpack(String place, byte @Nullable [] bytes) {
     if (bytes == null) {
       throw new Damage(place, "is missing");
     }
-    if (bytes.length < HEAD_BYTES || ByteBuffer.wrap(bytes).getLong() != checksum(place, bytes)) {
-      throw new Damage(place, "is damaged: it fails its checksum");
-    }
+    verify(place, bytes);
     if (bytes[Long.BYTES] != FORMAT) {
       throw new Damage(
           place, "has format " + bytes[Long.BYTES] + ", and this release reads only " + FORMAT);

@@ -12,8 +12,10 @@ import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Surrogates;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,13 +91,42 @@ public record RestoredIndexes(Indexes indexes) {
 
   private static List<OpenIndex> of(String job, Catalog catalog) {
     return catalog.all().stream()
-        .filter(index -> !index.isWhole() && noteOf(index).job.equals(job))
+        .filter(index -> belongsTo(job, index))
         .sorted(Comparator.comparingLong(OpenIndex::id))
         .toList();
   }
 
-  /** Creates one job's indexes and takes a last step. If any of that fails, it leaves no index. */
-  public void create(List<Plan> plans, long nowMillis, Permit permit, Runnable lastStep) {
+  private static boolean belongsTo(String job, OpenIndex index) {
+    return !index.isWhole() && noteOf(index).job.equals(job);
+  }
+
+  /**
+   * Those very indexes as this router now knows them. Throws a 404 if one is gone, even if another
+   * has taken its name.
+   */
+  public List<OpenIndex> current(List<OpenIndex> earlier) {
+    return current(earlier, indexes.catalog());
+  }
+
+  private static List<OpenIndex> current(List<OpenIndex> earlier, Catalog catalog) {
+    return Lists.map(
+        earlier,
+        index ->
+            Optional.ofNullable(catalog.index(index.id()))
+                .orElseThrow(() -> deleted(index.name())));
+  }
+
+  private static ApiException deleted(String name) {
+    return ApiException.notFound("index [" + name + "] was deleted meanwhile");
+  }
+
+  /**
+   * Creates one job's indexes, takes a last step and returns them in the plans' order. If any of
+   * that fails, it leaves no index.
+   */
+  public List<OpenIndex> create(
+      List<Plan> plans, long nowMillis, Permit permit, Runnable lastStep) {
+    var created = new ArrayList<OpenIndex>();
     try {
       for (Plan plan : plans) {
         plan.note.aliases.forEach(alias -> IndexNames.checkAlias(alias.name));
@@ -108,8 +139,14 @@ public record RestoredIndexes(Indexes indexes) {
                 plan.note.with(plans.size(), null));
         indexes.change(
             permit, change -> change.create(plan.name, schema, Json.object(), nowMillis));
+        OpenIndex index = indexes.catalog().index(plan.name);
+        if (index == null || !belongsTo(plan.note.job, index)) {
+          throw deleted(plan.name);
+        }
+        created.add(index);
       }
       lastStep.run();
+      return created;
     } catch (RuntimeException e) {
       plans.stream().limit(1).forEach(plan -> delete(plan.note.job, Permit.ALWAYS));
       throw e;
@@ -117,22 +154,19 @@ public record RestoredIndexes(Indexes indexes) {
   }
 
   /**
-   * Opens all the job's indexes and gives them their aliases, in one step. Of two that cannot share
-   * one, the first gets it.
+   * Opens those indexes and gives them their aliases, in one step, or throws a 404 if one is gone.
+   * Of two that cannot share an alias, the first gets it.
    */
-  public void open(String job, Permit permit) {
+  public void open(List<OpenIndex> filled, Permit permit) {
     indexes.change(
         permit,
         change -> {
-          List<OpenIndex> all = of(job, change.before());
           change.restoresAliases();
-          for (OpenIndex index : all) {
-            Note note = noteOf(index);
-            if (all.size() < note.together) {
-              throw ApiException.notFound("another index of the same restore is missing");
+          for (OpenIndex index : current(filled, change.before())) {
+            if (!index.isWhole()) { // Or else an earlier try has opened it.
+              change.redefine(index, Schema.parse(index.schema().withRestore(null)));
+              noteOf(index).aliases.forEach(alias -> give(alias, index, change));
             }
-            change.redefine(index, Schema.parse(index.schema().withRestore(null)));
-            note.aliases.forEach(alias -> give(alias, index, change));
           }
         });
   }

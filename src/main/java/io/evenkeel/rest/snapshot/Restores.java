@@ -1,6 +1,5 @@
 package io.evenkeel.rest.snapshot;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,6 +19,7 @@ import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Damage;
 import io.evenkeel.snapshot.Manifest;
@@ -70,6 +70,8 @@ record Restores(SnapshotParts parts, Repositories repositories) {
             .on("POST", Snapshots.PATH + "/_restore")
             .params("wait_for_completion")
             .body(Snapshots.BODY_BYTES),
+        SnapshotApi.route("delete_restore", this::discard)
+            .on("DELETE", Snapshots.PATH + "/_restore/{uuid}"),
         Route.blocking("recovery", Role.READ, this::recovery)
             .on("GET", "/_recovery", "/{index}/_recovery")
             .params("active_only", "detailed"));
@@ -116,6 +118,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
             .map(moment -> plan(job, moment, moments, manifest, options))
             .toList();
     Permit client = request.permit();
+    var created = new ArrayList<OpenIndex>();
     var _ =
         parts
             .jobs()
@@ -128,34 +131,49 @@ record Restores(SnapshotParts parts, Repositories repositories) {
                       archive
                           .find(job.snapshot())
                           .orElseThrow(() -> Snapshots.missing(repository, name));
-                  parts
-                      .restored()
-                      .create(
-                          plans,
-                          parts.time().millis(),
-                          client,
-                          () -> {
-                            if (pins) {
-                              parts
-                                  .coordination()
-                                  .apply(
-                                      new Command.ChangePins(manifest.pinnedWords(), List.of()),
-                                      client);
-                            }
-                          });
+                  created.addAll(
+                      parts
+                          .restored()
+                          .create(
+                              plans,
+                              parts.time().millis(),
+                              client,
+                              () -> {
+                                if (pins) {
+                                  parts
+                                      .coordination()
+                                      .apply(
+                                          new Command.ChangePins(manifest.pinnedWords(), List.of()),
+                                          client);
+                                }
+                              }));
                 });
-    return waits ? await(job, plans, client) : accepted(plans);
+    if (created.size() < plans.size()) {
+      throw refusal(job, ABANDONED);
+    }
+    return waits ? await(job, created, client) : accepted(job, created);
   }
 
-  private static RestResponse accepted(List<RestoredIndexes.Plan> plans) {
-    ObjectNode body = Json.object().put("accepted", true);
+  private static RestResponse accepted(RepositoryJob job, List<OpenIndex> created) {
+    ObjectNode body = Json.object().put("accepted", true).put("restore_uuid", job.id());
     ObjectNode byName = body.putObject("indices");
-    plans.forEach(
-        plan ->
+    created.forEach(
+        index ->
             byName
-                .putObject(plan.name())
-                .putPOJO("aliases", Lists.map(plan.note().aliases(), RestoredIndexes.Alias::name)));
+                .putObject(index.name())
+                .put("uuid", index.uuid())
+                .putPOJO("aliases", aliasesDue(index)));
     return RestResponse.ok(body);
+  }
+
+  private static List<String> aliasesDue(OpenIndex unrestored) {
+    return Lists.map(RestoredIndexes.noteOf(unrestored).aliases(), RestoredIndexes.Alias::name);
+  }
+
+  /** Deletes the indexes that one restore has not opened, and no others of the same names. */
+  private RestResponse discard(RestRequest request) {
+    parts.restored().delete(request.params().require("uuid"), request.permit());
+    return SnapshotApi.acknowledged();
   }
 
   private static List<Manifest.Index> choose(Manifest manifest, JsonNode body) {
@@ -240,7 +258,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
   }
 
   private static ObjectNode parse(String json) {
-    return Json.parseObject(json.getBytes(UTF_8));
+    return StrictJson.stored(json);
   }
 
   private static String renamed(String name, String option, Params options) {
@@ -257,7 +275,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
   }
 
   /** A client that is told of a failure needs no index to be left behind as a sign of it. */
-  private RestResponse await(RepositoryJob job, List<RestoredIndexes.Plan> plans, Permit client) {
+  private RestResponse await(RepositoryJob job, List<OpenIndex> created, Permit client) {
     parts.jobs().await(job, client);
     List<OpenIndex> unfinished = parts.restored().of(job.id());
     if (!unfinished.isEmpty()) {
@@ -268,20 +286,24 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     }
     ObjectNode result = Json.object().put("snapshot", job.snapshot().name());
     ArrayNode names = result.putArray("indices");
-    for (RestoredIndexes.Plan plan : plans) {
-      List<OpenIndex> found = parts.indexes().catalog().resolve(plan.name());
-      if (found.isEmpty()) {
-        throw refusal(job, "index [" + plan.name() + "] was deleted meanwhile");
-      }
-      names.add(plan.name());
-      plan.note().aliases().stream()
-          .map(RestoredIndexes.Alias::name)
-          .filter(alias -> !found.getFirst().schema().aliases().has(alias))
+    for (OpenIndex index : created) {
+      OpenIndex opened = opened(job, index);
+      names.add(index.name());
+      aliasesDue(index).stream()
+          .filter(alias -> !opened.schema().aliases().has(alias))
           .forEach(alias -> result.withArrayProperty("aliases_in_use").add(alias));
     }
-    int ranges = plans.size() * parts.coordination().map().groups().size();
+    int ranges = created.size() * parts.coordination().map().groups().size();
     result.putObject("shards").put("total", ranges).put("failed", 0).put("successful", ranges);
     return RestResponse.ok(Json.object().set("snapshot", result));
+  }
+
+  private OpenIndex opened(RepositoryJob job, OpenIndex created) {
+    try {
+      return parts.restored().current(List.of(created)).getFirst();
+    } catch (ApiException deleted) {
+      throw refusal(job, deleted.reason());
+    }
   }
 
   private static ApiException refusal(RepositoryJob job, String why) {
@@ -320,7 +342,8 @@ record Restores(SnapshotParts parts, Repositories repositories) {
         .putObject("source")
         .put("repository", note.repository())
         .put("snapshot", note.snapshot())
-        .put("index", note.index());
+        .put("index", note.index())
+        .put("restoreUUID", note.job());
     shard.putObject("listings").put("recovered", progress.done()).put("total", progress.total());
     String percent =
         String.format(

@@ -34,6 +34,7 @@ final class Restoring {
   private final SnapshotParts parts;
   private final Turn turn;
   private final RestoredIndexes restored;
+  private final List<OpenIndex> targets;
   private final Map<Integer, Long> doneAhead = new HashMap<>();
   private Cursor cursor;
   private long savedNanos = Platform.nanoTime();
@@ -44,6 +45,7 @@ final class Restoring {
     this.parts = parts;
     this.turn = turn;
     restored = parts.restored();
+    targets = restored.of(turn.job().id());
     cursor =
         turn.job()
             .saved(Cursor.class)
@@ -52,9 +54,9 @@ final class Restoring {
 
   void run() {
     RepositoryJob job = turn.job();
-    List<OpenIndex> targets = restored.of(job.id());
-    turn.giveUpWhen((_, _) -> restored.of(job.id()).isEmpty());
+    turn.giveUpWhen((_, _) -> restored.of(job.id()).size() < Math.max(1, targets.size()));
     try {
+      requireAllCreated();
       Manifest manifest =
           turn.persist(() -> parts.archive(job.repository()).manifest(job.snapshot()));
 
@@ -67,7 +69,7 @@ final class Restoring {
         earlierItems += source.items();
       }
       turn.persistIn(() -> refresh(OpenIndex.names(targets)));
-      turn.persistIn(() -> restored.open(job.id(), turn));
+      turn.persistIn(() -> restored.open(targets, turn));
       var _ = parts.coordination().spread();
     } catch (RuntimeException e) {
       String reason = Snapshots.whyUnrestored(parts, job, e);
@@ -77,6 +79,15 @@ final class Restoring {
       if (turn.state() == Permit.State.HOLDS && !job.repository().readOnly()) {
         new Moments(parts, job).discard();
       }
+    }
+  }
+
+  /** A router that takes the job over may find that the first had not got that far. */
+  private void requireAllCreated() {
+    if (targets.stream()
+        .anyMatch(target -> RestoredIndexes.noteOf(target).together() != targets.size())) {
+      throw ApiException.notFound(
+          "another index of the same restore was deleted, or its router failed before creating it");
     }
   }
 
@@ -114,6 +125,7 @@ final class Restoring {
   }
 
   private long load(OpenIndex target, Manifest.Index source, Batches.Batch batch, int number) {
+    var _ = restored.current(targets); // Deleting any of them stops the restore.
     List<Work.Slice> slices =
         batch.ranges().stream()
             .flatMap(

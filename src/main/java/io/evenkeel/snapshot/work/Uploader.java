@@ -33,6 +33,7 @@ public record Uploader(LocalCopies copies) implements Workshop.Worker<Work.Uploa
   }
 
   private Work.Stored onto(List<Layer> base, Work.Upload upload, Blobs blobs, Permit permit) {
+    base.forEach(shared -> shared.verify(blobs, upload.range(), permit));
     LongLongHashMap stored = Layer.fingerprints(blobs, base, upload.range());
     var layer = new Layer.Writer(blobs, upload.snapshot().folder());
     var sizes = new LongSummaryStatistics();

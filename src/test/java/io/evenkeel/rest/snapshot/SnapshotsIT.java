@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +82,31 @@ class SnapshotsIT {
     api.assertHolds("live", second);
     assertThat(api.ok("GET", "/_evenkeel/pinned", "").toString()).contains("city=c1");
     api.ok("DELETE", "/_evenkeel/pinned", "{'words': ['city=c1']}");
+  }
+
+  @Test
+  void theCommandOfAStoppedRestoreFailsAndSparesAnIndexThatTookTheName() {
+    api.write(0, 20_000, 2);
+    api.ok("PUT", "/other/_doc/1", "{}");
+    register("");
+    api.ok("PUT", "/_snapshot/backups/first" + WAIT, "");
+    for (String indexes : List.of("jobs,other", "jobs")) {
+      api.ok("DELETE", "/jobs,other?ignore_unavailable", "");
+      var command =
+          CompletableFuture.supplyAsync(
+              () ->
+                  Launcher.run(
+                      "snapshot", "restore", "first", "--index", indexes, "--url", cluster.url()));
+      Backups.await(
+          () -> api.ok("GET", "/_recovery?active_only", "").size() == indexes.split(",").length);
+      api.ok("DELETE", "/jobs", "");
+      api.ok("PUT", "/jobs/_doc/new", "{}");
+
+      assertThat(command.join().exit()).isNotZero();
+      assertThat(command.join().err()).contains("was deleted");
+      api.ok("GET", "/jobs/_doc/new", "");
+      assertThat(api.ok("GET", "/_recovery", "").fieldNames()).toIterable().containsExactly("jobs");
+    }
   }
 
   @Test

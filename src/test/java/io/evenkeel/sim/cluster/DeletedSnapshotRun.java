@@ -40,7 +40,7 @@ final class DeletedSnapshotRun extends SnapshotRun {
           return false;
         });
     for (boolean toMoment : new boolean[] {false, true}) {
-      assertThat(restore(toMoment, () -> cluster.map().registry().size() > 2)).isEqualTo(404);
+      assertThat(restore(toMoment, () -> jobs() > 1)).isEqualTo(404);
       assertThat(restore(toMoment, () -> cluster.map().indexes().size() > 1)).isEqualTo(500);
       assertThat(restore(toMoment, () -> work.indexOf("Load[") >= 0)).isEqualTo(500);
       assertThat(restore(toMoment, () -> work.indexOf("Counted[") >= 0)).isEqualTo(200);

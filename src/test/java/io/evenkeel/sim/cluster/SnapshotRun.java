@@ -74,9 +74,7 @@ class SnapshotRun extends SeededRun {
     snapshots.reversed().stream().limit(2).forEach(name -> restore(name, begunAt.get(name)));
     cluster.await(client::idle, RECOVERY_LIMIT, () -> "a restore has no reply");
     cluster.await(
-        () -> cluster.map().registry().size() == 2,
-        RECOVERY_LIMIT,
-        () -> "jobs are left: " + cluster.map().registry());
+        () -> jobs() == 1, RECOVERY_LIMIT, () -> "jobs are left: " + cluster.map().registry());
     ok("GET", "/_alias", "").forEachEntry((index, _) -> check(index));
     replayEveryMoment();
   }
@@ -112,6 +110,11 @@ class SnapshotRun extends SeededRun {
       tally.count("moments replayed");
     }
     tally.add(REFUSING, Math.min(1, tally.of(REFUSED)));
+  }
+
+  /** How many the map lists, with the log's. */
+  final long jobs() {
+    return cluster.map().registry().keySet().stream().filter(key -> key.startsWith("job/")).count();
   }
 
   final Blobs blobs() {

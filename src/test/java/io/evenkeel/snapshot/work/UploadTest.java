@@ -9,6 +9,7 @@ import io.evenkeel.snapshot.Piece;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Sweep;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
@@ -108,6 +109,51 @@ class UploadTest {
     assertThat(found)
         .as("a start, an end, a manifest, and two layers' blocks and contents")
         .isEqualTo(3 * 7);
+  }
+
+  @Test
+  void aSnapshotSharesNoDamagedFile() {
+    group.write(900);
+    group.snapshot("first");
+    group.write(50);
+    group.snapshot("second");
+    var intact = new TreeMap<>(group.blobs.files);
+    for (String file : intact.keySet()) {
+      if (file.startsWith("layers/") && !file.contains("manifest")) {
+        group.blobs.files.clear();
+        group.blobs.files.putAll(intact);
+        byte[] flipped = intact.get(file).clone();
+        flipped[flipped.length - 1] ^= 1;
+        group.blobs.write(file, flipped);
+        assertThat(group.restore(group.pieceOf(group.snapshot("third"))))
+            .as(file)
+            .isEqualTo(group.contents());
+      }
+    }
+  }
+
+  @Test
+  void aSweepTakesItsOwnFilesAndDraftsButNoneOfARepositoryInASubfolder() {
+    group.write(100);
+    SnapshotId id = group.snapshot("café.1");
+    group.write(10);
+    var shipped = group.ship(group.pieceOf(id).mark());
+    Set<String> own = Set.copyOf(group.blobs.files.keySet());
+    group.ship(shipped); // A round's draft goes only with a later round.
+    var others = new HashSet<String>();
+    for (String file : own) {
+      group.blobs.write(file + ".5f3a.partial", new byte[1]);
+      others.add(file + ".bak");
+      for (int end = file.indexOf('/'); end > 0; end = file.indexOf('/', end + 1)) {
+        String folder = file.substring(0, end + 1);
+        others.add(folder + id.uuid() + ".png");
+        own.forEach(inner -> others.addAll(List.of(folder + inner, folder + "0/" + inner)));
+      }
+    }
+    others.forEach(file -> group.blobs.write(file, new byte[1]));
+    group.archive.delete(id);
+    Sweep.run(group.archive);
+    assertThat(group.blobs.files.keySet()).containsExactlyInAnyOrderElementsOf(others);
   }
 
   @Test
