@@ -19,6 +19,9 @@ final class ExpectedFailure implements InvocationInterceptor {
     try {
       test.proceed();
     } catch (AssertionError expected) {
+      if (!expected.toString().contains(bug.failsAt())) {
+        throw expected;
+      }
       System.out.printf("Failed as expected, for the bug %s: %s%n", bug.value(), expected);
       return;
     }

@@ -17,6 +17,12 @@ public @interface KnownBug {
   /** The bug's file in {@code journal/bugs}, without {@code .md}. */
   String value();
 
+  /**
+   * Words from the message of the assertion that the bug breaks, such as its {@code as}
+   * description. Any other failed assertion fails the test, so a broken setup cannot pass for it.
+   */
+  String failsAt() default "";
+
   /** Whether the bug depends on timing, so that the test may pass. */
   boolean sometimes() default false;
 }
