@@ -111,7 +111,6 @@ public final class Coordinator {
         CoordinatorCalls.AskTicket.class, loop, _ -> completedFuture(coordinator.offerTicket()));
     calls.serve(CoordinatorCalls.Excuse.class, loop, coordinator::excuse);
     calls.serve(CoordinatorCalls.Inquire.class, loop, _ -> completedFuture(coordinator.standing()));
-    coordinator.bypass.runErrands();
     calls.serve(Assurance.Confer.class, loop, ask -> completedFuture(coordinator.conferred(ask)));
     loop.every(TICK, coordinator::tick);
     coordinator.membership.start();

@@ -66,6 +66,7 @@ final class Leadership {
   CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands, boolean canWait) {
     return mayBeBehindServers()
             || (!vouchers.areEnough() && commands.stream().anyMatch(this::couldFork))
+            || (commands.stream().anyMatch(Leadership::trustsNames) && !vouchers.coverEveryGroup())
         ? completedFuture(new CoordinatorCalls.NotLeader(-1))
         : sequencer.submit(commands, canWait);
   }
@@ -91,6 +92,15 @@ final class Leadership {
                   || command instanceof Command.UpdateIndex
                   || command instanceof Command.ChangePins;
         };
+  }
+
+  /** Whether it confirms the map, or acts on a name that a lost map may have used otherwise. */
+  private static boolean trustsNames(Command command) {
+    return switch (command) {
+      case Command.AsOf asOf -> trustsNames(asOf.order());
+      case Command.ChangeIndexes _, Command.DeleteIndex _, Command.SetEntry _ -> true;
+      default -> command.equals(Command.NOTHING);
+    };
   }
 
   private static boolean isNew(@Nullable ServerInfo server) {

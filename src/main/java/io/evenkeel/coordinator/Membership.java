@@ -11,6 +11,8 @@ import io.evenkeel.coordinator.Survey.Admit;
 import io.evenkeel.coordinator.Survey.Lead;
 import io.evenkeel.coordinator.Survey.Report;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.MapState;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
@@ -38,6 +40,7 @@ final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration DISK_PAUSE = Duration.ofSeconds(1);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration ADMIT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Puts a refounded log above any that the old group's lost members could bring back. */
@@ -60,6 +63,10 @@ final class Membership {
    */
   private @Nullable Roster joining;
 
+  /** A leader whose map a rival has taken, and that is to stop and join it. */
+  private @Nullable RaftRunner yielding;
+
+  private boolean seekingRival;
   private String activity = "is asking the other coordinators what they hold";
 
   Membership(RaftRunner.Parts parts, int index, DurableFile disk, Calls calls, Excuses excuses) {
@@ -74,6 +81,8 @@ final class Membership {
 
   void start() {
     calls.serve(Survey.class, loop, _ -> report());
+    calls.serve(
+        CoordinatorCalls.AskStore.class, loop, _ -> completedFuture(seat.holding() != null));
     calls.serve(Admit.class, loop, this::admit);
     loop.execute(this::step);
   }
@@ -137,10 +146,16 @@ final class Membership {
 
   private void survey() {
     RaftRunner runner = runner();
-    if (runner != null && runner.hasEnded()) {
+    if (runner != null && (runner.hasEnded() || runner.equals(yielding))) {
+      yielding = null;
       stopRaft();
     } else if (runner != null && runner.mustStepDown()) {
       seat.restart();
+    } else if (runner != null
+        && runner.leads()
+        && !seekingRival
+        && runner.committedRoster().members().size() < cluster.coordinators().size()) {
+      seekRival(runner);
     }
     if (isWorking() || takesItselfForLeader()) {
       loop.schedule(PAUSE, this::step);
@@ -150,6 +165,42 @@ final class Membership {
         Surveyor.survey(cluster.coordinators(), index, loop, calls),
         loop,
         findings -> whileDiskWorks(() -> act(requireNonNull(findings))));
+  }
+
+  /**
+   * Coordinators that were declared lost behind a partition may still have a leader. The group that
+   * was founded later hands that one its map to merge, and then joins it.
+   */
+  private void seekRival(RaftRunner own) {
+    seekingRival = true;
+    Replies.onLoop(
+        Surveyor.survey(cluster.coordinators(), index, loop, calls)
+            .thenComposeAsync(findings -> handOver(own, findings), loop),
+        loop,
+        taken -> {
+          seekingRival = false;
+          yielding = Boolean.TRUE.equals(taken) ? own : null;
+        });
+  }
+
+  private CompletableFuture<Boolean> handOver(RaftRunner own, Surveyor.Findings findings) {
+    Lead rival = findings.lead();
+    if (rival == null
+        || !own.equals(runner())
+        || rival.founders().equals(seat.store().founders())) {
+      return completedFuture(false);
+    }
+    Report report = requireNonNull(findings.reports().get(rival.leader()));
+    int term = requireNonNull(report.holding()).term();
+    boolean later = own.term() > term || (own.term() == term && index > rival.leader());
+    if (!later || isForeign(report, Survey.Holding::differsFrom)) {
+      return completedFuture(false);
+    }
+    LOG.warn("{} leads too. Handing it this map.", RaftMember.name(rival.leader()));
+    var merge = new CoordinatorCalls.Submit(List.of(new Command.Merge(own.map())), null, false);
+    return calls
+        .call(cluster.coordinators().get(rival.leader()), merge, HANDOVER_TIMEOUT)
+        .thenApply(CoordinatorCalls.Done.class::isInstance);
   }
 
   private boolean takesItselfForLeader() {

@@ -37,6 +37,7 @@ final class Vouchers {
   private final BitSet assured = new BitSet();
   private final BitSet asked = new BitSet();
   private final BitSet vouching = new BitSet();
+  private final BitSet conflicting = new BitSet();
   private int cursor;
   private int fetches;
   private boolean enough;
@@ -58,6 +59,21 @@ final class Vouchers {
 
   boolean areEnough() {
     return enough;
+  }
+
+  /**
+   * Whether each group has a holder that was heard, and at most one that was not. A write needs two
+   * copies, so the map then has every index with a listing, though a machine or a zone is down.
+   */
+  boolean coverEveryGroup() {
+    ClusterMap now = map.get();
+    return enough || now.groups().stream().map(now::holdersLeft).allMatch(this::areHeard);
+  }
+
+  /** A server whose map conflicts counts, since only a deletion can end the conflict. */
+  private boolean areHeard(List<Integer> holders) {
+    long unheard = holders.stream().filter(id -> !vouching.get(id) && !conflicting.get(id)).count();
+    return unheard <= (holders.size() > 1 ? 1 : 0);
   }
 
   /** This leader lays the groups out, so nobody can know more. */
@@ -133,6 +149,7 @@ final class Vouchers {
     if (MapMerger.covers(map.get(), known)) {
       vouched(server);
     } else {
+      conflicting.set(server.id(), MapMerger.conflict(map.get(), known) != null);
       knowsMore.accept(server.address());
     }
   }

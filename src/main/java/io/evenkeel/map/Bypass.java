@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Calls that get round a cut link, by way of a coordinator that reaches both ends. Thread-safe.
@@ -34,11 +35,12 @@ public final class Bypass {
           Probe.Compare,
           Probe.Fetch,
           CoordinatorCalls.Submit,
+          CoordinatorCalls.AskStore,
           CoordinatorCalls.AskTicket {}
 
   record Knock() implements Passable<Boolean> {}
 
-  /** Asks a coordinator to make a call. */
+  /** Asks a node to make a call. */
   record Errand(Address to, Message request, long timeoutNanos) implements NodeRequest<Result> {
     @Override
     public boolean bulky() {
@@ -54,16 +56,12 @@ public final class Bypass {
   private final Calls calls;
   private final Set<Address> missed = ConcurrentHashMap.newKeySet();
 
-  /** From now on this node also answers knocks. */
+  /** From now on this node also answers knocks, and passes others' calls on. */
   public Bypass(List<Address> coordinators, Calls calls) {
     this.coordinators = coordinators;
     this.calls = calls;
     Codec.accept(Passable.class); // So a router refuses a fetch, and the leader need not wait.
     calls.serve(Knock.class, Runnable::run, _ -> completedFuture(true));
-  }
-
-  /** Makes this node, a coordinator, pass others' calls on. */
-  public void runErrands() {
     calls.serve(
         Errand.class,
         Runnable::run,
@@ -91,6 +89,20 @@ public final class Bypass {
     return request instanceof CoordinatorCalls.Submit || request.bulky()
         ? race(to, new Knock(), timeout).thenCompose(way -> callBy(way.hop, to, request, timeout))
         : race(to, request, timeout).thenApply(First::reply);
+  }
+
+  /** The replies that come by way of those nodes. The receiver itself stands for the direct way. */
+  <R> CompletableFuture<List<R>> callThrough(
+      Stream<Address> hops, Address to, Passable<R> request, Duration timeout) {
+    List<CompletableFuture<Stream<R>>> replies =
+        hops.distinct()
+            .filter(hop -> !hop.equals(calls.self()))
+            .map(
+                hop ->
+                    callBy(hop, to, request, timeout)
+                        .handle((reply, _) -> Stream.ofNullable(reply)))
+            .toList();
+    return Futures.all(replies).thenApply(all -> all.stream().flatMap(each -> each).toList());
   }
 
   /** Asks by every way at once. If none answers, it fails as the direct way did. */

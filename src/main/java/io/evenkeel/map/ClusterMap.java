@@ -30,7 +30,9 @@ public record ClusterMap(
     @Since(9) Map<String, String> registry,
     @Since(9) Growth growth) {
 
-  private static final String LEVEL_ENTRY = "feature-level";
+  static final String LEVEL_ENTRY = "feature-level";
+  private static final String DATE_ENTRY = "registry-date";
+  private static final int DATED_FROM_LEVEL = 16;
 
   /** The map of a cluster in which nothing has happened, and of a node that has heard nothing. */
   public static final ClusterMap EMPTY =
@@ -89,6 +91,23 @@ public record ClusterMap(
   /** The command that sets another. */
   public Command raising(int level) {
     return new Command.SetEntry(LEVEL_ENTRY, registry.get(LEVEL_ENTRY), Integer.toString(level));
+  }
+
+  /** The version that last changed the registry, or 0 below the feature level that notes it. */
+  long registryDate() {
+    return Long.parseLong(registry.getOrDefault(DATE_ENTRY, "0"));
+  }
+
+  /** The command that makes this version the registry's date. */
+  Command datingRegistry() {
+    return featureLevel() < DATED_FROM_LEVEL
+        ? Command.NOTHING
+        : new Command.SetEntry(DATE_ENTRY, registry.get(DATE_ENTRY), Long.toString(version));
+  }
+
+  /** The parts that every server stores whenever they change: all but the servers and groups. */
+  public ClusterMap withoutLayout() {
+    return new ClusterMap(0, List.of(), List.of(), indexes, pinnedWords, lineage, registry, growth);
   }
 
   /** Whether the groups exist yet. */

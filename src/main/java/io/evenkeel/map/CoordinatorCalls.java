@@ -1,6 +1,7 @@
 package io.evenkeel.map;
 
 import io.evenkeel.runtime.NodeRequest;
+import io.evenkeel.wire.Since;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ public final class CoordinatorCalls {
 
   /** The operator's word that a coordinator's disk will not come back. */
   public record Excuse(int coordinator) implements NodeRequest<Standing> {}
+
+  /** Asks a coordinator whether it has a store. */
+  @Since(16)
+  public record AskStore() implements Bypass.Passable<Boolean> {}
 
   /** Asks a coordinator how it is. */
   public record Inquire() implements NodeRequest<Standing> {}

@@ -3,9 +3,11 @@ package io.evenkeel.map;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,7 +41,7 @@ public final class MapMerger {
                 map.servers().stream().map(ServerInfo::name).toList(),
                 map.groups().stream().map(Group::epoch).toList(),
                 map.indexes()));
-    return Hashes.of(bytes, 0, bytes.length);
+    return Hashes.of(bytes, 0, bytes.length) + map.registryDate();
   }
 
   /** Two maps with one checksum are equal. */
@@ -55,6 +57,7 @@ public final class MapMerger {
         && map.version() >= known.version()
         && map.lineage().upgradedAt() >= known.lineage().upgradedAt()
         && map.lineage().pinnedAt() >= known.lineage().pinnedAt()
+        && map.registryDate() >= known.registryDate()
         && map.servers().size() >= known.servers().size()
         && map.groups().size() >= known.groups().size()
         && splitUpTo(map.groups().size(), known).stream()
@@ -124,8 +127,21 @@ public final class MapMerger {
         indexes(map, found, lineage),
         pinned.pinnedWords(),
         lineage,
-        later.registry(),
+        registry(later, earlier),
         (map.growth().wanted() > found.growth().wanted() ? map : found).growth());
+  }
+
+  /** A map's version does not date its registry: an old map's version can have run ahead. */
+  private static Map<String, String> registry(ClusterMap later, ClusterMap earlier) {
+    boolean keepsEarlier = earlier.registryDate() > later.registryDate();
+    ClusterMap newer = keepsEarlier ? earlier : later;
+    int otherLevel = (keepsEarlier ? later : earlier).featureLevel();
+    if (otherLevel <= newer.featureLevel()) {
+      return newer.registry();
+    }
+    var entries = new TreeMap<>(newer.registry());
+    entries.put(ClusterMap.LEVEL_ENTRY, Integer.toString(otherLevel));
+    return Collections.unmodifiableMap(entries);
   }
 
   private static List<Group> groups(ClusterMap later, ClusterMap earlier) {

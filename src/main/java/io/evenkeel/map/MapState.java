@@ -108,6 +108,10 @@ public final class MapState {
         .sorted(Comparator.comparingInt(i -> rank(batch.get(i))))
         .forEachOrdered(i -> rejections[i] = attempt(draft, batch.get(i)));
     MapDelta delta = draft.delta();
+    if (delta != null && delta.registry() != null) {
+      var _ = attempt(draft, draft.whole().datingRegistry());
+      delta = draft.delta();
+    }
     map = delta == null ? map : delta.applyTo(map);
     var outcomes = new ArrayList<Outcome>();
     for (Rejection rejection : rejections) {

@@ -157,7 +157,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                 new Status(name, coordination, coordinators, balance, vitals, searches, writes)
                     .routes(),
                 new Balances(balance, indexes).routes(),
-                new Operations(coordination, coordinators).routes(),
+                new Operations(coordination, coordinators, wiring.routers()).routes(),
                 Monitoring.routes(
                     new ClusterMetrics(
                         coordination, vitals, coordinators, balance, snapshots.heldUp())))

@@ -243,6 +243,26 @@ class LostMapTest extends RestorableCluster {
   }
 
   @Test
+  void anOlderMapIsNotConfirmedAndDeletesNothingUntilMostOfEachGroupIsHeard() {
+    List<byte[]> backup = stores();
+    create("later");
+    ClusterMap kept = restore(backup);
+    for (Command command :
+        List.of(
+            Command.NOTHING,
+            new Command.DeleteIndex(kept.indexes().getFirst().id()),
+            new Command.SetEntry("template", null, "{}"))) {
+      assertThat(rig.await(client.coordinators().submit(command)))
+          .isInstanceOf(Outcome.Unknown.class);
+    }
+
+    List.of(0, 1).forEach(server -> rig.restart(server, kept));
+
+    apply(Command.NOTHING);
+    assertThat(rig.leadersMap().indexes()).isEqualTo(kept.indexes());
+  }
+
+  @Test
   void aDeletionCountsWhicheverSideKnowsOfIt() {
     create("second");
     create("third");
@@ -251,7 +271,9 @@ class LostMapTest extends RestorableCluster {
     apply(new Command.DeleteIndex(indexes.get(1).id()));
     ClusterMap kept = restore(backup);
     climbPast(kept);
+    List<Rig.Follower> empty = THREE.stream().map(rig::server).toList();
     apply(new Command.DeleteIndex(indexes.get(2).id()));
+    empty.forEach(server -> server.node().crash(false));
 
     assertServersGoOnWith(kept, "first");
   }

@@ -83,6 +83,43 @@ class MapMergerTest {
   }
 
   @Test
+  void everyPartOfTheMapOutlivesAStaleMapWithAHigherVersion() throws Exception {
+    ClusterMap stale = upgraded(9).withVersion(1_000);
+    ClusterMap changed = upgraded(9);
+    for (Command command :
+        List.of(
+            changed.raising(16),
+            new Command.SetEntry("template", null, "{}"),
+            FirstAssignment.exampleServer(3),
+            new Command.WantGroups(4),
+            new Command.Split(0, 1),
+            new Command.CreateIndex("jobs", "{}", 1, 1),
+            new Command.ChangePins(List.of("cook"), List.of()))) {
+      changed = after(changed, command);
+    }
+    for (var part : ClusterMap.class.getRecordComponents()) {
+      assertThat(part.getAccessor().invoke(changed))
+          .as("a command above must change the map's %s", part.getName())
+          .isNotEqualTo(part.getAccessor().invoke(stale));
+    }
+
+    assertThat(List.of(MapMerger.merge(stale, changed), MapMerger.merge(changed, stale)))
+        .containsOnly(changed.withVersion(1_000));
+    ClusterMap removed = after(changed, new Command.SetEntry("template", "{}", null));
+    assertThat(MapMerger.covers(changed.withVersion(1_000), removed)).isFalse();
+  }
+
+  @Test
+  void aNewerRegistryDoesNotLowerTheFeatureLevel() {
+    ClusterMap backup = after(upgraded(9), upgraded(9).raising(16));
+    ClusterMap raised = after(backup, backup.raising(17));
+    ClusterMap restored = after(backup.withVersion(50), new Command.SetEntry("a", null, "b"));
+
+    assertThat(List.of(MapMerger.merge(restored, raised), MapMerger.merge(raised, restored)))
+        .allMatch(merged -> merged.featureLevel() == 17 && merged.registry().containsKey("a"));
+  }
+
+  @Test
   void soDoesOneThatAnEarlierReleaseMadeAndDidNotDate() {
     ClusterMap backup = upgraded(9);
     ClusterMap kept =

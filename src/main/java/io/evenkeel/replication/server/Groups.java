@@ -178,8 +178,7 @@ final class Groups {
   /** Whether what is written from here on could be lost or misread under the earlier map. */
   private boolean concernsThisServer(ClusterMap earlier, ClusterMap map, List<Group> changed) {
     return !earlier.laidOut()
-        || !map.indexes().equals(earlier.indexes())
-        || !map.pinnedWords().equals(earlier.pinnedWords())
+        || !map.withoutLayout().equals(earlier.withoutLayout())
         || changed.stream()
             .anyMatch(each -> members.containsKey(each.id()) || each.involves(host.self.server()));
   }

@@ -11,15 +11,18 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls.Standing;
 import io.evenkeel.map.LogPosition;
+import io.evenkeel.map.LossCheck;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * What an operator can order: draining, giving up on a disk or its last writes, and pinning words.
@@ -29,8 +32,11 @@ public final class Operations {
 
   private final Coordination coordination;
   private final RemoteCoordinators coordinators;
+  private final Supplier<Set<Address>> routers;
 
-  public Operations(Coordination coordination, RemoteCoordinators coordinators) {
+  public Operations(
+      Coordination coordination, RemoteCoordinators coordinators, Supplier<Set<Address>> routers) {
+    this.routers = routers;
     this.coordination = coordination;
     this.coordinators = coordinators;
   }
@@ -55,7 +61,7 @@ public final class Operations {
   }
 
   private RestResponse drain(RestRequest request) {
-    int server = serverId(request.params().require("server"));
+    int server = server(request.params().require("server"), coordination.latest().join()).id();
     coordination.levelWithout(server, request.permit());
     coordination.apply(new Command.Drain(server), request.permit());
     return RestResponse.ok(
@@ -67,12 +73,33 @@ public final class Operations {
     ObjectNode body = Json.object().put("acknowledged", true);
     for (int i = 0; i < coordination.cluster().coordinators().size(); i++) {
       if (node.equals("coordinator-" + i)) {
+        refuseIfFound(node, lossCheck().findsCoordinator(i).join());
         List<Standing> standings = coordinators.declareLost(i).join();
         return RestResponse.ok(body.putPOJO("coordinators", standings));
       }
     }
-    coordination.apply(new Command.DeclareLost(serverId(node)), request.permit());
+    // The coordinators may confirm no map until this very server is given up.
+    ServerInfo server =
+        server(node, coordination.latest().exceptionally(_ -> coordination.map()).join());
+    refuseIfFound(node, lossCheck().findsServer(server).join());
+    coordination.apply(new Command.DeclareLost(server.id()), request.permit());
     return RestResponse.ok(body);
+  }
+
+  private LossCheck lossCheck() {
+    return new LossCheck(
+        coordinators.bypass(),
+        coordination.map(),
+        coordination.cluster().coordinators(),
+        routers.get());
+  }
+
+  private static void refuseIfFound(String node, boolean found) {
+    if (found) {
+      throw ApiException.badRequest(
+          node
+              + " is running, and answers some of the nodes. Mend its links, or stop it before you declare it lost");
+    }
   }
 
   private RestResponse acceptRollback(RestRequest request) {
@@ -89,12 +116,13 @@ public final class Operations {
     return RestResponse.ok(Json.object().put("acknowledged", true).put("groups", ends.size()));
   }
 
-  private int serverId(String name) {
-    ServerInfo server = coordination.latest().join().serverNamed(name);
+  private ServerInfo server(String name, ClusterMap map) {
+    ServerInfo known = map.serverNamed(name);
+    ServerInfo server = known != null ? known : coordination.latest().join().serverNamed(name);
     if (server == null) {
       throw ApiException.notFound("no such node [" + name + "]");
     }
-    return server.id();
+    return server;
   }
 
   private RestResponse pin(List<String> added, List<String> removed, Permit permit) {
