@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** The next version of the map while a batch of commands changes it. It holds only the changes. */
 final class Draft {
   private static final int MOST_REGISTRY_CHARS = 256 << 10;
+  private static final String JOBS = "job/";
+  private static final int JOBS_APART_LEVEL = 16;
 
   private final ClusterMap base;
   private final TreeMap<Integer, ServerInfo> servers = new TreeMap<>();
@@ -90,11 +92,21 @@ final class Draft {
         "another change came first");
     var next = new TreeMap<>(registry);
     next.compute(command.key(), (_, _) -> command.value());
-    Rejection.unless(
-        next.toString().length() <= MOST_REGISTRY_CHARS,
-        Outcome.Reason.INVALID,
-        "the map's registry is full");
+    Rejection.unless(hasRoom(command, next), Outcome.Reason.INVALID, "the map's registry is full");
     registry = Collections.unmodifiableMap(next);
+  }
+
+  /** Jobs have room of their own, and one that is listed can always save its progress. */
+  private boolean hasRoom(Command.SetEntry command, Map<String, String> next) {
+    var counted = new TreeMap<>(next);
+    if (base.featureLevel() >= JOBS_APART_LEVEL) {
+      boolean job = command.key().startsWith(JOBS);
+      if (job && registry.containsKey(command.key())) {
+        return true;
+      }
+      counted.keySet().removeIf(key -> key.startsWith(JOBS) != job);
+    }
+    return counted.toString().length() <= MOST_REGISTRY_CHARS;
   }
 
   void put(ServerInfo server) {

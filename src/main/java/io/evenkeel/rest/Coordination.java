@@ -91,6 +91,7 @@ public final class Coordination {
   private final CatchUp catchUp;
   private final UncheckedWords unchecked;
   private volatile boolean warmingUp;
+  private volatile Supplier<List<String>> lateLogs = List::of;
   private final AtomicInteger failedChecks = new AtomicInteger();
   private final AtomicReference<Poll> lastPoll =
       new AtomicReference<>(new Poll(Platform.nanoTime(), List.of()));
@@ -147,6 +148,9 @@ public final class Coordination {
     Health health = health(map, silent, mayBeRunning(waiting.join())).withPartialIndexes(partial);
     for (Lapse lapse : roll.troubles(Lapse.class)) {
       health = health.with(Health.Status.YELLOW, lapse.problem(map));
+    }
+    for (String problem : lateLogs.get()) {
+      health = health.with(Health.Status.YELLOW, problem);
     }
     return new Checkup(map, withUnlevelWords(health, map), disks);
   }
@@ -247,6 +251,11 @@ public final class Coordination {
   /** Blocks until the words would be level without that server, are named, or get no better. */
   public void levelWithout(int server, Permit permit) {
     new TreeBalanceClient(tree, maps).levelWithout(server, permit).join();
+  }
+
+  /** Says where health learns which repositories' logs are behind. It must not block. */
+  public void findLateLogsWith(Supplier<List<String>> problems) {
+    lateLogs = problems;
   }
 
   /** Says whether this router is still getting ready for a full load, and so is not green. */

@@ -89,8 +89,10 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             host.headroom(),
             wiring::searches);
     var workshop = new Workshop(host.loop(), host.calls(), storage);
-    workshop.offer(
-        Work.Upload.class, host.threads().backgroundPool("snapshot", 1), new Uploader(copies));
+    workshop.offerByRepository(
+        Work.Upload.class,
+        () -> host.threads().backgroundPool("snapshot", 1),
+        new Uploader(copies));
     var shipper =
         new Shipper(
             copies,
@@ -102,10 +104,11 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
                     Work.Shipped.class,
                     permit),
             time);
-    workshop.offer(Work.Ship.class, host.threads().backgroundPool("log-shipping", 1), shipper);
+    workshop.offerByRepository(
+        Work.Ship.class, () -> host.threads().backgroundPool("log-shipping", 1), shipper);
     // Two leaders may wait for each other, so this has a thread of its own.
-    workshop.offer(
-        Work.Recall.class, host.threads().backgroundPool("log-recall", 1), shipper::recall);
+    workshop.offerByRepository(
+        Work.Recall.class, () -> host.threads().backgroundPool("log-recall", 1), shipper::recall);
   }
 
   /** Stop replication first, and close the store afterwards. */

@@ -1,5 +1,6 @@
 package io.evenkeel.snapshot;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.blob.Blobs;
 import java.time.Duration;
@@ -8,12 +9,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
  * The writes that are shipped to a repository between snapshots. In each <em>round</em> every
  * group's leader stores a {@link Stretch} for each index, and then one file lists them all. All of
- * a round's files are named by the time at which it began.
+ * a round's files are named by the time at which it began, or a later one that keeps them in order.
  */
 public record Log(Blobs blobs) {
   private static final String ROUNDS = "log/";
@@ -34,6 +36,47 @@ public record Log(Blobs blobs) {
       return stretches.stream().mapToLong(Stretch::throughMillis).min().orElseThrow();
     }
 
+    /** Whether the index had been deleted, so that no write can follow. */
+    public boolean isLast() {
+      return stretches.stream().allMatch(Stretch::isLast);
+    }
+
+    /** The same writes, for moments up to that time only. */
+    public Part until(long millis, String definitionThen) {
+      return new Part(
+          index,
+          definitionThen,
+          Lists.map(
+              stretches,
+              each ->
+                  new Stretch(
+                      each.range(),
+                      each.from(),
+                      each.to(),
+                      Math.min(millis, each.throughMillis()),
+                      each.blurredUntilMillis(),
+                      each.name(),
+                      each.blocks())));
+    }
+
+    /** What is left to say once an earlier round has listed the writes. */
+    public Part withoutWrites() {
+      return new Part(
+          index,
+          definition,
+          Lists.map(
+              stretches,
+              each ->
+                  new Stretch(
+                      each.range(),
+                      each.to(),
+                      each.to(),
+                      each.throughMillis(),
+                      each.blurredUntilMillis(),
+                      "",
+                      List.of())));
+    }
+
     long blurredUntilMillis() {
       return stretches.stream().mapToLong(Stretch::blurredUntilMillis).max().orElseThrow();
     }
@@ -43,6 +86,15 @@ public record Log(Blobs blobs) {
   public record Round(List<Part> parts) {
     public Optional<Part> of(IndexId index) {
       return parts.stream().filter(part -> part.index.equals(index)).findAny();
+    }
+
+    public boolean isOf(ClusterMap cluster) {
+      return parts.stream().anyMatch(part -> part.index.isOf(cluster));
+    }
+
+    /** Whether its end can be restored. That of a scan cannot, until another round follows. */
+    public boolean endsExactly() {
+      return parts.stream().allMatch(part -> part.blurredUntilMillis() <= part.throughMillis());
     }
   }
 
@@ -75,6 +127,13 @@ public record Log(Blobs blobs) {
     long earlier =
         rounds.stream().takeWhile(round -> millisOf(round) < snapshotMillis - SKEW_MILLIS).count();
     return rounds.subList((int) Math.max(0, earlier - 1), rounds.size());
+  }
+
+  /** The file of the last round that passes a test, of those {@link #since} that time. */
+  public Optional<String> newest(long snapshotMillis, Predicate<Round> test) {
+    return since(snapshotMillis, rounds()).reversed().stream()
+        .filter(round -> test.test(read(round)))
+        .findFirst();
   }
 
   public Round read(String round) {

@@ -8,39 +8,33 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
  * Finds the stretches that bring one index of a snapshot up to a moment. They must follow each
- * other from each piece's mark with no gap.
+ * other from each piece's mark with no gap. Those beyond a gap are passed over, since a later round
+ * may begin again from before it.
  *
  * <p>A piece or a stretch may have writes from past its mark. Those are replayed again with all
  * that followed them, so the result is exact for any moment after the snapshot or the scan had
  * ended.
  */
 public final class Replay {
-  /** How far one range has been brought. */
-  private record Front(HashRange range, Mark mark, long throughMillis) {}
+  /** How far one range has been brought, and whether the last round began beyond that. */
+  private record Front(HashRange range, Mark mark, long throughMillis, boolean atGap) {}
 
   private final Manifest.Index base;
   private final long untilMillis;
   private List<Front> fronts;
+  private String definition;
+  private long blurredUntilMillis;
   private long deletedMillis = Long.MAX_VALUE;
 
   public Replay(Manifest.Index base, long untilMillis) {
     this.base = base;
     this.untilMillis = untilMillis;
-    fronts = Lists.map(base.pieces(), piece -> new Front(piece.range(), piece.mark(), 0));
-  }
-
-  /** The latest moment in these rounds that the index can be restored to. */
-  public static OptionalLong latest(Log log, List<String> rounds, IndexId index) {
-    return rounds.reversed().stream()
-        .flatMap(round -> log.read(round).of(index).stream())
-        .filter(part -> part.blurredUntilMillis() <= part.throughMillis())
-        .mapToLong(Log.Part::throughMillis)
-        .findFirst();
+    fronts = Lists.map(base.pieces(), piece -> new Front(piece.range(), piece.mark(), 0, false));
+    definition = base.definition();
   }
 
   /**
@@ -51,19 +45,53 @@ public final class Replay {
    */
   public Optional<String> run(Log log, List<String> rounds, Consumer<Collection<Stretch>> reader) {
     for (String round : rounds) {
-      Log.Part part = log.read(round).of(base.id()).orElse(null);
-      if (part != null) {
-        reader.accept(advance(part));
-        if (throughMillis() >= untilMillis) {
-          deletedMillis =
-              part.stretches().stream().allMatch(Stretch::isLast)
-                  ? Log.millisOf(round)
-                  : Long.MAX_VALUE;
-          return Optional.of(part.definition());
-        }
+      follow(round, log.read(round), reader);
+      if (hasArrived()) {
+        return Optional.of(definition);
       }
     }
+    if (isAtGap()) {
+      throw shortfall();
+    }
     return Optional.empty();
+  }
+
+  void follow(String file, Log.Round round, Consumer<Collection<Stretch>> reader) {
+    Log.Part part = round.of(base.id()).orElse(null);
+    if (part != null && deletedMillis == Long.MAX_VALUE) {
+      reader.accept(advance(part));
+      definition = part.definition();
+      deletedMillis = part.isLast() && hasArrived() ? Log.millisOf(file) : Long.MAX_VALUE;
+    }
+  }
+
+  public Manifest.Index base() {
+    return base;
+  }
+
+  /** As of the last round so far. */
+  public String definition() {
+    return definition;
+  }
+
+  boolean hasArrived() {
+    return throughMillis() >= untilMillis;
+  }
+
+  boolean isAtGap() {
+    return fronts.stream().anyMatch(Front::atGap);
+  }
+
+  long blurredUntilMillis() {
+    return blurredUntilMillis;
+  }
+
+  /** A 400 that says why the rounds so far do not reach the moment. */
+  public ApiException shortfall() {
+    return refusal(
+        isAtGap()
+            ? "has a gap after %s. Choose a moment before that, or a later snapshot"
+            : "ends at %s");
   }
 
   /** When the round began that found the index deleted, or never if the replay ended before it. */
@@ -82,15 +110,22 @@ public final class Replay {
     for (Front front : fronts) {
       for (Stretch stretch : front.range.select(part.stretches(), Stretch::range)) {
         boolean news = front.throughMillis < untilMillis && front.mark.isBefore(stretch.to());
+        HashRange range = front.range.within(stretch.range());
+        if (news && front.mark.isBefore(stretch.from())) {
+          next.add(new Front(range, front.mark, front.throughMillis, true));
+          continue;
+        }
         if (news) {
-          check(front, stretch, part);
+          blurredUntilMillis = Math.max(blurredUntilMillis, stretch.blurredUntilMillis());
+          check(stretch, part);
           needed.add(stretch);
         }
         next.add(
             new Front(
-                front.range.within(stretch.range()),
+                range,
                 news ? stretch.to() : front.mark,
-                Math.max(front.throughMillis, stretch.throughMillis())));
+                Math.max(front.throughMillis, stretch.throughMillis()),
+                false));
       }
     }
     fronts = next;
@@ -98,12 +133,8 @@ public final class Replay {
     return needed;
   }
 
-  private void check(Front front, Stretch stretch, Log.Part part) {
-    if (front.mark.isBefore(stretch.from())) {
-      throw refusal("has a gap after %s. Choose a moment before that, or a later snapshot");
-    }
+  private void check(Stretch stretch, Log.Part part) {
     if (stretch.blurredUntilMillis() > untilMillis) {
-
       throw refusal(
           "does not have the times of the writes between %s and "
               + Instant.ofEpochMilli(part.blurredUntilMillis())
@@ -112,7 +143,7 @@ public final class Replay {
   }
 
   /** A 400 for a problem of the log's, in which {@code %s} stands for how far it is of use. */
-  public ApiException refusal(String problem) {
+  private ApiException refusal(String problem) {
     String reached =
         throughMillis() == 0 ? "the snapshot" : Instant.ofEpochMilli(throughMillis()).toString();
     return ApiException.badRequest(

@@ -2,15 +2,23 @@ package io.evenkeel.rest.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.HashRange;
+import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.Piece;
 import io.evenkeel.snapshot.Replay;
+import io.evenkeel.snapshot.Replays;
 import io.evenkeel.snapshot.SideBySide;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
@@ -23,7 +31,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -44,29 +52,70 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
    */
   record Moment(Manifest.Index index, String definition, long millis, long deletedMillis) {}
 
-  /** Throws a 400 unless the log can bring the index to that time, which may be {@code latest}. */
-  Moment find(Manifest.Index index, @Nullable String until, Permit client) {
-    var itself = new Moment(index, index.definition(), 0, 0);
+  /** Throws a 400 unless the log can bring them all to that time, which may be {@code latest}. */
+  List<Moment> find(List<Manifest.Index> indexes, @Nullable String until, Permit client) {
+    List<Moment> asStored =
+        Lists.map(indexes, index -> new Moment(index, index.definition(), 0, 0));
     if (until == null) {
-      return itself;
+      return asStored;
     }
     Archive archive = parts.archive(job.repository().writable());
     long endMillis = requireNonNull(snapshot(archive).end()).millis();
-    var log = new Log(archive.blobs());
-    long millis =
-        until.equals("latest")
-            ? Replay.latest(log, rounds(archive), index.id()).orElse(0)
-            : parse(until);
-    if (millis >= endMillis) {
-      var replay = new Replay(index, millis);
-      String definition = awaitLog(replay, archive, millis <= parts.time().millis(), client);
-      return new Moment(index, definition, millis, replay.deletedMillis());
-    } else if (until.equals("latest")) {
-      return itself;
+    boolean latest = until.equals("latest");
+    long millis = latest ? latest(indexes, archive, client) : parse(until);
+    if (millis < endMillis) {
+      if (latest) {
+        return asStored;
+      }
+      throw ApiException.badRequest(
+          "[until] is before %s, when %s ended. Choose an earlier snapshot"
+              .formatted(Instant.ofEpochMilli(endMillis), job.label()));
     }
-    throw ApiException.badRequest(
-        "[until] is before %s, when %s ended. Choose an earlier snapshot"
-            .formatted(Instant.ofEpochMilli(endMillis), job.label()));
+    var replays = new Replays(indexes, millis);
+    awaitLog(replays, archive, millis <= parts.time().millis(), replays::haveArrived, client);
+    if (!replays.haveArrived()) {
+      throw replays.shortfall();
+    }
+    if (!latest) {
+      indexes.forEach(index -> refuseIfReplaced(index.id(), millis));
+    }
+    return Lists.map(
+        replays.all(),
+        each -> new Moment(each.base(), each.definition(), millis, each.deletedMillis()));
+  }
+
+  /** Says in a reply which moment a restore reaches, if that is later than its snapshot. */
+  static void name(List<OpenIndex> created, ObjectNode reply) {
+    long millis = created.isEmpty() ? 0 : RestoredIndexes.noteOf(created.getFirst()).untilMillis();
+    if (millis != 0) {
+      reply.put(
+          "until", millis == Long.MAX_VALUE ? "deletion" : Instant.ofEpochMilli(millis).toString());
+    }
+  }
+
+  private long latest(List<Manifest.Index> indexes, Archive archive, Permit client) {
+    var replays = new Replays(indexes, Long.MAX_VALUE);
+    awaitLog(
+        replays, archive, true, () -> !replays.areCutShort() && !replays.areWithinScan(), client);
+    if (replays.areCutShort()) {
+      throw replays.shortfall();
+    }
+    return replays.latestMillis();
+  }
+
+  /** A deleted index has none of the writes that its name has taken since. */
+  private void refuseIfReplaced(IndexId index, long millis) {
+    ClusterMap map = parts.coordination().map();
+    for (IndexInfo live : map.indexes()) {
+      if (live.name().equals(index.name())
+          && live.id() != index.number()
+          && live.createdMillis() < millis
+          && index.isOf(map)) {
+        throw ApiException.badRequest(
+            "the snapshot's [%s] was deleted, and another index had its name from %s. Choose a moment before that, or a snapshot of the new index"
+                .formatted(index.name(), Instant.ofEpochMilli(live.createdMillis())));
+      }
+    }
   }
 
   private static long parse(String time) {
@@ -80,8 +129,9 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     }
   }
 
-  /** Returns the definition at the moment. One that has just passed is in the next round. */
-  private String awaitLog(Replay replay, Archive archive, boolean passed, Permit client) {
+  /** Reads rounds until they are enough. A moment that has just passed is in the next one. */
+  private void awaitLog(
+      Replays replays, Archive archive, boolean passed, BooleanSupplier enough, Permit client) {
     Duration wait =
         parts.jobs().in(job.repository().name()).stream()
             .filter(each -> passed && each.kind() == RepositoryJob.Kind.LOG)
@@ -92,19 +142,11 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     var read = new HashSet<String>();
     for (long startNanos = Platform.nanoTime(); ; Platform.parkNanos(PAUSE.toNanos())) {
       client.require();
-      Optional<String> definition =
-          replay.run(
-              new Log(archive.blobs()),
-              rounds(archive).stream().filter(read::add).toList(),
-              _ -> {});
-      if (definition.isPresent() || Platform.nanoTime() - startNanos >= wait.toNanos()) {
-        return definition.orElseThrow(() -> endsEarly(replay));
+      replays.read(new Log(archive.blobs()), rounds(archive).stream().filter(read::add).toList());
+      if (enough.getAsBoolean() || Platform.nanoTime() - startNanos >= wait.toNanos()) {
+        return;
       }
     }
-  }
-
-  private static ApiException endsEarly(Replay replay) {
-    return replay.refusal("ends at %s");
   }
 
   /** The index with more layers, which stay until {@link #discard}. The routers share the work. */
@@ -150,7 +192,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
                     spill.run();
                   }
                 })
-            .orElseThrow(() -> endsEarly(replay));
+            .orElseThrow(replay::shortfall);
     spill.run();
     return new Manifest.Index(index.id(), index.definition(), pieces);
   }

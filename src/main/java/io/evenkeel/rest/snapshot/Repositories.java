@@ -7,6 +7,7 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Registry;
 import io.evenkeel.rest.index.IndexNames;
@@ -37,7 +38,11 @@ final class Repositories {
 
   Repositories(SnapshotParts parts) {
     this.parts = parts;
-    registry = new Registry<>(parts.coordination(), "repository/", Repository.class);
+    registry = registryIn(parts.coordination());
+  }
+
+  static Registry<Repository> registryIn(Coordination coordination) {
+    return new Registry<>(coordination, "repository/", Repository.class);
   }
 
   List<Route> routes() {
@@ -91,22 +96,13 @@ final class Repositories {
             Json.scalars(body).require("type"),
             new TreeMap<>(Json.scalars(body.path("settings")).values()));
     repository.check();
-    boolean takesLog = Shipping.intervalOf(repository).isPresent();
+    var _ = Shipping.intervalOf(repository);
     var _ = parts.storage().open(repository);
     if (request.params().flag("verify", true)) {
       parts.storage().check(repository);
       var _ = verify(repository, request.permit());
     }
     replace(name, repository, request.permit());
-    if (takesLog) {
-      var _ =
-          parts
-              .jobs()
-              .start(
-                  RepositoryJob.of(RepositoryJob.Kind.LOG, repository, new SnapshotId("", "")),
-                  request.permit(),
-                  () -> {});
-    }
     return SnapshotApi.acknowledged();
   }
 
@@ -137,9 +133,9 @@ final class Repositories {
         if (jobs.stream().anyMatch(job -> job.kind() != RepositoryJob.Kind.LOG)) {
           throw before.invalid("trying to modify or unregister repository that is currently used");
         }
-        jobs.forEach(job -> parts.jobs().cancel(job, permit));
       }
     } while (!registry.set(name, before, next, permit));
+    parts.jobs().matchLog(name, permit);
   }
 
   /** Writes a file, and has every node look for it. Gives those that answered. */

@@ -32,6 +32,11 @@ record RepositoryJob(
     return new RepositoryJob(kind, SnapshotId.unique(), repository, snapshot, "", "", "");
   }
 
+  /** The key of the job that ships a repository's log. */
+  static String logKey(String repository) {
+    return Kind.LOG + "/" + repository + "/";
+  }
+
   /** Two jobs with one key exclude each other. */
   String key() {
     return kind + "/" + repository.name() + "/" + (kind == Kind.RESTORE ? id : snapshot.name());

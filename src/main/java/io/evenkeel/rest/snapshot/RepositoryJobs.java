@@ -13,11 +13,15 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
+import io.evenkeel.snapshot.SnapshotId;
+import io.evenkeel.snapshot.blob.Repository;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -45,9 +49,16 @@ final class RepositoryJobs {
   private final Coordination coordination;
   private final Calls calls;
   private final Registry<RepositoryJob> registry;
+  private final Registry<Repository> repositories;
   private final Executor threads = Platform.threads(Thread::startVirtualThread);
   private final Map<RepositoryJob.Kind, Consumer<Turn>> runners = new ConcurrentHashMap<>();
   private final Map<String, Turn> turns = new ConcurrentHashMap<>();
+
+  /** By job's key, what health says of each log that is held up. */
+  private final Map<String, String> lateLogs = new ConcurrentHashMap<>();
+
+  /** The repositories whose log a check is starting or stopping. */
+  private final Set<String> matching = ConcurrentHashMap.newKeySet();
 
   /** By turn, how many checks in a row its router has failed. */
   private final Map<String, Integer> misses = new ConcurrentHashMap<>();
@@ -62,6 +73,7 @@ final class RepositoryJobs {
     this.coordination = coordination;
     this.calls = calls;
     registry = new Registry<>(coordination, "job/", RepositoryJob.class);
+    repositories = Repositories.registryIn(coordination);
     calls.serve(
         AskProgress.class,
         Runnable::run,
@@ -74,6 +86,7 @@ final class RepositoryJobs {
   /** Says how to run each kind of job, and begins to watch the others' jobs. */
   void runWith(Map<RepositoryJob.Kind, Consumer<Turn>> byKind, Loop loop) {
     runners.putAll(byKind);
+    coordination.findLateLogsWith(() -> lateLogs.values().stream().sorted().toList());
     loop.every(PERIOD, this::check);
   }
 
@@ -108,8 +121,11 @@ final class RepositoryJobs {
       running = true;
       return turn;
     } finally {
-      if (!running) {
+      if (!running && listed == null) {
         end(turn);
+      } else if (!running) {
+        // The change may have been applied all the same. The job is then taken over again.
+        turns.remove(turn.job().turn());
       }
     }
   }
@@ -129,8 +145,69 @@ final class RepositoryJobs {
     }
   }
 
+  /**
+   * Starts, replaces or stops a repository's log, as its settings say. A job is replaced in one
+   * step, since servers keep writes for the log only while one is listed.
+   */
+  void matchLog(String name, Permit client) {
+    while (!logMatches(name)) {
+      client.require();
+      RepositoryJob listed = registry.latest().get(RepositoryJob.logKey(name));
+      Repository wanted = withLog(name);
+      if (wanted == null && listed != null) {
+        cancel(listed, client);
+      } else if (wanted != null && (listed == null || !listed.repository().equals(wanted))) {
+        var job = RepositoryJob.of(RepositoryJob.Kind.LOG, wanted, new SnapshotId("", ""));
+        var _ = take(listed, job, client, () -> {});
+      }
+    }
+  }
+
+  private boolean logMatches(String name) {
+    RepositoryJob listed = registry.known().get(RepositoryJob.logKey(name));
+    return Objects.equals(withLog(name), listed == null ? null : listed.repository());
+  }
+
+  private @Nullable Repository withLog(String name) {
+    Repository found = repositories.known().get(name);
+    return found != null && Shipping.intervalOf(found).isPresent() ? found : null;
+  }
+
+  /** Finishes what a registration that was cut off has left undone. */
+  private void matchLogSoon(String name) {
+    if (!logMatches(name) && matching.add(name)) {
+      threads.execute(
+          () -> {
+            try {
+              matchLog(name, Permit.ALWAYS);
+            } catch (RuntimeException e) {
+              LOG.warn(
+                  "The log of [{}] does not follow its settings yet: {}",
+                  name,
+                  Errors.explain(e).reason());
+            } finally {
+              matching.remove(name);
+            }
+          });
+    }
+  }
+
+  private void noteProgress(RepositoryJob job, Turn.Progress progress) {
+    if (job.kind() == RepositoryJob.Kind.LOG && !progress.trouble().isEmpty()) {
+      lateLogs.put(
+          job.key(),
+          "Writes are not being shipped to the repository [%s]: %s"
+              .formatted(job.repository().name(), progress.trouble()));
+    } else {
+      lateLogs.remove(job.key());
+    }
+  }
+
+  /** A log stays listed whatever befalls its turn, and so is taken over. */
   private void end(Turn turn) {
-    turn.end();
+    if (turn.job().kind() != RepositoryJob.Kind.LOG) {
+      turn.end();
+    }
     turns.remove(turn.job().turn());
   }
 
@@ -184,11 +261,15 @@ final class RepositoryJobs {
     Collection<RepositoryJob> listed = registry.known().values();
     misses.keySet().retainAll(listed.stream().map(RepositoryJob::turn).toList());
     patience.keySet().retainAll(listed.stream().map(RepositoryJob::id).toList());
+    lateLogs.keySet().retainAll(registry.known().keySet());
+    repositories.known().keySet().forEach(this::matchLogSoon);
     for (RepositoryJob job : listed) {
+      matchLogSoon(job.repository().name());
       ask(job)
           .thenAccept(
               report -> {
                 if (report.progress != null) {
+                  noteProgress(job, report.progress);
                   misses.remove(job.turn());
                 } else if (misses.merge(job.turn(), 1, Integer::sum)
                     >= patience.getOrDefault(job.id(), FIRST_PATIENCE)) {

@@ -104,10 +104,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
       manifest = archive.manifest(job.snapshot());
       List<Manifest.Index> chosen = choose(manifest, body);
       archive.requireLayers(new Manifest(chosen, List.of()));
-      moments =
-          Lists.map(
-              chosen,
-              index -> new Moments(parts, job).find(index, options.get("until"), request.permit()));
+      moments = new Moments(parts, job).find(chosen, options.get("until"), request.permit());
     } catch (Damage damage) {
       throw refusal(job, Snapshots.whyUnrestored(parts, job, damage));
     }
@@ -156,6 +153,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
 
   private static RestResponse accepted(RepositoryJob job, List<OpenIndex> created) {
     ObjectNode body = Json.object().put("accepted", true).put("restore_uuid", job.id());
+    Moments.name(created, body);
     ObjectNode byName = body.putObject("indices");
     created.forEach(
         index ->
@@ -285,6 +283,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
           requireNonNullElse(RestoredIndexes.noteOf(unfinished.getFirst()).failure(), ABANDONED));
     }
     ObjectNode result = Json.object().put("snapshot", job.snapshot().name());
+    Moments.name(created, result);
     ArrayNode names = result.putArray("indices");
     for (OpenIndex index : created) {
       OpenIndex opened = opened(job, index);

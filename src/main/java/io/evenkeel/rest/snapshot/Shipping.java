@@ -6,7 +6,6 @@ import io.evenkeel.http.Errors;
 import io.evenkeel.http.Params;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.Lineage;
 import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
@@ -19,6 +18,7 @@ import io.evenkeel.snapshot.HashRange;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Mark;
+import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.snapshot.blob.Repository;
@@ -26,6 +26,7 @@ import io.evenkeel.snapshot.work.Work;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,8 @@ final class Shipping {
   private static final Logger LOG = LoggerFactory.getLogger(Shipping.class);
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration LONGEST_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration RETRY = Duration.ofSeconds(5);
+  private static final Duration OVERDUE = Duration.ofSeconds(15);
 
   /** How far a range has been shipped. */
   private record Shipped(HashRange range, Mark mark) {}
@@ -58,6 +61,16 @@ final class Shipping {
   private List<Archive.Snapshot> snapshots = List.of();
   private boolean resumed;
 
+  /** The snapshots that the log is known to reach back to. */
+  private final Set<SnapshotId> followed = new HashSet<>();
+
+  private final Definitions earlier = new Definitions();
+
+  /** Whatever the clock says, a round is named after every earlier one and every snapshot. */
+  private long lastNameMillis;
+
+  private volatile long lastRoundNanos = Platform.nanoTime();
+
   Shipping(SnapshotParts parts, Turn turn) {
     this.parts = parts;
     this.turn = turn;
@@ -68,24 +81,52 @@ final class Shipping {
     // The next round begins by looking at the repository again.
     turn.giveUpWhen((trouble, _) -> trouble.type().equals(Blobs.FAILURE));
     long periodNanos = intervalOf(repository).orElseThrow().toNanos();
+    Platform.threads(Thread::startVirtualThread).execute(() -> watch(periodNanos));
     ClusterMap atLastRound = parts.coordination().map();
+    // A scan can be restored only with the next round, so that follows at once.
+    boolean scanned = false;
     long seenVersion = atLastRound.version();
     for (long dueNanos = Platform.nanoTime();
         turn.state() == Permit.State.HOLDS;
         Platform.parkNanos(TICK.toNanos())) {
       ClusterMap map = parts.coordination().map();
       map.indexes().forEach(index -> definitions.put(IndexId.of(index), index.definition()));
-      boolean urgent = map.version() > seenVersion && hasRenewedGroup(map, atLastRound);
+      boolean urgent =
+          map.version() > seenVersion && atLastRound.laidOut() && hasRenewedGroup(map, atLastRound);
       seenVersion = map.version();
       if (urgent || Platform.nanoTime() - dueNanos >= 0) {
         atLastRound = map;
         dueNanos = Platform.nanoTime() + periodNanos;
         try {
-          round(parts.archive(repository));
+          if (!round(parts.archive(repository)).endsExactly()) {
+            dueNanos = scanned ? dueNanos : Platform.nanoTime();
+            scanned = true;
+          } else {
+            scanned = false;
+          }
+          lastRoundNanos = Platform.nanoTime();
           turn.report(0, 0);
         } catch (RuntimeException e) {
           turn.note(Errors.explain(e));
+          dueNanos = Platform.nanoTime() + Math.min(periodNanos, RETRY.toNanos());
         }
+      }
+    }
+  }
+
+  /** Does what must go on while a round is held up. */
+  private void watch(long periodNanos) {
+    for (; turn.state() == Permit.State.HOLDS; Platform.parkNanos(periodNanos)) {
+      long nowNanos = Platform.nanoTime();
+      if (nowNanos - lastRoundNanos > periodNanos + OVERDUE.toNanos()
+          && turn.progress().trouble().isEmpty()) {
+        turn.note(
+            ApiException.unanswered("a round is overdue: the repository or a server is slow"));
+      }
+      try {
+        earlier.note(nowNanos, parts.coordination().latest().join());
+      } catch (RuntimeException e) {
+        LOG.debug("The definitions could not be confirmed", e);
       }
     }
   }
@@ -122,8 +163,8 @@ final class Shipping {
     return Optional.of(interval);
   }
 
-  private void round(Archive archive) {
-    long millis = parts.time().millis();
+  private Log.Round round(Archive archive) {
+    long startNanos = Platform.nanoTime();
     var log = new Log(archive.blobs());
     listSnapshots(archive);
     if (!resumed) {
@@ -131,6 +172,8 @@ final class Shipping {
       resumed = true;
     }
     followSnapshots(archive);
+    long millis = Math.max(parts.time().millis(), lastNameMillis + 1);
+    lastNameMillis = millis;
     ClusterMap map = parts.coordination().map();
     List<IndexId> deleted =
         definitions.keySet().stream().filter(index -> map.hasDeleted(index.number())).toList();
@@ -150,39 +193,51 @@ final class Shipping {
       }
     }
     if (!round.isEmpty()) {
-      turn.require();
-      log.append(millis, new Log.Round(round));
+      long nameMillis = millis;
+      for (Log.Round piece : earlier.cut(round, Platform.nanoTime())) {
+        turn.require();
+        lastNameMillis = nameMillis++;
+        log.append(lastNameMillis, piece);
+      }
     }
+    earlier.forgetBefore(startNanos);
     round.forEach(this::note);
     deleted.forEach(definitions::remove);
     deleted.forEach(shipped::remove);
+    return new Log.Round(round);
   }
 
   /**
-   * Goes on from each index's last round, or else from its snapshots. That round need not be the
+   * Goes on from this cluster's last round, or else from its snapshots. That round need not be the
    * newest, since clusters can share a repository.
    */
   private void resume(Archive archive, Log log) {
-    List<String> rounds = log.rounds();
-    long recentMillis =
-        rounds.isEmpty() ? 0 : Log.millisOf(rounds.getLast()) - LONGEST_INTERVAL.toMillis();
-    Map<IndexId, Archive.Snapshot> unfound = newestSnapshots();
+    log.rounds().forEach(round -> lastNameMillis = Math.max(lastNameMillis, Log.millisOf(round)));
+    ClusterMap map = parts.coordination().map();
+    Map<IndexId, Archive.Snapshot> unfound = newestSnapshots(map);
     try {
-      for (String round : Log.since(recentMillis, rounds).reversed()) {
-        if (unfound.isEmpty()) {
-          break;
+      Optional<String> last =
+          snapshots.stream()
+              .filter(each -> each.indexes().stream().anyMatch(unfound::containsKey))
+              .findFirst()
+              .flatMap(oldest -> log.newest(oldest.startMillis(), round -> round.isOf(map)));
+      long lastMillis = last.map(Log::millisOf).orElse(0L);
+      for (Log.Part part : last.map(round -> log.read(round).parts()).orElse(List.of())) {
+        lastMillis = Math.min(lastMillis, part.throughMillis());
+        if (unfound.remove(part.index()) != null) {
+          definitions.putIfAbsent(part.index(), part.definition());
+          note(part);
         }
-        for (Log.Part part : log.read(round).parts()) {
-          if (unfound.remove(part.index()) != null) {
-            definitions.putIfAbsent(part.index(), part.definition());
-            note(part);
-          }
+      }
+      for (Archive.Snapshot snapshot : snapshots) {
+        if (requireNonNull(snapshot.end()).millis() < lastMillis - LONGEST_INTERVAL.toMillis()) {
+          followed.add(snapshot.id());
         }
       }
       // These may have been deleted before their first round. Older ones have had their last.
       unfound.forEach(
           (index, snapshot) -> {
-            if (requireNonNull(snapshot.end()).millis() >= recentMillis) {
+            if (!followed.contains(snapshot.id())) {
               definitions.computeIfAbsent(
                   index,
                   _ -> archive.manifest(snapshot.id()).index(index).orElseThrow().definition());
@@ -194,13 +249,11 @@ final class Shipping {
   }
 
   /** Each index's newest snapshot, if this cluster has the index or has deleted it. */
-  private Map<IndexId, Archive.Snapshot> newestSnapshots() {
-    var deleted = Set.copyOf(parts.coordination().map().lineage().deleted());
+  private Map<IndexId, Archive.Snapshot> newestSnapshots(ClusterMap map) {
     var newest = new HashMap<IndexId, Archive.Snapshot>();
     for (Archive.Snapshot snapshot : snapshots) {
       for (IndexId index : snapshot.indexes()) {
-        if (definitions.containsKey(index)
-            || deleted.contains(new Lineage.Deleted(index.number(), index.createdMillis()))) {
+        if (index.isOf(map)) {
           newest.put(index, snapshot);
         }
       }
@@ -216,8 +269,10 @@ final class Shipping {
   private void listSnapshots(Archive archive) {
     Set<String> files = archive.recordFiles();
     if (!files.equals(recordFiles)) {
-      snapshots =
-          archive.read(archive.ids()).stream().filter(each -> each.problem() == null).toList();
+      List<Archive.Snapshot> all = archive.read(archive.ids());
+      all.forEach(each -> lastNameMillis = Math.max(lastNameMillis, each.startMillis()));
+      snapshots = all.stream().filter(each -> each.problem() == null).toList();
+      followed.retainAll(Set.copyOf(Lists.map(snapshots, Archive.Snapshot::id)));
       recordFiles = files;
     }
   }
@@ -229,19 +284,48 @@ final class Shipping {
         .removeIf(index -> snapshots.stream().noneMatch(each -> each.indexes().contains(index)));
     for (Archive.Snapshot snapshot : snapshots) {
       for (IndexId index : snapshot.indexes()) {
-        if (definitions.containsKey(index) && !shipped.containsKey(index)) {
+        if (definitions.containsKey(index)
+            && (!shipped.containsKey(index) || mayPrecedeLog(snapshot, index))) {
           try {
-            shipped.put(
+            shipped.merge(
                 index,
                 Lists.map(
                     archive.manifest(snapshot.id()).index(index).orElseThrow().pieces(),
-                    piece -> new Shipped(piece.range(), piece.mark())));
+                    piece -> new Shipped(piece.range(), piece.mark())),
+                Shipping::earlierOf);
           } catch (Damage damage) {
             LOG.warn("No log begins at snapshot [{}]: {}", snapshot.id().name(), damage.reason());
           }
         }
       }
+      followed.add(snapshot.id());
     }
+  }
+
+  /** Whether the index's log may have begun at a quicker snapshot, which overtook this one. */
+  private boolean mayPrecedeLog(Archive.Snapshot snapshot, IndexId index) {
+    if (followed.contains(snapshot.id()) || parts.coordination().map().hasDeleted(index.number())) {
+      return false;
+    }
+    return snapshots.stream()
+            .filter(other -> !other.equals(snapshot) && other.indexes().contains(index))
+            .mapToLong(other -> requireNonNull(other.end()).millis())
+            .min()
+            .orElse(0)
+        >= snapshot.startMillis();
+  }
+
+  private static List<Shipped> earlierOf(List<Shipped> some, List<Shipped> others) {
+    var both = new ArrayList<Shipped>();
+    for (Shipped one : some) {
+      for (Shipped other : one.range.select(others, Shipped::range)) {
+        both.add(
+            new Shipped(
+                one.range.within(other.range),
+                one.mark.isBefore(other.mark) ? one.mark : other.mark));
+      }
+    }
+    return both;
   }
 
   private List<Log.Part> ship(List<IndexId> indexes, long roundMillis) {

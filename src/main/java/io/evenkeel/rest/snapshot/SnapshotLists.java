@@ -10,10 +10,8 @@ import io.evenkeel.rest.cluster.Cat;
 import io.evenkeel.rest.cluster.Table;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.Archive;
-import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.blob.Repository;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -92,28 +90,8 @@ record SnapshotLists(SnapshotParts parts, Repositories repositories) {
                         .map(view -> view.status(repository))));
   }
 
-  /** How far the last round reaches, and why the next is late, if it is. */
   private RestResponse log(RestRequest request) {
-    Repository repository = repositories.named(request.params());
-    var log = new Log(parts.archive(repository).blobs());
-    ObjectNode body = Json.object();
-    ObjectNode byName = body.putObject("indices");
-    log.rounds().reversed().stream()
-        .limit(1)
-        .flatMap(last -> log.read(last).parts().stream())
-        .forEach(
-            part -> {
-              long millis = Math.min(part.throughMillis(), parts.time().millis());
-              byName
-                  .putObject(part.index().name())
-                  .put("shipped_until", Instant.ofEpochMilli(millis).toString());
-            });
-    parts.jobs().in(repository.name()).stream()
-        .filter(job -> job.kind() == RepositoryJob.Kind.LOG)
-        .map(job -> parts.jobs().progress(job).trouble())
-        .filter(trouble -> !trouble.isEmpty())
-        .forEach(trouble -> body.put("reason", trouble));
-    return RestResponse.ok(body);
+    return RestResponse.ok(new LogStatus(parts, repositories.named(request.params())).json());
   }
 
   private static RestResponse listOf(Stream<ObjectNode> snapshots) {

@@ -10,6 +10,7 @@ import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.blob.Blobs;
+import io.evenkeel.snapshot.blob.Repository;
 import io.evenkeel.snapshot.blob.Storage;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +50,7 @@ public final class Workshop {
   /** With no result, the work goes on. */
   record Answer(Work.@Nullable Result result) {}
 
-  private record Kind(Executor executor, Worker<Work> worker) {}
+  private record Kind(Function<Repository, Executor> executor, Worker<Work> worker) {}
 
   private final class Run implements Permit {
     final CompletableFuture<Answer> answer = new CompletableFuture<>();
@@ -82,9 +85,18 @@ public final class Workshop {
 
   /** Makes this node take a kind of work. */
   public <W extends Work> void offer(Class<W> kind, Executor executor, Worker<W> worker) {
+    offerByRepository(kind, () -> executor, worker);
+  }
+
+  /** The same, with an executor for each repository, so that a stuck one holds up no other. */
+  public <W extends Work> void offerByRepository(
+      Class<W> kind, Supplier<Executor> executors, Worker<W> worker) {
+    Map<String, Executor> byName = new ConcurrentHashMap<>();
     kinds.put(
         kind,
-        new Kind(executor, (work, blobs, permit) -> worker.run(kind.cast(work), blobs, permit)));
+        new Kind(
+            repository -> byName.computeIfAbsent(repository.name(), _ -> executors.get()),
+            (work, blobs, permit) -> worker.run(kind.cast(work), blobs, permit)));
   }
 
   /**
@@ -134,7 +146,7 @@ public final class Workshop {
               return new Answer(
                   kind.worker.run(ask.work, storage.open(ask.work.repository()), run));
             },
-            kind.executor),
+            kind.executor.apply(ask.work.repository())),
         run.answer);
     dropWhenUnwanted(ask.number, run);
     return run;

@@ -248,10 +248,7 @@ final class OneGroup implements AutoCloseable {
     var log = new Log(blobs);
     var stretches = new ArrayList<Stretch>();
     var replay = new Replay(indexOf(id), untilMillis);
-    var _ =
-        replay
-            .run(log, log.rounds(), stretches::addAll)
-            .orElseThrow(() -> replay.refusal("ends early"));
+    var _ = replay.run(log, log.rounds(), stretches::addAll).orElseThrow(replay::shortfall);
     return restore(
         new Compactor()
             .run(

@@ -1,0 +1,68 @@
+package io.evenkeel.snapshot;
+
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
+import java.util.Comparator;
+import java.util.List;
+
+/** Follows several indexes through the log together, so that all stop at the same round. */
+public final class Replays {
+  private final List<Replay> all;
+  private long latestMillis;
+  private boolean oneHasStopped;
+
+  public Replays(List<Manifest.Index> indexes, long untilMillis) {
+    all = Lists.map(indexes, index -> new Replay(index, untilMillis));
+  }
+
+  public List<Replay> all() {
+    return all;
+  }
+
+  /** Goes on through these rounds, up to the first in which every index reaches the moment. */
+  public void read(Log log, List<String> rounds) {
+    for (int next = 0; next < rounds.size() && !haveArrived(); next++) {
+      Log.Round round = log.read(rounds.get(next));
+      if (all.stream().anyMatch(each -> round.of(each.base().id()).isPresent())) {
+        for (Replay each : all) {
+          each.follow(rounds.get(next), round, _ -> {});
+        }
+        oneHasStopped =
+            all.stream()
+                .anyMatch(each -> !each.hasArrived() && round.of(each.base().id()).isEmpty());
+        if (!areWithinScan()) {
+          latestMillis = slowest().throughMillis();
+        }
+      }
+    }
+  }
+
+  public boolean haveArrived() {
+    return all.stream().allMatch(Replay::hasArrived);
+  }
+
+  /** The latest moment so far that all can be restored to, or 0. */
+  public long latestMillis() {
+    return latestMillis;
+  }
+
+  /** Whether the rounds so far end among writes that a scan found, which have no times. */
+  public boolean areWithinScan() {
+    long reached = all.stream().mapToLong(Replay::throughMillis).min().orElse(0);
+    return all.stream().anyMatch(each -> each.blurredUntilMillis() > reached);
+  }
+
+  /** Whether the log goes on past a point where one of the indexes cannot follow it. */
+  public boolean areCutShort() {
+    return oneHasStopped || all.stream().anyMatch(Replay::isAtGap);
+  }
+
+  /** A 400 that says which index gets no further, and why. */
+  public ApiException shortfall() {
+    return slowest().shortfall();
+  }
+
+  private Replay slowest() {
+    return all.stream().min(Comparator.comparingLong(Replay::throughMillis)).orElseThrow();
+  }
+}

@@ -1,0 +1,223 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.snapshot.Log;
+import io.evenkeel.testing.KnownBug;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class ShippedLogTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  @Test
+  void aNewIntervalLosesNoMoment() {
+    play(
+        run -> {
+          run.begin("1m");
+          long moment = run.add(2);
+          for (int millis = 0; millis < 200; millis++) {
+            run.world.after(
+                Duration.ofMillis(millis),
+                () ->
+                    run.client.send(
+                        SnapshotRun.call("PUT", "/jobs/_doc/2", "{}"), _ -> {}, () -> {}));
+          }
+          run.register("2s");
+          run.add(3);
+          assertThat(run.restoredUntil(moment)).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void latestHasWhatAScanHasJustShipped() {
+    play(
+        run -> {
+          run.ok("PUT", "/_snapshot/r", "{'type': 'fs', 'settings': {'location': 'r'}}");
+          run.snapshot();
+          run.add(2);
+          run.register("1m");
+          run.pass(5);
+          assertThat(run.restoredUntil("latest")).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void roundsFollowOneThatAFastClockNamed() {
+    play(
+        run -> {
+          run.begin("1s");
+          run.restartRouters(
+              log -> {
+                String last = log.rounds().getLast();
+                log.append(Log.millisOf(last) + HOUR_MILLIS, log.read(last));
+              });
+          run.add(2);
+          run.pass(3);
+          assertThat(run.restoredUntil("latest")).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void anotherClustersRoundsDoNotHideADeletedIndex() {
+    play(
+        run -> {
+          run.begin("1m");
+          run.add(2);
+          run.ok("DELETE", "/jobs", "");
+          run.restartRouters(
+              log -> {
+                for (int hours = 1; hours <= 2; hours++) {
+                  log.append(
+                      run.cluster.whole.time.millis() + hours * HOUR_MILLIS,
+                      new Log.Round(List.of()));
+                }
+              });
+          assertThat(run.restoredUntil("latest")).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void aDeletedIndexIsNotTakenForTheNextOfItsName() {
+    play(
+        run -> {
+          long moment = run.writeAfterRestoreInPlace();
+          assertThat(run.ok("GET", "/_snapshot/r/_log", "").at("/indices/jobs").toString())
+              .contains("Take a snapshot")
+              .doesNotContain("shipped_until");
+          assertThat(run.restore(moment).toString()).contains("another index had its name");
+        });
+  }
+
+  @Test
+  @KnownBug(value = "restored-index-is-not-logged", failsAt = "another index had its name")
+  void anIndexThatIsRestoredInPlaceIsLogged() {
+    play(run -> assertThat(run.restoredUntil(run.writeAfterRestoreInPlace())).isEqualTo(2));
+  }
+
+  @Test
+  @KnownBug(value = "moment-gets-a-much-later-definition", failsAt = "restored aliases")
+  void aMomentBeforeATakeoverHasItsOwnAliases() {
+    play(
+        run -> {
+          run.begin("1s");
+          long moment = run.add(2);
+          run.cluster.routers.forEach(RouterProcess::kill);
+          run.pass(10);
+          run.cluster.routers.forEach(RouterProcess::startIfDown);
+          run.pass(2);
+          run.ok("PUT", "/jobs/_alias/late", "");
+          run.pass(15);
+          run.ok("DELETE", "/jobs", "");
+          assertThat(run.restoredUntil(moment + 2_000)).isEqualTo(2);
+          assertThat(run.ok("GET", "/copy/_alias", "").toString())
+              .as("restored aliases")
+              .doesNotContain("late");
+        });
+  }
+
+  @Test
+  void templatesLeaveRoomForBackups() {
+    play(
+        run -> {
+          run.begin("1s");
+          for (int size = 60_000, number = 0; size > 0; number++) {
+            String url = "/_component_template/t" + number;
+            String body = "{'template': {}, '_meta': {'note': '%s'}}".formatted("x".repeat(size));
+            size /= run.send("PUT", url, body).status() == 200 ? 1 : 2;
+          }
+          run.ok("PUT", "/_snapshot/r/next?wait_for_completion", "");
+          assertThat(run.restoredUntil("latest")).isEqualTo(1);
+        });
+  }
+
+  private static void play(Consumer<Script> events) {
+    new Script(events).run();
+  }
+
+  private static final class Script extends SnapshotRun {
+    private final Consumer<Script> events;
+
+    Script(Consumer<Script> events) {
+      super(1);
+      this.events = events;
+    }
+
+    @Override
+    void play() {
+      cluster.awaitRest(RECOVERY_LIMIT);
+      add(1);
+      events.accept(this);
+    }
+
+    void begin(String interval) {
+      register(interval);
+      snapshot();
+      pass(3);
+    }
+
+    void register(String interval) {
+      ok(
+          "PUT",
+          REPOSITORY,
+          "{'type': 'fs', 'settings': {'location': 'r', 'log_interval': '%s'}}"
+              .formatted(interval));
+    }
+
+    void snapshot() {
+      ok("PUT", REPOSITORY + "/s?wait_for_completion", "");
+    }
+
+    /** Returns a moment between this write and the next. */
+    long add(int id) {
+      assertThat(send("PUT", "/jobs/_doc/" + id, "{}").status()).isEqualTo(201);
+      long moment = cluster.whole.time.millis();
+      world.runFor(Duration.ofMillis(2));
+      return moment;
+    }
+
+    long writeAfterRestoreInPlace() {
+      begin("1s");
+      ok("DELETE", "/jobs", "");
+      ok("POST", REPOSITORY + "/s/_restore?wait_for_completion", "");
+      long moment = add(2);
+      pass(3);
+      return moment;
+    }
+
+    void pass(int seconds) {
+      world.runFor(Duration.ofSeconds(seconds));
+    }
+
+    void restartRouters(Consumer<Log> meanwhile) {
+      cluster.routers.forEach(RouterProcess::kill);
+      meanwhile.accept(new Log(blobs()));
+      cluster.routers.forEach(RouterProcess::startIfDown);
+      pass(15);
+    }
+
+    int restoredUntil(Object until) {
+      Answer answer = restore(until);
+      assertThat(answer.status()).as("%s", answer).isEqualTo(200);
+      return ok("GET", "/copy/_count", "").path("count").asInt();
+    }
+
+    Answer restore(Object until) {
+      return send(
+          "POST",
+          REPOSITORY + "/s/_restore?wait_for_completion",
+          "{'rename_pattern': '.+', 'rename_replacement': 'copy', 'until': '%s'}".formatted(until));
+    }
+
+    Answer send(String method, String url, String body) {
+      var answers = new ArrayList<Answer>();
+      client.send(call(method, url, body), answers::add, () -> {});
+      cluster.await(() -> !answers.isEmpty(), RECOVERY_LIMIT, () -> url + " has no reply");
+      return answers.getFirst();
+    }
+  }
+}
