@@ -34,6 +34,7 @@ final class Assurance {
 
   /** Goes on with the exchange, for a coordinator that leads. */
   void conferWith(Vouchers own, RaftMember self) {
+    loop.requireInLoop();
     if (self.equals(assured)) {
       own.assuredBy(self.index());
     }

@@ -76,6 +76,7 @@ final class CommandBatcher {
   }
 
   CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands, boolean canWait) {
+    loop.requireInLoop();
     if (commands.stream().allMatch(Command.NOTHING::equals)) {
       return reads.get();
     }

@@ -43,6 +43,7 @@ final class CutLinks {
   }
 
   void round(Census census) {
+    loop.requireInLoop();
     ClusterMap map = census.map();
     List.copyOf(failingSinceNanos.keySet()).forEach(link -> test(link, map));
     for (Group group : census.withOneCopy()) {

@@ -108,6 +108,7 @@ final class Leadership {
   }
 
   void submitOwn(Command command) {
+    loop.requireInLoop();
     var _ = submit(List.of(command), false);
   }
 
@@ -127,6 +128,7 @@ final class Leadership {
   }
 
   void tick() {
+    loop.requireInLoop();
     if (needsUpgrade()) {
       var _ = sequencer.submit(List.of(new Command.Upgrade(), new Command.DatePins()));
       return;
@@ -170,6 +172,7 @@ final class Leadership {
 
   /** A node has that version. A leader is behind one only if its whole quorum lost entries. */
   void heard(Address from, long version) {
+    loop.requireInLoop();
     if (awaitsMap()) {
       offered(from); // A server that has kept running has no cause to offer its map.
     } else if (version > runner.map().version() && !mayBeBehindServers()) {
@@ -183,6 +186,7 @@ final class Leadership {
    * folder left from an earlier one would take it over.
    */
   void offered(Address from) {
+    loop.requireInLoop();
     consider(from, false);
   }
 

@@ -44,6 +44,7 @@ final class LevelRaiser {
   }
 
   void tick(ClusterMap map, Consumer<Command> submit) {
+    loop.requireInLoop();
     if (loop.nowNanos() - askedNanos >= PERIOD.toNanos()) {
       ask(map, submit);
     }
@@ -51,6 +52,7 @@ final class LevelRaiser {
 
   /** A cluster that is being founded has no routers to wait for. */
   void beganToLead(ClusterMap map, Consumer<Command> submit) {
+    loop.requireInLoop();
     if (!map.laidOut()) {
       ask(map, submit);
     }

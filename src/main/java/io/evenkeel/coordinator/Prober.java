@@ -67,6 +67,7 @@ final class Prober {
   }
 
   void round(Census census) {
+    loop.requireInLoop();
     ClusterMap map = census.map();
     int servers = map.servers().size();
     silentSinceNanos.keySet().removeIf(run -> !map.server(run.server()).replica().equals(run));
@@ -86,6 +87,7 @@ final class Prober {
 
   /** The commits that servers have told of since the last call. */
   List<LogPosition> takeCommits() {
+    loop.requireInLoop();
     List<LogPosition> taken = List.copyOf(commits);
     commits.clear();
     return taken;

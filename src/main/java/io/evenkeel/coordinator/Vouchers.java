@@ -78,10 +78,12 @@ final class Vouchers {
 
   /** This leader lays the groups out, so nobody can know more. */
   void waive() {
+    loop.requireInLoop();
     enough = true;
   }
 
   void assuredBy(int coordinator) {
+    loop.requireInLoop();
     assured.set(coordinator);
     enough |= 2 * assured.cardinality() > coordinators;
   }

@@ -57,6 +57,7 @@ final class Ask {
   }
 
   void send() {
+    peers.loop.requireInLoop();
     peers.get(server).asked++;
     boolean regular = gather.isStarting() && shares.stream().anyMatch(it -> it.owner() == server);
     exchange.send(
@@ -76,6 +77,7 @@ final class Ask {
   }
 
   void check() {
+    peers.loop.requireInLoop();
     long ageNanos = exchange.ageNanos();
     if (!settled && open && ageNanos >= Lateness.GRACE_NANOS) {
       double allowances = gather.allowancesTaken(ageNanos, 1, peers.lateness.isLate(address));
@@ -183,6 +185,7 @@ final class Ask {
 
   /** Settles, if the second attempt is complete or nothing better can come. */
   void decide() {
+    peers.loop.requireInLoop();
     if (second != null && second.isSettled() && (!open || second.isComplete())) {
       settle(List.of());
     }
@@ -195,6 +198,7 @@ final class Ask {
 
   /** As {@link Attempt#collect}. */
   void collect(List<Exchange> counted, List<Share> leftOut) {
+    peers.loop.requireInLoop();
     if (answered) {
       counted.add(exchange);
     } else if (second != null) {

@@ -55,6 +55,7 @@ final class Attempt {
    * Waits for that many ranges too, each of which is {@linkplain #settled settled} as an ask is.
    */
   void await(int ranges) {
+    peers.loop.requireInLoop();
     unsettledAsks += ranges;
   }
 
@@ -74,12 +75,14 @@ final class Attempt {
 
   /** Notes that an ask has its outcome, and takes back the shares that this leaves to others. */
   void settled(List<Share> returned) {
+    peers.loop.requireInLoop();
     unsettledAsks--;
     assign(returned);
     reportIfSettled();
   }
 
   void check() {
+    peers.loop.requireInLoop();
     if (parent == null && !givenUp.isEmpty() && gather.outdated && hasNewerMap() && matters()) {
       gather.finish(); // The search starts again, so the other answers are of no use.
       return;
@@ -98,6 +101,7 @@ final class Attempt {
 
   /** Adds the requests whose replies count, and the shares that those leave out. */
   void collect(List<Exchange> counted, List<Share> leftOut) {
+    peers.loop.requireInLoop();
     asks.forEach(ask -> ask.collect(counted, leftOut));
     leftOut.addAll(postponed);
     leftOut.addAll(givenUp);

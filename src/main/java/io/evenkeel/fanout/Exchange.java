@@ -60,6 +60,7 @@ final class Exchange {
       boolean regular,
       BiFunction<Frame, Glossary.Known, Protocol.AskFrame> request,
       Consumer<@Nullable Reply> whenEnded) {
+    peers.loop.requireInLoop();
     gather.sent.add(this);
     peers.times.count(Event.REQUESTS, 1);
     Frame own = frame.asRequest(number, gather.leftNanos(), regular ? frame.demand() : Demand.NONE);
@@ -132,6 +133,7 @@ final class Exchange {
 
   /** Makes its receiver late until it ends. A costly frame's time says too little for that. */
   void holdAgainstReceiver() {
+    peers.loop.requireInLoop();
     if (debt == null && !gather.frame.costly()) {
       debt = peers.lateness.overdue(to);
     }
@@ -143,6 +145,7 @@ final class Exchange {
 
   /** Takes the reply for the merge. */
   void accept(Reply got) {
+    peers.loop.requireInLoop();
     reply = got;
     gather.lastPeer = to;
     learnGlossary(got);
@@ -152,17 +155,20 @@ final class Exchange {
   }
 
   void learnGlossary(Reply got) {
+    peers.loop.requireInLoop();
     glossary = peers.glossaries.learn(to, glossary, got.glossary());
   }
 
   /** One unanswered request keeps a finished frame in memory until its call times out. */
   void dropReply() {
+    peers.loop.requireInLoop();
     glossary = null;
     reply = null;
   }
 
   /** Tells a receiver that has not replied that nobody waits any longer. */
   void cancel() {
+    peers.loop.requireInLoop();
     if (!ended) {
       var _ =
           peers.calls.call(

@@ -81,6 +81,7 @@ public final class FanOut {
 
   /** The servers in the scope that own a share. Call it on the loop. */
   public List<Integer> owners(ClusterMap asOf, Scope scope) {
+    loop.requireInLoop();
     return cuts.of(asOf, scope).owners();
   }
 

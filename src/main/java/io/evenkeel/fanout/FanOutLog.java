@@ -33,6 +33,7 @@ final class FanOutLog {
   }
 
   void ended(Gather frame) {
+    peers.loop.requireInLoop();
     if (frame.frame.costly() || frame.lastPeer == null) {
       return;
     }

@@ -125,6 +125,7 @@ final class Gather {
 
   /** In a {@code drill}, each range is asked of a spare too. */
   void start(boolean drill) {
+    peers.loop.requireInLoop();
     this.drill = drill;
     peers.times.took(Stage.WAIT, leftAtNanos - batch.arrivedNanos());
     peers.times.count(Event.FRAMES, 1);
@@ -151,6 +152,7 @@ final class Gather {
 
   /** What a relay leaves out is asked for directly, since the fault may be in the relay's links. */
   void rangeSettled(List<Share> leftOut) {
+    peers.loop.requireInLoop();
     root.settled(leftOut);
   }
 
@@ -160,6 +162,7 @@ final class Gather {
 
   /** Call it every few milliseconds. */
   void check() {
+    peers.loop.requireInLoop();
     if (!done && leftNanos() <= 0) {
       finish();
     } else if (!done && batch.isCancelled()) {
@@ -222,6 +225,7 @@ final class Gather {
 
   /** Notes an answer, whether or not it will count. */
   void answered(Exchange exchange, long tookNanos) {
+    peers.loop.requireInLoop();
     if (++firstAnswers == Math.ceilDiv(firstRequests, 2)) {
       medianTravelNanos = exchange.travelNanos;
       peers.usualNanos += (tookNanos - peers.usualNanos) / FRAMES_AVERAGED;
@@ -248,6 +252,7 @@ final class Gather {
   }
 
   void failed(int server, List<Share> shares, boolean forOutdatedMap) {
+    peers.loop.requireInLoop();
     outdated |= forOutdatedMap;
     shares.forEach(share -> failures.computeIfAbsent(share, _ -> new HashSet<>()).add(server));
   }
@@ -257,11 +262,13 @@ final class Gather {
   }
 
   void forgiveFailures(Share share) {
+    peers.loop.requireInLoop();
     failures.remove(share);
   }
 
   /** Makes room for a reply until the merge. If there is none, every job of the frame fails. */
   boolean hold(Protocol.Reply reply) {
+    peers.loop.requireInLoop();
     long bytes =
         Math.max(0, reply.answers().length - (long) FREE_BYTES_PER_JOB * batch.size())
             + reply.glossary().excessBytes();
@@ -278,6 +285,7 @@ final class Gather {
 
   /** Fails every job of the frame, unless it has ended. */
   void refuse(ApiException refusal) {
+    peers.loop.requireInLoop();
     if (done) {
       return;
     }
@@ -301,6 +309,7 @@ final class Gather {
 
   /** Merges what counts so far, and names the owners of the rest. */
   void finish() {
+    peers.loop.requireInLoop();
     long endedNanos = peers.loop.nowNanos();
     peers.times.took(Stage.LAST, endedNanos - leftAtNanos);
     List<Exchange> counted = new ArrayList<>();

@@ -93,15 +93,18 @@ final class Peers {
 
   /** Names a job or a request. Counting from a random start, no two fan-outs' numbers meet. */
   long newNumber() {
+    loop.requireInLoop();
     nextNumber = nextNumber == 0 ? loop.random().nextLong() : nextNumber + 1;
     return nextNumber;
   }
 
   Link link(Address address) {
+    loop.requireInLoop();
     return links.computeIfAbsent(address, _ -> new Link(loop.nowNanos()));
   }
 
   void heard(Link link, Load load) {
+    loop.requireInLoop();
     link.heardAtNanos = loop.nowNanos();
     link.beaten = false;
     if (load.isKnown()) {
@@ -113,6 +116,7 @@ final class Peers {
 
   /** Passes on what the servers have lately said of their load. */
   void updateCredit(boolean fromRelays, int mostOtherRouters) {
+    loop.requireInLoop();
     long now = loop.nowNanos();
     if (hasNewLoads) {
       hasNewLoads = false;

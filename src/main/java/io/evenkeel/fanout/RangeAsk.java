@@ -48,6 +48,7 @@ final class RangeAsk {
   }
 
   void start() {
+    peers.loop.requireInLoop();
     ask(requireNonNull(next()));
   }
 
@@ -142,6 +143,7 @@ final class RangeAsk {
   }
 
   void check() {
+    peers.loop.requireInLoop();
     Exchange last = tried.getLast();
     if (settled || gather.done) {
       return;
@@ -265,6 +267,7 @@ final class RangeAsk {
 
   /** As {@link Attempt#collect}. */
   void collect(List<Exchange> counted, List<Share> leftOut) {
+    peers.loop.requireInLoop();
     if (answered != null) {
       counted.add(answered);
       leftOut.addAll(settled ? List.of() : leftOutOfAnswer); // Settling hands them to the frame.

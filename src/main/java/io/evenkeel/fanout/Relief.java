@@ -79,6 +79,7 @@ final class Relief {
    * a request.
    */
   Set<Address> toRelieve(ScopeCutter.Cut cut, double weight) {
+    peers.loop.requireInLoop();
     if (cut.tiers() > 0) {
       return Set.of();
     }
@@ -127,6 +128,7 @@ final class Relief {
    * so it is never found late.
    */
   List<Rota.Shift> shifts() {
+    peers.loop.requireInLoop();
     ClusterMap map = peers.map();
     Set<Integer> serving = new HashSet<>();
     Stream.concat(gather.cut.shares().stream(), gather.cut.standIns().keySet().stream())

@@ -76,6 +76,7 @@ public final class MapFeed {
 
   /** Takes the next version and the step to it, and passes it on. */
   public void publish(ClusterMap next, MapDelta delta) {
+    loop.requireInLoop();
     if (delta.version() != map.version() + 1) {
       replace(next);
       return;
@@ -91,6 +92,7 @@ public final class MapFeed {
 
   /** Takes a map that no delta leads to, if it is newer. The watchers will ask for it. */
   public void replace(ClusterMap next) {
+    loop.requireInLoop();
     if (next.version() > map.version()) {
       map = next;
       deltas.clear();
@@ -105,6 +107,7 @@ public final class MapFeed {
    * flood.
    */
   public void pushToChangedGroups(MapDelta delta) {
+    loop.requireInLoop();
     if (delta.groups().size() <= MOST_GROUPS_PUSHED) {
       var message = new MapMessage.Deltas(delta.version(), List.of(delta));
       delta.groups().stream()
@@ -121,6 +124,7 @@ public final class MapFeed {
    * node that has been served, so the number of nodes that have the map multiplies.
    */
   void answer(Address from, MapMessage.Pull pull) {
+    loop.requireInLoop();
     if (pull.watch() && watchers.size() >= MOST_WATCHERS && !watchers.containsKey(from)) {
       refer(from, List.copyOf(watchers.keySet()));
       return;

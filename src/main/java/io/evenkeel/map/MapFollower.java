@@ -132,6 +132,7 @@ public final class MapFollower extends MapHistory {
 
   /** Chooses upstreams afresh, because the map now says where this node belongs. */
   void findPlace() {
+    loop.requireInLoop();
     upstreams.forget();
     renew();
   }

@@ -65,6 +65,7 @@ final class Upstreams {
 
   /** Replaces those that have been silent, and hands each upstream to the action. */
   void renew(Consumer<Address> watch) {
+    loop.requireInLoop();
     for (Slot slot : slots) {
       if (slot.address != null && loop.nowNanos() - slot.heardNanos > SILENCE_NANOS) {
         slot.failures++;
@@ -93,10 +94,12 @@ final class Upstreams {
 
   /** Chooses afresh at the next renewal, because this node's place in the tree has changed. */
   void forget() {
+    loop.requireInLoop();
     slots.forEach(slot -> slot.address = null);
   }
 
   void heard(Address from) {
+    loop.requireInLoop();
     for (Slot slot : slots) {
       if (from.equals(slot.address)) {
         slot.heardNanos = loop.nowNanos();
@@ -112,6 +115,7 @@ final class Upstreams {
   }
 
   void unreachable(Address address) {
+    loop.requireInLoop();
     for (Slot slot : slots) {
       if (address.equals(slot.address)) {
         slot.address = null;

@@ -56,6 +56,7 @@ final class Watcher {
   }
 
   void mapChanged(Watch next) {
+    loop.requireInLoop();
     if (next.equals(watch)) {
       return;
     }
@@ -71,12 +72,14 @@ final class Watcher {
    * would look full, and be given too few of the next listings.
    */
   void indexesChanged(LongPredicate deleted) {
+    loop.requireInLoop();
     isDeleted = deleted;
     takeAll();
   }
 
   /** Returns whether it is the server's first report since it began to count its words again. */
   boolean receive(Update update) {
+    loop.requireInLoop();
     Update before = latest.put(update.server(), update);
     boolean recounted = before != null && before.report() == null;
     updateWatch();
@@ -92,6 +95,7 @@ final class Watcher {
 
   /** Takes the reports that came before the list or the map that they go with. */
   void takeAll() {
+    loop.requireInLoop();
     latest.values().forEach(this::take);
   }
 

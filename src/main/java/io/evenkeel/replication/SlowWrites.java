@@ -25,6 +25,7 @@ public final class SlowWrites {
 
   /** Hears that one has taken so long, by its end or so far. */
   public void note(long nanos, Supplier<String> why) {
+    loop.requireInLoop();
     if (nanos >= SLOW && nanos > longestNanos) {
       if (longestNanos == 0) {
         loop.schedule(PERIOD, this::log);

@@ -27,6 +27,13 @@ public interface Loop extends Clock, Executor {
     execute(task);
   }
 
+  /**
+   * Throws unless the caller is one of this loop's tasks. A class that is confined to the loop
+   * calls it before it changes anything. A simulated loop shares the only thread, so it checks
+   * nothing.
+   */
+  default void requireInLoop() {}
+
   /** Runs the task once, no sooner than the delay. */
   Timer schedule(Duration delay, Runnable task);
 

@@ -11,6 +11,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A loop on a thread of its own. A task that throws is reported to the thread's uncaught-exception
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * that found it idle in {@link #executeHere}.
  */
 public final class ThreadLoop implements Loop, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
+
   /** A guest leaves further tasks to the loop's thread, and so gets back to its own work. */
   private static final int MOST_FOR_GUEST = 8;
 
@@ -39,6 +43,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private boolean summoned;
 
   private boolean closed;
+
+  /** The thread that is running a task. It needs no lock: no other can read its own name here. */
+  private @Nullable Thread running;
 
   public ThreadLoop(String name) {
     executor =
@@ -75,10 +82,10 @@ public final class ThreadLoop implements Loop, AutoCloseable {
       execute(task);
       return;
     }
-    run(task);
+    runInTurn(task);
     Runnable next;
     for (int ran = 1; ran < MOST_FOR_GUEST && (next = nextForGuest()) != null; ran++) {
-      run(next);
+      runInTurn(next);
     }
     if (leave()) {
       executor.execute(this::takeTurn);
@@ -120,7 +127,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   /** Runs the tasks that wait. Those that they add come after the timers that are due by then. */
   private void takeTurn() {
     for (int left = waiting(); left > 0; left--) {
-      run(next());
+      runInTurn(next());
     }
     if (endTurn()) {
       executor.execute(this::takeTurn);
@@ -174,6 +181,22 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  /** The failure is logged too, since a future's callback would swallow it. */
+  @Override
+  public void requireInLoop() {
+    if (!Thread.currentThread().equals(running)) {
+      var failure = new IllegalStateException("Called from outside the loop");
+      LOG.error("Refused a call on the wrong thread. This is a bug.", failure);
+      throw failure;
+    }
+  }
+
+  private void runInTurn(Runnable task) {
+    running = Thread.currentThread();
+    run(task);
+    running = null;
   }
 
   static void run(Runnable task) {

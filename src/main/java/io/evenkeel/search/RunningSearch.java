@@ -96,14 +96,13 @@ final class RunningSearch {
     Duration timeout = request.timeout();
     deadlineNanos = startNanos + requireNonNullElse(timeout, FanOut.LONGEST_WAIT).toNanos();
     if (timeout != null) {
-      if (hasTimedOut()) {
-        return completedFuture(timedOut(asOf));
-      }
       Loop.Timer timer =
           parts.loop().schedule(atMost(timeout), () -> result.complete(timedOut(asOf)));
       result.whenComplete((_, _) -> timer.cancel());
     }
-    Futures.relay(Futures.attempt(() -> round(asOf)), result);
+    if (!hasTimedOut()) {
+      Futures.relay(Futures.attempt(() -> round(asOf)), result);
+    }
     return result;
   }
 

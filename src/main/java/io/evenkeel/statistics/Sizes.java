@@ -99,6 +99,7 @@ final class Sizes {
 
   /** To be called once a period. Says whether this server, as the root, is about to poll. */
   boolean tick() {
+    loop.requireInLoop();
     ClusterMap map = maps.current();
     ServerInfo root = tree.root();
     if (root == null || map.indexes().isEmpty()) {

@@ -161,6 +161,7 @@ public final class GroupLog {
 
   /** Notes for good that the listings cannot be trusted. They stay until a copy replaces them. */
   public void distrust() {
+    loop.requireInLoop();
     flaw = Flaw.UNTRUSTED;
     store.disk().writeAndSync(List.of(RecordStore.mark(slot, flaw)), () -> {});
   }
@@ -362,6 +363,7 @@ public final class GroupLog {
   }
 
   public void commit(long position) {
+    loop.requireInLoop();
     committed = Math.max(committed, position);
   }
 
@@ -425,6 +427,7 @@ public final class GroupLog {
    * passed it. It replaces any earlier task.
    */
   public void whenAt(long position, Runnable task) {
+    loop.requireInLoop();
     stop = new Stop(position, task);
     runIfStopped();
   }
@@ -439,6 +442,7 @@ public final class GroupLog {
 
   /** Drops old entries, leaving from one to two times that many bytes of applied ones. */
   public void trim(long keptBytes) {
+    loop.requireInLoop();
     if (bytesAfterNextStart < keptBytes) {
       return;
     }
@@ -453,11 +457,13 @@ public final class GroupLog {
   }
 
   public void forgetReceiptsOlderThan(long ageNanos) {
+    loop.requireInLoop();
     receipts.forgetOlderThan(ageNanos);
   }
 
   /** Makes the log deaf to the disk, before the group is dropped or replaced. */
   public void close() {
+    loop.requireInLoop();
     closed = true;
   }
 

@@ -1,6 +1,7 @@
 package io.evenkeel.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,17 @@ class ThreadLoopTest {
 
   private void note(String task) {
     ran.add(task + " on " + (Thread.currentThread().getName().equals("loop") ? "loop" : "caller"));
+  }
+
+  @Test
+  void onlyTheThreadThatRunsATaskIsInTheLoop() {
+    Runnable check = loop::requireInLoop;
+    CompletableFuture.runAsync(check, loop::executeHere).join();
+    assertThatIllegalStateException().isThrownBy(check::run);
+
+    CompletableFuture.runAsync(check, loop).join();
+    assertThatIllegalStateException().isThrownBy(check::run);
+    loop.close();
   }
 
   @Test

@@ -100,6 +100,7 @@ public final class Bank {
   }
 
   void take(Statement statement) {
+    loop.requireInLoop();
     if (children.take(statement)) {
       if (statement.urgent()) {
         roundSoon();
@@ -238,6 +239,7 @@ public final class Bank {
 
   /** Returns null until the servers have been heard. */
   public @Nullable Survey survey() {
+    loop.requireInLoop();
     if (children.outlook.version() == 0 || summary.servers() == 0) {
       return null;
     }
@@ -261,6 +263,7 @@ public final class Bank {
 
   /** Runs the task whenever news comes of a word that has held a write up for long. */
   public void onStuck(Runnable task) {
+    loop.requireInLoop();
     onStuck = task;
   }
 
@@ -271,6 +274,7 @@ public final class Bank {
 
   /** Lists a word that no server has proposed. */
   public void list(long word) {
+    loop.requireInLoop();
     if (book.rowOf(word) >= listed) {
       listWanted = true;
       roundSoon();
@@ -282,6 +286,7 @@ public final class Bank {
    * stays named for as long as any server may still use the room that the excuse gave it.
    */
   public void order(Orders given) {
+    loop.requireInLoop();
     Orders before = children.orders();
     var names = new HashMap<>(before.unlevelable());
     names.keySet().removeIf(this::isHeldToItsLimit);
@@ -313,6 +318,7 @@ public final class Bank {
 
   /** Notes that writes have been made without claims, so that old terms prove nothing. */
   public void recheck() {
+    loop.requireInLoop();
     uncheckedUntil = children.outlook.version() + 1;
     Arrays.stream(policies).forEach(Policy::recheck);
     roundSoon();
@@ -332,6 +338,7 @@ public final class Bank {
   }
 
   void close() {
+    loop.requireInLoop();
     rounds.stop();
     children.close();
   }

@@ -36,6 +36,7 @@ public final class Beat {
 
   /** Has the next run follow the last by that gap, unless it is due sooner. */
   public void after(long gapNanos) {
+    loop.requireInLoop();
     long due = ranAtNanos + gapNanos;
     if (!stopped && (timer == null || due - dueNanos < 0)) {
       if (timer != null) {
@@ -51,11 +52,13 @@ public final class Beat {
    * starved machine, prompt reports would leave none for the writes that they are about.
    */
   public void sparinglyAfter(long gapNanos) {
+    loop.requireInLoop();
     long rest = REST_PER_RUN * Math.min(tookNanos, tookBeforeNanos);
     after(Math.max(gapNanos, Math.min(rest, SLOW / 2)));
   }
 
   void stop() {
+    loop.requireInLoop();
     stopped = true;
   }
 

@@ -113,6 +113,7 @@ final class ChildTotals {
 
   /** Returns whether it was new. */
   boolean take(Statement statement) {
+    loop.requireInLoop();
     Child child = all.get(statement.seat());
     boolean first = !child.link.hasMet();
     boolean accepted = child.link.accept(statement.stamp());
@@ -135,6 +136,7 @@ final class ChildTotals {
   }
 
   News takeNews() {
+    loop.requireInLoop();
     News taken = news.isEmpty() ? News.NONE : News.merged(news);
     news.clear();
     return taken;
@@ -142,6 +144,7 @@ final class ChildTotals {
 
   /** Brings the totals up to date, and returns the summary that goes with them. */
   Summary total() {
+    loop.requireInLoop();
     Summary summary = Summary.absent(0);
     var included = new ArrayList<Child>();
     for (Child child : all) {
@@ -195,6 +198,7 @@ final class ChildTotals {
 
   /** Meets the children's wishes with up to so much credit. The rest goes back to the bank. */
   void grant(int row, int amount) {
+    loop.requireInLoop();
     changed.set(row);
     long wished = 0;
     for (Child child : counted) {
@@ -256,11 +260,13 @@ final class ChildTotals {
   }
 
   void order(Orders next) {
+    loop.requireInLoop();
     orders = next;
     ordersChangedIn = book.edition();
   }
 
   void tellNow() {
+    loop.requireInLoop();
     bulletins.after(0);
   }
 
@@ -287,6 +293,7 @@ final class ChildTotals {
   }
 
   void close() {
+    loop.requireInLoop();
     bulletins.stop();
   }
 }

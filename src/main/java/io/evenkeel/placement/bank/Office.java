@@ -34,6 +34,7 @@ public final class Office {
    * @param dropped words that {@linkplain Bank#mayDrop may leave} the list, ascending
    */
   public Bank open(long mapVersion, int[] servers, List<Integer> shunned, long[] dropped) {
+    loop.requireInLoop();
     var term = new Term(mapVersion, ++opened);
     var open =
         new Open(term, ChildTotals.levelsFor(servers.length), self, 0, servers, shunned, dropped);
@@ -48,6 +49,7 @@ public final class Office {
 
   /** Ends this server's term as the root, if it has one. */
   public void resign() {
+    loop.requireInLoop();
     if (bank != null) {
       bank.close();
       bank = null;
@@ -61,6 +63,7 @@ public final class Office {
 
   /** Takes a message for any level. Those for the teller only end earlier terms' branches. */
   public void receive(BankMessage message) {
+    loop.requireInLoop();
     Branch branch = byLevel.get(message.level());
     switch (message) {
       case Open open -> host(open);

@@ -110,6 +110,7 @@ public final class Teller {
 
   /** This server's map must be as new as that of the message's term. */
   public void receive(BankMessage message) {
+    loop.requireInLoop();
     switch (message) {
       case Open open -> join(open);
       case Bulletin bulletin -> take(bulletin);
@@ -119,6 +120,7 @@ public final class Teller {
 
   /** Hears that the counts have changed. */
   public void countsChanged() {
+    loop.requireInLoop();
     long enough = ledger.counts.count(SteeredWords.EVERY_LISTING) / CHANGED_ONE_IN;
     if (outlook.hurried() || host.changes() - hostChanges > enough) {
       reportSoon();
@@ -127,6 +129,7 @@ public final class Teller {
 
   /** Notes that no search names a map before that one, which has these generations by group. */
   public void pass(long mapVersion, IntToLongFunction generations) {
+    loop.requireInLoop();
     long before = ledger.changes;
     ledger.pass(mapVersion, generations);
     ledger.settle(outlook.settledBy());
@@ -138,6 +141,7 @@ public final class Teller {
 
   /** Leaves a word space the room of an empty index, because its index has been deleted. */
   public void clearSpace(int space) {
+    loop.requireInLoop();
     account.clearSpace(space);
   }
 
@@ -148,6 +152,7 @@ public final class Teller {
 
   /** Sends the root a statement without delay. */
   public void hurry() {
+    loop.requireInLoop();
     hurried = true;
     reportSoon();
   }

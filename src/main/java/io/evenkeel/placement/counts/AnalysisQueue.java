@@ -77,6 +77,7 @@ final class AnalysisQueue {
 
   /** Completes once it has been counted or dropped. */
   CompletableFuture<Void> add(Part part) {
+    loop.requireInLoop();
     part.sinceNanos = loop.nowNanos();
     ArrayDeque<Part> queue = queues.get(part.indexId);
     if (queue != null) {
@@ -145,6 +146,7 @@ final class AnalysisQueue {
 
   /** Sets each group's progress back to before the changes that wait, but for a slow index's. */
   void holdBack(Map<Integer, Progress> progress) {
+    loop.requireInLoop();
     long oldest = loop.nowNanos() - PATIENCE.toNanos();
     queues.values().stream()
         .filter(queue -> !queue.isEmpty() && queue.getFirst().sinceNanos - oldest > 0)

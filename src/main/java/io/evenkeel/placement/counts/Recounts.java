@@ -82,15 +82,18 @@ final class Recounts {
   }
 
   void remove(int group) {
+    loop.requireInLoop();
     waiting.remove(group);
   }
 
   void clear() {
+    loop.requireInLoop();
     waiting.clear();
   }
 
   /** Keeps a waiting share's entry for after its recount, while there is room. */
   void keep(CountProgress share, CountProgress.Entry entry) {
+    loop.requireInLoop();
     share.keep(entry);
     if (waiting.values().stream().mapToLong(CountProgress::waitingBytes).sum()
         > MOST_WAITING_BYTES) {

@@ -131,6 +131,7 @@ public final class ShareCounter {
 
   /** The newest version of the map whose moves have all left the counts. */
   public long departedBy() {
+    loop.requireInLoop();
     if (backlog.parts().noneMatch(this::hasDepartures)) {
       departedBy = published.version();
     }
@@ -170,6 +171,7 @@ public final class ShareCounter {
 
   /** How much of each group's log the counts include. */
   Map<Integer, Report.Progress> progress() {
+    loop.requireInLoop();
     var progress = new HashMap<Integer, Report.Progress>();
     shares.forEach(
         (id, each) -> progress.put(id, new Report.Progress(each.position, each.generation)));
@@ -179,6 +181,7 @@ public final class ShareCounter {
 
   /** How many listings are counted, by the id of their index. */
   Map<Long, Integer> listings() {
+    loop.requireInLoop();
     var listings = new HashMap<Long, Integer>();
     for (CountProgress share : shares.values()) {
       for (var index : share.listings) {
@@ -292,6 +295,7 @@ public final class ShareCounter {
 
   /** Follows the indexes, the published moves, and which groups this server serves. */
   public void mapChanged(ClusterMap map) {
+    loop.requireInLoop();
     followIndexes();
     for (var each : List.copyOf(shares.entrySet())) {
       if (servesNone(map, each.getKey()) != each.getValue().servesNone) {
@@ -310,6 +314,7 @@ public final class ShareCounter {
 
   /** Forgets the group's counts, which was replaced whole, and takes them again. */
   public void recount(int group) {
+    loop.requireInLoop();
     shareOf(group).position = 0;
     startRecount(group);
   }
@@ -334,6 +339,7 @@ public final class ShareCounter {
 
   /** Stops recounting. */
   public void close() {
+    loop.requireInLoop();
     recounts.clear();
     backlog.drop(_ -> true);
   }

@@ -91,6 +91,7 @@ public final class Desk {
 
   /** Takes the leader of each of this server's groups. */
   public void ledBy(Map<Integer, Address> leaders) {
+    loop.requireInLoop();
     if (!leaders.equals(ledBy)) {
       trustedFromNanos = loop.nowNanos() + FORGOTTEN_NANOS;
     }
@@ -105,6 +106,7 @@ public final class Desk {
 
   /** Hears that the ledger may have more room, or need its loans back. */
   public void roomChanged() {
+    loop.requireInLoop();
     lender.recallIfDue();
     if (!refusals.isEmpty()) {
       announce(refusals.current());
@@ -132,6 +134,7 @@ public final class Desk {
    */
   public void landed(
       int group, long position, List<Change> changes, CompletableFuture<Void> counted) {
+    loop.requireInLoop();
 
     var ends = new ArrayList<Runnable>();
     for (Change change : changes) {

@@ -34,6 +34,7 @@ final class Reading {
 
   /** Starts a read, which is to take that part of a core. */
   void start(long indexId, float share, Runnable read) {
+    loop.requireInLoop();
     var _ =
         turns
             .take(indexId, () -> timed(read))

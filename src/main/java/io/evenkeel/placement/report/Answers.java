@@ -144,6 +144,7 @@ public final class Answers {
 
   /** Takes the steward's latest orders. */
   public void told(Orders next) {
+    loop.requireInLoop();
     orders = next;
     steeredAtNanos = loop.nowNanos();
     sample();

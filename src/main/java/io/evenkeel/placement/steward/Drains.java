@@ -73,6 +73,7 @@ final class Drains {
    * @param state null while the bank has no figures
    */
   boolean mayStart(int server, ClusterMap map, @Nullable State state) {
+    loop.requireInLoop();
     forgetUnwanted();
     boolean promised = Health.of(map, 0).withFilling(map).status() == Health.Status.GREEN;
     if (!promised

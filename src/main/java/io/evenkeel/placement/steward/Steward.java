@@ -139,6 +139,7 @@ public final class Steward {
    *     back
    */
   public void lead(int[] running, boolean urgent) {
+    loop.requireInLoop();
     servers = running;
     termIsDue = true;
     if (running.length == 0) {
@@ -163,6 +164,7 @@ public final class Steward {
 
   /** Hears that the pinned words have changed. */
   public void pinsChanged() {
+    loop.requireInLoop();
     if (bank != null) {
       reviews.after(0);
     }

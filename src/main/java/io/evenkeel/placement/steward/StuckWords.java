@@ -157,6 +157,7 @@ final class StuckWords {
   }
 
   Map<Long, Aim> aims() {
+    loop.requireInLoop();
     var aims = new HashMap<Long, Aim>();
     words.forEach((word, stuck) -> aims.put(word, stuck.aim()));
     return aims;
@@ -172,6 +173,7 @@ final class StuckWords {
    * that are excused, but may need those to stay so.
    */
   void hold(Collection<Long> holders) {
+    loop.requireInLoop();
     Set<Integer> spaces = spacesOf(holders.stream());
     List<Long> excused = jamming().filter(word -> spaces.contains(WordKeys.spaceOf(word))).toList();
     Stream.concat(holders.stream(), excused.stream())
@@ -183,6 +185,7 @@ final class StuckWords {
    * limits.
    */
   void holdUnlessRising(Collection<Long> holders, State state) {
+    loop.requireInLoop();
     if (last == null || loop.nowNanos() - lastAtNanos >= RISING_WITHIN_NANOS) {
       before = last;
       last = state;
@@ -230,6 +233,7 @@ final class StuckWords {
 
   /** Brings the list up to date. It never fails. */
   CompletableFuture<Void> review(State state) {
+    loop.requireInLoop();
     List<Long> over = state.overTheirLimits();
     boolean settled = !(over.isEmpty() && words.isEmpty()) && state.isSettled();
     if (settled) {

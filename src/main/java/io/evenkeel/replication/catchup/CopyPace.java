@@ -34,10 +34,12 @@ final class CopyPace {
    * A whole core is taken to copy at the server's top rate, which is about right for a receiver.
    */
   void spend(List<Disk.Row> piece) {
+    member.host.loop.requireInLoop();
     spend(bytes(piece));
   }
 
   void spend(long bytes) {
+    member.host.loop.requireInLoop();
     long cost = bytes * Timing.SECOND / member.host.parts.limits().copyBytesPerSecond();
     long now = member.host.now();
     restingUntilNanos =

@@ -49,6 +49,7 @@ public final class CopyReceiver {
   }
 
   public void receive(CopyPiece piece) {
+    host.loop.requireInLoop();
     boolean sameSender = piece.from().equals(sender);
     if (piece.number() == 0 && (!sameSender || piece.copy() - copy > 0) && mayBegin()) {
       begin(piece);
@@ -129,6 +130,7 @@ public final class CopyReceiver {
   }
 
   public void tick() {
+    host.loop.requireInLoop();
     if (active) {
       if (pace.hasRested()) {
         answer();
@@ -142,6 +144,7 @@ public final class CopyReceiver {
 
   /** Gives up on a half-made copy, which leaves the group as it was here. */
   public void abandon() {
+    host.loop.requireInLoop();
     if (active && !finishing) {
       close();
       GroupImage.clearCopy(host.store, member.id);
@@ -149,6 +152,7 @@ public final class CopyReceiver {
   }
 
   public void close() {
+    host.loop.requireInLoop();
     active = false;
     written = 0;
   }

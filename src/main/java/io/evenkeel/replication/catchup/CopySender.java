@@ -58,6 +58,7 @@ public final class CopySender {
 
   /** Says whether the copy is still worth going on with. */
   public boolean tick() {
+    host.loop.requireInLoop();
     if (image == null) {
       if (!copies.tryStart(pace.need() != Headroom.Need.ELECTIVE)) {
         return true;
@@ -76,6 +77,7 @@ public final class CopySender {
 
   /** Says whether the copy is complete. */
   public boolean receive(CopyTaken taken) {
+    host.loop.requireInLoop();
     if (untaken == null || taken.copy() != copy || taken.number() != number) {
       return false;
     }
@@ -121,6 +123,7 @@ public final class CopySender {
   }
 
   public void close() {
+    host.loop.requireInLoop();
     closed = true;
     if (image != null) {
       copies.finished();

@@ -121,6 +121,7 @@ public final class Mending {
 
   /** Notes for good that the copy lacks entries up to that point. */
   void fallShortOf(LogPoint committed) {
+    host.loop.requireInLoop();
     followLog();
     if (!busy) {
       busy = true;
@@ -133,6 +134,7 @@ public final class Mending {
 
   /** Goes on with the work, and says whether those sources have nothing more to give. */
   boolean takeFrom(List<Source> sources) {
+    host.loop.requireInLoop();
     followLog();
     Source source =
         sources.stream()
@@ -154,6 +156,7 @@ public final class Mending {
 
   /** Makes the copy count as sound with the newest version that it has of each listing. */
   void giveUpTheRest() {
+    host.loop.requireInLoop();
     LOG.error("Group {} goes on from a damaged copy, and may lack listings", member.id);
     busy = true;
     new Pass(log).promote(GroupRepair.FIRST_PAGE);

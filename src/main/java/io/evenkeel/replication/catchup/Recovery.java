@@ -75,6 +75,7 @@ public final class Recovery {
   }
 
   public void receive(LogReport report) {
+    host.loop.requireInLoop();
     if (report.from().server() < host.map.servers().size() && !host.ended(report.from())) {
       heard.put(report.from().server(), new Heard(report, host.now()));
       unpooled.heard(member.group(), report);
@@ -82,6 +83,7 @@ public final class Recovery {
   }
 
   public void tick() {
+    host.loop.requireInLoop();
     Group group = member.group();
     if (host.ended(host.self)
         || !group.inSync().stream().allMatch(host::ended)

@@ -86,6 +86,7 @@ public final class Splitter {
   }
 
   public void tick() {
+    host.loop.requireInLoop();
     if (!active() && !(isDue() && hasRoom())) {
       abandon();
     } else {
@@ -110,6 +111,7 @@ public final class Splitter {
 
   /** Gives up getting ready, as a member must before its copy can be replaced. */
   public void abandon() {
+    host.loop.requireInLoop();
     if (split != null && !active()) {
       split.abandon();
       split = null;
@@ -124,6 +126,7 @@ public final class Splitter {
    * once after each split, in case those before it are in the same version of the map.
    */
   public void proposeIfReady() {
+    host.loop.requireInLoop();
     Group group = member.group();
     int before = host.map.splitsBefore(member.id);
     if (!ready

@@ -43,6 +43,7 @@ public final class Unpooled {
   }
 
   void heard(Group group, LogReport report) {
+    host.loop.requireInLoop();
     int server = report.from().server();
     if (report.flaw() != Flaw.NONE && group.holders().contains(server)) {
       flawed.add(new Copy(group.id(), server));
@@ -51,14 +52,17 @@ public final class Unpooled {
 
   /** This run has opened a flawed copy of a group that is down. */
   void opened(Group group) {
+    host.loop.requireInLoop();
     group.holders().forEach(server -> presumed.add(new Copy(group.id(), server)));
   }
 
   void pooled(Collection<LogReport> sources) {
+    host.loop.requireInLoop();
     sources.forEach(each -> pooled.add(new Copy(each.group(), each.from().server())));
   }
 
   void givingUp(Group group) {
+    host.loop.requireInLoop();
     gaveUpInEpoch.put(group.id(), group.epoch());
   }
 
@@ -69,6 +73,7 @@ public final class Unpooled {
 
   /** The group is running. A holder that is away may still have the last copy of another. */
   void clear(Group group) {
+    host.loop.requireInLoop();
     for (Set<Copy> copies : List.of(flawed, presumed)) {
       copies.removeIf(each -> each.group == group.id() && !isAway(each.server));
     }
@@ -77,6 +82,7 @@ public final class Unpooled {
 
   /** Whether all the group's holders are lost, and it must wait for one even so. */
   boolean holdsUp(Group group) {
+    host.loop.requireInLoop();
     List<String> away =
         Stream.concat(group.holders().stream(), group.inSyncServers().stream())
             .distinct()

@@ -49,6 +49,7 @@ final class Turns {
    */
   CompletableFuture<Boolean> take(
       int group, List<WriteOp> ops, Permit permit, CompletableFuture<?> answered) {
+    loop.requireInLoop();
     CompletableFuture<?> clear = allOver(lastTurns(ops));
     var turn = new Turn(permit, CompletableFuture.allOf(clear, answered));
     Set<Turn> open = openByGroup.computeIfAbsent(group, _ -> new LinkedHashSet<>());
@@ -69,6 +70,7 @@ final class Turns {
 
   /** Adds these writes to the last turn that has any of their ids. There must be only one. */
   void join(List<WriteOp> ops) {
+    loop.requireInLoop();
     add(lastTurns(ops).getFirst(), ops);
   }
 

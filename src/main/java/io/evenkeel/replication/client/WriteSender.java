@@ -134,6 +134,7 @@ final class WriteSender {
 
   /** Returns the first of so many numbers in a row, which nothing else of this router's has. */
   long takeNumbers(int count) {
+    loop.requireInLoop();
     nextNumber += count;
     return nextNumber - count;
   }

@@ -433,6 +433,7 @@ public final class Admissions {
   }
 
   public void tick() {
+    host.loop.requireInLoop();
     parked.expire();
     waiting.expire();
     waitlists.values().forEach(Waitlist::tick);

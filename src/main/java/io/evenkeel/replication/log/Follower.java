@@ -35,6 +35,7 @@ public final class Follower {
   }
 
   public void receive(Append append) {
+    member.host.loop.requireInLoop();
     GroupLog log = member.log();
     long position = append.previous().position();
     if (log.flaw() != Flaw.NONE) {
@@ -126,10 +127,12 @@ public final class Follower {
    * after it is applied, so one report serves for both unless a tick comes between.
    */
   public void report() {
+    member.host.loop.requireInLoop();
     report(/* mayWait= */ member.host.index.keepsUp());
   }
 
   public void tick() {
+    member.host.loop.requireInLoop();
     report(/* mayWait= */ false);
   }
 

@@ -72,6 +72,7 @@ final class FollowerLink {
   }
 
   void beginEpoch() {
+    host.loop.requireInLoop();
     durable = -1;
     applied = -1;
     released = -1;
@@ -101,6 +102,7 @@ final class FollowerLink {
 
   /** Asks the follower to keep the leader told of what it can search, or to stop. */
   void askSearchable(boolean wanted) {
+    host.loop.requireInLoop();
     boolean newlyWanted = wanted && !wantsSearchable;
     wantsSearchable = wanted;
     if (newlyWanted) {
@@ -110,11 +112,13 @@ final class FollowerLink {
 
   /** Has the follower answer that roll call, from the next flush on. */
   void call(long number) {
+    host.loop.requireInLoop();
     rollCall = number;
   }
 
   /** Sends what the follower has not been sent. */
   void flush() {
+    host.loop.requireInLoop();
     if (copy != null) {
       return;
     }
@@ -135,12 +139,14 @@ final class FollowerLink {
 
   /** Tells the follower what is committed and cleared. It answers only if it has news. */
   void inform() {
+    host.loop.requireInLoop();
     if (copy == null) {
       send(Purpose.NOTICE);
     }
   }
 
   void probe() {
+    host.loop.requireInLoop();
     if (copy == null) {
       send(Purpose.PROBE);
     }
@@ -182,6 +188,7 @@ final class FollowerLink {
   }
 
   void receive(GroupMessage message) {
+    host.loop.requireInLoop();
     if (message instanceof CopyTaken taken) {
       taken(taken);
     } else if (message.epoch() == member.group().epoch() && copy == null) {
@@ -253,6 +260,7 @@ final class FollowerLink {
   }
 
   void tick() {
+    host.loop.requireInLoop();
     if (copy != null) {
       if (!copy.tick()) {
         endCopy();
@@ -285,6 +293,7 @@ final class FollowerLink {
   }
 
   void close() {
+    host.loop.requireInLoop();
     endCopy();
   }
 }

@@ -42,12 +42,14 @@ final class Joins {
   }
 
   void beginEpoch() {
+    host.loop.requireInLoop();
     goals.clear();
     tries.values().removeIf(each -> host.now() - each.nanos > 4 * LONGEST_PAUSE);
   }
 
   /** The members outside the set that can be reached. One already linked stays until silent. */
   List<Replica> candidates(Set<Replica> linked) {
+    host.loop.requireInLoop();
     Group group = member.group();
     var found = new ArrayList<Replica>();
     for (int server : group.members()) {
@@ -66,6 +68,7 @@ final class Joins {
   }
 
   void tick(Collection<FollowerLink> links, List<FollowerLink> needed) {
+    host.loop.requireInLoop();
     Pledge pledge = member.pledge();
     if (pledge != null) {
       finish(pledge.joiner(), needed);
@@ -136,6 +139,7 @@ final class Joins {
 
   /** Lets a former member go, or hands the lead to the first member, which spreads the load. */
   void stepAside() {
+    host.loop.requireInLoop();
     Group group = member.group();
     Replica first = group.replicaOn(group.members().getFirst());
     List<Replica> staying =

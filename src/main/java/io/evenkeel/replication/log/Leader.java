@@ -96,6 +96,7 @@ public final class Leader implements Leading {
   }
 
   public void beginEpoch() {
+    host.loop.requireInLoop();
     links.values().forEach(FollowerLink::beginEpoch);
     relink();
     joins.beginEpoch();
@@ -122,6 +123,7 @@ public final class Leader implements Leading {
 
   /** Notes that the host has just taken a map in which some index's definition is new. */
   public void definitionsChanged() {
+    host.loop.requireInLoop();
     cutoff = log.last().position();
   }
 
@@ -145,6 +147,7 @@ public final class Leader implements Leading {
 
   @Override
   public void askWhatIsSearchable() {
+    host.loop.requireInLoop();
     needed.forEach(link -> link.askSearchable(true));
   }
 
@@ -207,6 +210,7 @@ public final class Leader implements Leading {
   @Override
   public void append(
       Marks marks, List<Edit> edits, @Nullable Receipt receipt, List<byte[]> analyses) {
+    host.loop.requireInLoop();
     var point = new LogPoint(member.group().epoch(), log.last().position() + 1);
     long millis = host.history.nowMillis();
     var entry = new Entry(point, marks.withClock(clockNanos()), edits, receipt, millis);
@@ -216,6 +220,7 @@ public final class Leader implements Leading {
 
   /** Tells the router once everything logged so far can be acknowledged; never, if deposed. */
   void acknowledgeLater(Receipt receipt, Consumer<Verdict> router) {
+    host.loop.requireInLoop();
     waiters.add(new Waiter(log.last().position(), 0, host.now(), receipt, null, router));
     flushSoon();
   }
@@ -225,6 +230,7 @@ public final class Leader implements Leading {
    * still in this epoch, so no later leader can have logged anything yet.
    */
   void confirmLater(RequestId request, @Nullable Stamps start, Consumer<Verdict> router) {
+    host.loop.requireInLoop();
     rollCalls++;
     links.values().forEach(link -> link.call(rollCalls));
     var receipt = new Receipt(request, List.of());
@@ -262,6 +268,7 @@ public final class Leader implements Leading {
   }
 
   public void receive(GroupMessage message) {
+    host.loop.requireInLoop();
     FollowerLink link = links.get(message.from());
     if (link != null) {
       link.receive(message);
@@ -271,6 +278,7 @@ public final class Leader implements Leading {
   }
 
   public void advance() {
+    host.loop.requireInLoop();
     long durable = member.fence.holds() || !writable() ? 0 : log.durable();
     for (FollowerLink link : needed) {
       durable = Math.min(durable, link.fenced ? 0 : link.durable);
@@ -359,6 +367,7 @@ public final class Leader implements Leading {
 
   /** Adds joiners and hands over, when no peer is being evicted. */
   public void tendSet() {
+    host.loop.requireInLoop();
     joins.tick(links.values(), needed);
     relink();
     boolean calm = host.now() - epochNanos > 3 * Timing.SECOND && established();
@@ -368,6 +377,7 @@ public final class Leader implements Leading {
   }
 
   public void tick() {
+    host.loop.requireInLoop();
     retries.forgetOld(clockNanos());
     barriers.forgetOld(clockNanos());
     if (established()) {
@@ -384,6 +394,7 @@ public final class Leader implements Leading {
   }
 
   public void close() {
+    host.loop.requireInLoop();
     closed = true;
     links.values().forEach(FollowerLink::close);
     moves.close();

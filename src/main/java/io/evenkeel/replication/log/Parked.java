@@ -36,6 +36,7 @@ final class Parked {
 
   /** Admits, declines or parks it. */
   void offer(Attempt attempt, Placer.Rank rank) {
+    loop.requireInLoop();
     new Entry(attempt, rank).tryNow();
   }
 
@@ -43,6 +44,7 @@ final class Parked {
    * Declines those that have waited too long for their routers to be sure that clients still do.
    */
   void expire() {
+    loop.requireInLoop();
     while (!entries.isEmpty()
         && loop.nowNanos() - entries.getFirst().sinceNanos >= Timing.LONGEST_PARKING) {
       entries.getFirst().end(Obstacle.UNEVEN);

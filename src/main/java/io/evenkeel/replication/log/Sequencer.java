@@ -99,6 +99,7 @@ final class Sequencer {
    * nothing is logged and there is no receipt.
    */
   @Nullable Receipt log() {
+    member.host.loop.requireInLoop();
     if (space == DiskSpace.Level.EXHAUSTED
         || (!part.ops().isEmpty() && part.ops().stream().allMatch(this::lacksRoom))) {
       obstacle = Obstacle.DISK_FULL; // Even receipts would fill the disk.

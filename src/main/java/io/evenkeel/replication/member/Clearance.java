@@ -67,6 +67,7 @@ public final class Clearance {
 
   /** Notes that the members owe that position, and says whether it passed an edit or delete. */
   public boolean clear(long position) {
+    host.loop.requireInLoop();
     if (position > log.overwrites().cleared()) {
       failedRounds = 0;
     }
@@ -149,6 +150,7 @@ public final class Clearance {
   }
 
   void promise(long position) {
+    host.loop.requireInLoop();
     promised = Math.max(promised, position);
     member.releases().owe(position);
   }

@@ -37,6 +37,7 @@ public final class IndexWaits {
    * stepped since the caller looked.
    */
   public void afterNextStep(Runnable task) {
+    loop.requireInLoop();
     if (waiting.add(task) && waiting.size() == 1) {
       armed.set(true);
       if (steps.get() != stepsSeen) {

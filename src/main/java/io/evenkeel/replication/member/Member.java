@@ -92,6 +92,7 @@ public final class Member implements GroupLog.Observer {
 
   /** Opens what the store holds of the group, or empties it. */
   public void use(boolean stored) {
+    host.loop.requireInLoop();
     int depth = host.map.ranges().depth(id);
     use(
         stored
@@ -142,6 +143,7 @@ public final class Member implements GroupLog.Observer {
    * leader applies an entry only after a follower has.
    */
   public void apply() {
+    host.loop.requireInLoop();
     log.apply(witnesses.shared(), host.map.version());
   }
 
@@ -152,11 +154,13 @@ public final class Member implements GroupLog.Observer {
 
   /** Notes that it leads from this epoch on, with the log as it now stands. */
   public void startLeading() {
+    host.loop.requireInLoop();
     reign = group.epoch();
     doubtful = log.last().position();
   }
 
   public void stopLeading() {
+    host.loop.requireInLoop();
     reign = 0;
     doubtful = Long.MAX_VALUE;
   }
@@ -248,6 +252,7 @@ public final class Member implements GroupLog.Observer {
 
   /** Binds this member to a joiner until the epoch ends. */
   public void take(Pledge taken) {
+    host.loop.requireInLoop();
     bind(taken);
     if (taken.joiner().equals(host.self)) {
       releases.owe(taken.floor());
@@ -257,6 +262,7 @@ public final class Member implements GroupLog.Observer {
 
   /** Takes the group as the host's map now shows it, and says whether its epoch is new. */
   public boolean adopt(Group next) {
+    host.loop.requireInLoop();
     Group previous = group;
 
     group = next;
@@ -290,6 +296,7 @@ public final class Member implements GroupLog.Observer {
 
   /** Tells other threads what they may answer. */
   public void publish() {
+    host.loop.requireInLoop();
     if (!inSync()) {
       standing = null;
       return;
@@ -310,11 +317,13 @@ public final class Member implements GroupLog.Observer {
 
   /** Until it next publishes. */
   public void stopAnswering() {
+    host.loop.requireInLoop();
     standing = null;
   }
 
   /** Stops using the log, whose data is about to be replaced. */
   public void suspend() {
+    host.loop.requireInLoop();
     stopAnswering();
     bind(null);
     log.close();
@@ -322,17 +331,20 @@ public final class Member implements GroupLog.Observer {
 
   @Override
   public void opened() {
+    host.loop.requireInLoop();
     host.parts.listener().reset(id);
   }
 
   @Override
   public void applied(LogPoint point, List<Change> changes) {
+    host.loop.requireInLoop();
     host.parts.listener().applied(id, point, changes);
     releases.applied(point.position(), changes);
   }
 
   @Override
   public void advanced() {
+    host.loop.requireInLoop();
     onAdvance.run();
   }
 }

@@ -29,15 +29,18 @@ public final class Proposer {
 
   /** Proposes an in-sync set for the group's next epoch. */
   public void change(Group group, int leader, List<Replica> inSync, String why) {
+    host.loop.requireInLoop();
     propose(group, new Command.ChangeGroup(group.id(), group.epoch(), leader, inSync, false), why);
   }
 
   /** Proposes that the group go on from the log here, whose listings name those owners. */
   public void recover(Group group, List<Integer> owners, LogPosition end, String why) {
+    host.loop.requireInLoop();
     propose(group, new Command.Recover(group.id(), group.epoch(), host.self, owners, end), why);
   }
 
   void propose(Group group, Command command, String why) {
+    host.loop.requireInLoop();
     if (!command.equals(last)) {
       LOG.info("Group {} at epoch {}: {}", group.id(), group.epoch(), why);
     }
@@ -46,6 +49,7 @@ public final class Proposer {
 
   /** Submits the command, unless the same one is under way or was answered a moment ago. */
   public void submit(Command command) {
+    host.loop.requireInLoop();
     long patience = command.equals(rolledBack) ? PATIENCE_WITH_OPERATOR : PATIENCE;
     if (command.equals(last) && (waiting || host.now() - sentNanos < patience)) {
       return;

@@ -61,12 +61,14 @@ public final class Releases {
 
   /** Notes that entries up to the position may have been acknowledged without this member. */
   void owe(long position) {
+    host.loop.requireInLoop();
     due = Math.max(due, position);
     publish();
   }
 
   /** Notes an entry that the index has just been given. */
   void applied(long position, List<Change> changes) {
+    host.loop.requireInLoop();
     if (changes.stream().anyMatch(Change::outdatesAListing)) {
       outdating.add(position);
     }
@@ -74,6 +76,7 @@ public final class Releases {
 
   /** Releases what the index can take. One that is being rebuilt holds nothing up: others cover. */
   public void update(long applied) {
+    host.loop.requireInLoop();
     long now = host.now();
     long searchable = host.index.readyPosition(group);
     boolean free = searchable == IndexProgress.NOT_READY || host.index.keepsUp();

@@ -63,6 +63,7 @@ public final class Resignation {
   }
 
   public void tick() {
+    host.loop.requireInLoop();
     Group group = member.group();
     boolean due = host.now() - dueNanos >= 0;
     if (member.hasResigned()) {

@@ -33,6 +33,7 @@ final class Rivals {
    * this one. It asks again, but waits for nothing: a peer that is dead never answers.
    */
   boolean isOutdoneBy(Replica peer) {
+    host.loop.requireInLoop();
     if (asking.add(peer)) {
       var _ =
           host.parts

@@ -32,6 +32,7 @@ public final class Settling {
   }
 
   void observe(Group group) {
+    host.loop.requireInLoop();
     long version = host.map.version();
     // The owners in a run's first map count as settled, or a new cluster could place nothing.
     long nanos = host.now() - (first ? Timing.SETTLING : 0);
@@ -58,6 +59,7 @@ public final class Settling {
 
   /** The newest generation that has settled. */
   public Seen generation() {
+    host.loop.requireInLoop();
     while (!generations.isEmpty() && isOld(generations.getFirst())) {
       settled = generations.removeFirst();
     }

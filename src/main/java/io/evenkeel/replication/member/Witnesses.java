@@ -62,6 +62,7 @@ public final class Witnesses {
 
   /** Notes that another member knows that position to be committed, or that none is left. */
   public void share(long position) {
+    host.loop.requireInLoop();
     if (position > shared) {
       shared = position;
     }
@@ -69,6 +70,7 @@ public final class Witnesses {
 
   /** Commits on another member's word. */
   public void learn(long position) {
+    host.loop.requireInLoop();
     share(position);
     log.commit(position);
   }
@@ -80,11 +82,13 @@ public final class Witnesses {
   }
 
   void moved(Group previous, Group next) {
+    host.loop.requireInLoop();
     earlier.addAll(previous.inSync());
     traced &= next.epoch() == previous.epoch() + 1;
   }
 
   public void established() {
+    host.loop.requireInLoop();
     earlier.clear();
     traced = true;
   }

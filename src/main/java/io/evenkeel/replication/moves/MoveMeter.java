@@ -34,6 +34,7 @@ public final class MoveMeter {
   }
 
   public void tick() {
+    member.host.loop.requireInLoop();
     Host host = member.host;
     Group group = member.group();
     Headroom headroom = host.parts.headroom();

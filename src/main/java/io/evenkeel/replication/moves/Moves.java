@@ -113,6 +113,7 @@ public final class Moves {
 
   /** Notes that a listing's delete is being logged. */
   public void deleting() {
+    host.loop.requireInLoop();
     graves.dug(host.now());
   }
 
@@ -131,6 +132,7 @@ public final class Moves {
   }
 
   public CompletableFuture<Integer> move(List<Move> moves) {
+    host.loop.requireInLoop();
     if (!mayLogBatch()) {
       return completedFuture(0);
     }
@@ -176,6 +178,7 @@ public final class Moves {
   }
 
   public void tick() {
+    host.loop.requireInLoop();
     float headroom = host.neighbours.leastHeadroom(member.group().inSync());
     offer = new Offer(candidates(), member.settling.generation().value(), headroom);
     advance();
@@ -190,6 +193,7 @@ public final class Moves {
 
   /** Takes the batch's next step at once, because writes may be waiting for it. */
   public void advance() {
+    host.loop.requireInLoop();
     if (!underWay()) {
       finish(batchSize);
     } else if (member.searchable() >= awaitedPosition
@@ -209,6 +213,7 @@ public final class Moves {
   }
 
   public void close() {
+    host.loop.requireInLoop();
     offer = Offer.NONE;
     finish(0);
   }

@@ -68,6 +68,7 @@ public final class Upkeep {
   }
 
   public void tick() {
+    host.loop.requireInLoop();
     if (!log.lastMarks().hasIndexesOf(host.map)) {
       leader.append(leader.marks(), List.of(), null);
     }

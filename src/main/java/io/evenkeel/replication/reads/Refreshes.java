@@ -32,6 +32,7 @@ public final class Refreshes {
   }
 
   public CompletableFuture<Searchable> await(List<String> indexes) {
+    host.loop.requireInLoop();
     List<Long> ids =
         host.map.indexes().stream()
             .filter(index -> indexes.isEmpty() || indexes.contains(index.name()))
@@ -46,6 +47,7 @@ public final class Refreshes {
   }
 
   public void check() {
+    host.loop.requireInLoop();
     waiters.removeIf(
         waiter ->
             isMet(waiter)

@@ -42,6 +42,7 @@ final class Discard {
 
   /** Asks the members when it is time to, and says whether they have just confirmed. */
   boolean isDue() {
+    host.loop.requireInLoop();
     Group group = member.group();
     boolean confirmed = confirmedEpoch == group.epoch();
     confirmedEpoch = 0;

@@ -83,6 +83,7 @@ final class Groups {
   }
 
   void receive(GroupMessage message) {
+    host.loop.requireInLoop();
     Roles held = roles.get(message.group());
     if (held != null) {
       held.receive(message);
@@ -94,6 +95,7 @@ final class Groups {
   }
 
   void adopt(ClusterMap map) {
+    host.loop.requireInLoop();
     ClusterMap earlier = host.map;
     if (map.version() <= earlier.version()) {
       return;
@@ -199,6 +201,7 @@ final class Groups {
 
   /** Says whether all is well, with nothing under way. */
   boolean tick() {
+    host.loop.requireInLoop();
     boolean diskStuck = false;
     boolean holding = false;
     for (Roles each : roles.values()) {
@@ -243,6 +246,7 @@ final class Groups {
   }
 
   void close() {
+    host.loop.requireInLoop();
     roles.values().forEach(Roles::close);
     roles.clear();
     members.clear();

@@ -43,6 +43,11 @@ final class GuardedLoop implements Loop {
   }
 
   @Override
+  public void requireInLoop() {
+    loop.requireInLoop();
+  }
+
+  @Override
   public Timer schedule(Duration delay, Runnable task) {
     return loop.schedule(delay, () -> run(task));
   }

@@ -127,6 +127,7 @@ final class Roles {
   }
 
   void adopt(Group group) {
+    host.loop.requireInLoop();
     if (mustSplit()) {
       split();
       return;
@@ -167,6 +168,7 @@ final class Roles {
   }
 
   void receive(GroupMessage message) {
+    host.loop.requireInLoop();
     if (mustSplit()) {
       return;
     }
@@ -205,6 +207,7 @@ final class Roles {
 
   /** Commits, applies, releases and reports whatever now can be. */
   void advance() {
+    host.loop.requireInLoop();
     if (standsStill() || closed) {
       return;
     }
@@ -233,6 +236,7 @@ final class Roles {
   }
 
   void tick() {
+    host.loop.requireInLoop();
     copy.tick();
     moves.tick();
     splitter.tick();
@@ -287,6 +291,7 @@ final class Roles {
 
   /** All that a member which is not busy needs between ticks: its leases passed on to readers. */
   void renew() {
+    host.loop.requireInLoop();
     member.publish();
     if (leader != null && leader.established()) {
       leader.moves().tick();
@@ -308,6 +313,7 @@ final class Roles {
   }
 
   void close() {
+    host.loop.requireInLoop();
     closed = true;
     resign();
     copy.close();
