@@ -50,7 +50,7 @@ class LateWritesTest {
   @CsvSource({"unfit, FAILED", "fit, SWITCHED"})
   void theSwitchWaitsForAWriteThatIsSlowToCommit(String id, Outcome outcome) {
     rig.disk(rig.follower(0)).stallSyncs(true);
-    var write = rig.send(rig.op(id, "text"));
+    var write = rig.send(op(id));
     rig.run(0.1);
     begin();
 
@@ -65,7 +65,7 @@ class LateWritesTest {
   @Test
   void theSwitchWaitsForAWriteThatIsSlowToBeIndexed() {
     SERVERS.forEach(server -> rig.server(server).index().stall(false));
-    rig.put("unfit", "text");
+    Rig.written(rig.write(op("unfit")));
     begin();
 
     rig.run(HOLD_SECONDS);
@@ -79,7 +79,7 @@ class LateWritesTest {
   void theSwitchWaitsForAWriteThatANewLeaderInherits() {
     int first = rig.leader();
     rig.drop(Progress.class, first);
-    var _ = rig.send(rig.op("unfit", "text"));
+    var _ = rig.send(op("unfit"));
     rig.run(0.1);
     rig.world.filter(
         (_, _, message) -> message instanceof Progress || message instanceof WriteAttempt);
@@ -133,6 +133,10 @@ class LateWritesTest {
 
   private static boolean hasUnfit(SimServer server) {
     return server.index().searchable(0).stream().anyMatch(listing -> listing.id().equals("unfit"));
+  }
+
+  private WriteOp op(String id) {
+    return rig.op(id, "text").underMapping(index().mappingVersion());
   }
 
   private IndexInfo index() {
