@@ -7,6 +7,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [An index that was restored in place has no log](restored-index-is-not-logged.md) | Partly fixed |
+| [A lost mount is taken for an empty repository](lost-mount-looks-empty.md) | Open |
+| [A snapshot lacks templates and search pipelines](k5-snapshot-lacks-pipelines-and-templates.md) | Open |
+| [Nodes that are declared lost behind a complete partition lose changes](declared-lost-behind-a-complete-partition.md) | Open |
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | Partly fixed |
 | [A deleted index's last writes can miss the log](log-outlasts-its-history.md) | Partly fixed |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
@@ -85,11 +89,30 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A normalizer removed a wildcard's stars, so a delete by query removed the wrong listing](wildcard-loses-its-stars.md) | Fixed |
 | [A write was applied after its client had hung up and deleted the listing](write-outlives-its-client.md) | Fixed |
 | [A write followed an index, and not the name that its client gave](writer-forgets-the-alias.md) | Fixed |
+| [A bulk with one bad listing went on writing to the index that its alias had left](bulk-stays-on-the-old-index.md) | Fixed |
+| [`exists` missed a completion without letters](completion-of-digits-does-not-exist.md) | Fixed |
+| [A repository that was registered early got no log](early-repository-never-logs.md) | Fixed |
+| [A box with geohash corners missed listings inside it](geohash-box-corners.md) | Fixed |
+| [One flipped bit spoiled every later snapshot](k3-snapshot-shares-a-damaged-file.md) | Fixed |
+| [`declare-lost` gives up servers that are only cut off](k7-running-servers-are-declared-lost.md) | Fixed |
+| [Two coordinators go on leading after a partition heals](k7-two-maps-go-on.md) | Fixed |
+| [`latest` left out what a scan had just shipped](latest-skips-a-scanned-round.md) | Fixed |
+| [A merge of maps drops templates, pipelines and repositories](merge-drops-templates.md) | Fixed |
+| [`knn` could not tell very near vectors apart](near-vectors-all-tie.md) | Fixed |
+| [`snapshot restore` deleted a live index](restore-command-deletes-live-index.md) | Fixed |
+| [A restore succeeded with empty indexes](restore-opens-empty-indexes.md) | Fixed |
+| [A jump of a router's clock put rounds out of order](router-clock-breaks-the-log.md) | Fixed |
+| [Another cluster's rounds hid where a log stood](shared-repository-ends-the-log.md) | Fixed |
+| [A delete of what is unlike a text took the listings that were like it](similar-listings-are-deleted.md) | Fixed |
+| [A null alias filter, or a size of 0, let a delete take every listing](slips-delete-everything.md) | Fixed |
+| [Deleting a snapshot erased a repository in a subfolder](sweep-wipes-inner-repository.md) | Fixed |
+| [A takeover whose reply was lost ended the log](takeover-drops-the-log.md) | Fixed |
 
 ## Wrong answers
 
 | Bug | Status |
 |---|---|
+| [A moment in an outage got the definitions of its end](moment-gets-a-much-later-definition.md) | Partly fixed |
 | [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | No fix is possible |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
@@ -152,6 +175,16 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A search that no server answered was a 200 with no hits](unanswered-search-is-a-200.md) | Fixed |
 | [`declare-lost` of a coordinator succeeded although no coordinator ran](unheard-declaration.md) | Fixed |
 | [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Fixed |
+| [A restore put an alias on an index and its replacement](alias-on-both-at-a-moment.md) | Fixed |
+| [A bulk under way kept the old mapping, so a new field missed its listings](bulk-keeps-the-old-mapping.md) | Fixed |
+| [A recovery from damage just after a split doubled listings](damage-after-split-doubles.md) | Fixed |
+| [An early timeout made a router drop listings from later answers](expired-search-corrupts-router.md) | Fixed |
+| [An old map denies an index, and acknowledges a deletion that does not hold](old-map-answers-for-indexes.md) | Fixed |
+| [A lone member resigned to an older disk, and undid writes that gets had shown](resigning-drops-shown-writes.md) | Fixed |
+| [A second restart left acknowledged listings out of searches](second-restart-hides-listings.md) | Fixed |
+| [A server that was stopped while it rejoined hid listings from searches for good](second-stop-hides-listings.md) | Fixed |
+| [Adding servers left listings doubled, and deleted ones back, in searches](split-doubles-and-revives-listings.md) | Fixed |
+| [A stopped restore was reported as a success](stopped-restore-reports-success.md) | Fixed |
 
 ## Security
 
@@ -161,11 +194,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A listing's keyword could forge lines in servers' logs](forged-log-lines.md) | Fixed |
 | [The routers' HTTPS key was enough to join the cluster](https-key-joins-cluster.md) | Fixed |
 | [The write role could cancel the admin's redefinition](writer-cancels-redefinition.md) | Fixed |
+| [A node went on trusting a dropped authority](dropped-authority-stays-trusted.md) | Fixed |
+| [`export` of a filtered alias wrote the whole index](export-ignores-alias-filter.md) | Fixed |
 
 ## Crashes and hangs
 
 | Bug | Status |
 |---|---|
+| [Deleting the index that filled the disks frees no room](deleted-index-frees-no-room.md) | Open |
 | [After every coordinator's disk was lost, a leader that missed the running servers never got their map](all-lost-leader-cut-off.md) | Fixed |
 | [Small bulks of updates ran a router out of heap](bulk-updates-kill-router.md) | Fixed |
 | [Edits were refused for good when a word's mean was 33 and a third](cap-rounded-below-its-limit.md) | Fixed |
@@ -223,6 +259,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A hundred large listings ended a router while they waited for a turn at analysis](waiting-listings-kill-router.md) | Fixed |
 | [A server that only one following coordinator reached was never marked down](walled-off-server-stays-up.md) | Fixed |
 | [Many distinct words ran servers out of heap, at every start too](word-counts-fill-the-heap.md) | Fixed |
+| [One alias request ended every server and router, at every start](alias-ends-the-cluster.md) | Fixed |
+| [A few dozen aliases ran the coordinators out of memory, for good](aliases-fill-the-coordinators.md) | Fixed |
+| [A frozen bucket stopped another repository's log](frozen-bucket-stops-other-backups.md) | Fixed |
+| [A definition from ed300521 ended the nodes after an upgrade](old-definition-stops-upgraded-cluster.md) | Fixed |
+| [One bulk with new fields ran every server out of memory](old-definitions-fill-the-servers.md) | Fixed |
+| [A coordinator that had missed large changes could not catch up](raft-batch-strands-a-coordinator.md) | Fixed |
+| [Templates within their limit stopped backups](templates-stop-backups.md) | Fixed |
 
 ## Balance
 
@@ -255,6 +298,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`verify` took any 404 for success, and never sent some kinds of request](gaps-in-verify.md) | Fixed |
 | [Tests had been loosened, or ran too few seeds](loosened-tests.md) | Fixed |
 | [The simulator called a right total wrong](simulator-blames-a-later-map.md) | Fixed |
+| [The status page's test waited for a browser that did not exit](browser-does-not-exit.md) | Fixed |
 
 ## Others
 
@@ -303,3 +347,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Fixed |
 | [When two servers failed under a feed, a search with facets was a 503 and named none](unconfirmed-hits-refuse-the-search.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |
+| [A new `log_interval` lost moments](new-interval-loses-moments.md) | Fixed |
+| [One bulk item made 63 indexes of one name](one-write-makes-64-indexes.md) | Fixed |
+| [A snapshot that another overtook had no moments](overlapping-snapshots-leave-a-gap.md) | Fixed |
+| [The systemd unit forbade folder repositories](systemd-unit-forbids-backups.md) | Fixed |
