@@ -1,12 +1,14 @@
-# A snapshot lacks templates and search pipelines
+# A snapshot lacked templates and search pipelines
 
-Status: open
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of known bugs, who restored into a new cluster with `include_global_state`. A `hybrid` search lacked its default pipeline, and the next index guessed its mapping.
 
-**Cause.** A manifest holds only indexes and pinned words.
+**Cause.** A manifest held only indexes and pinned words.
 
-**Proposed fix, not tried.** Store them in a file whose name begins with the manifest's, which earlier releases' sweeps keep, and add that name to `Sweep`. Put them back before the indexes open. The `restore` command always asks for the global state, so it needs a way to leave live templates alone.
+**Fix.** They go in a file beside the manifest, whose own name says that there is one, so its loss is noticed. They are put back before the indexes open, with the checks of an ordinary `PUT`. The `restore` command always asks for the global state, so it says `overwrite: false`: getting one index back must not undo later templates.
 
-**Test.** `BackupGapsTest`, marked as a known bug.
+**Test.** `GlobalStateTest`.
+
+**Cost.** One new kind of file, which `2e4dda70` keeps and ignores. A program that sends `include_global_state` now replaces templates, as in OpenSearch.

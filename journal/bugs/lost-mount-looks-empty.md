@@ -1,12 +1,14 @@
-# A lost mount is taken for an empty repository
+# A lost mount was taken for an empty repository
 
-Status: open
+Status: fixed
 Kind: lost data
 
-**Found by** testers of backups and of upgrades, who left an empty mount point for 3 to 30 s. The log stopped with no reason and no alert, an index that was deleted meanwhile never had its last writes shipped, and a running restore failed for good.
+**Found by** testers of backups and of upgrades (as `lost-mount-stops-log-unseen`), who left an empty mount point for 3 to 30 s. The log stopped with no reason and no alert, an index that was deleted meanwhile never had its last writes shipped, and a running restore failed for good.
 
-**Cause.** `FolderBlobs` lists a missing folder as empty, reads its files as absent, and makes it again to write.
+**Cause.** `FolderBlobs` listed a missing folder as empty, read its files as absent, and made it again to write.
 
-**Proposed fix, not tried.** Registering makes `snapshots/`, which no release deletes. Every call fails unless that folder is there before and after, and no write makes it. Registering the same location again must not make it either. A repository that `2e4dda70` registered and never used lacks the folder, so the map must note which locations have had it.
+**Fix.** A folder's first use makes `snapshots/`, and the map notes that. Every call fails unless it is there before and after. A marker file was not chosen, since the repositories of `2e4dda70` have none.
 
-**Test.** `BackupGapsTest`, marked as a known bug.
+**Test.** `RepositoryOutageTest`.
+
+**Cost.** One or two more system calls for each file. A folder that was emptied on purpose must be registered anew. One that `2e4dda70` registered must be mounted at its first use after the upgrade, since an unused one looks the same as a lost one.

@@ -24,12 +24,15 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "restore",
     description =
-        "Restore indexes that the cluster does not have, and pin their words. It goes on if this command is stopped.")
+        "Restore indexes, templates and search pipelines that the cluster does not have, and pin their words. It goes on if this command is stopped.")
 final class RestoreCommand extends SnapshotCommand.InRepository {
   @Parameters(paramLabel = "NAME", description = "The snapshot.")
   private String name = "";
 
-  @Option(names = "--index", split = ",", description = "Names, with commas. Default: all.")
+  @Option(
+      names = "--index",
+      split = ",",
+      description = "Names, with commas. Default: all, and the templates.")
   private List<String> indexes = List.of();
 
   @Option(names = "--as", paramLabel = "NAME", description = "A new name for the one index.")
@@ -72,8 +75,11 @@ final class RestoreCommand extends SnapshotCommand.InRepository {
       body.put("rename_pattern", ".+").put("rename_replacement", Matcher.quoteReplacement(newName));
     }
     long startNanos = System.nanoTime();
-    JsonNode accepted =
-        client.send(Request.post(path + "/_restore", body).withTimeout(LONG)).orThrow().json();
+    JsonNode accepted = begin(client, path + "/_restore", body);
+    accepted
+        .path("left_out")
+        .forEachEntry(
+            (what, why) -> System.out.printf("%s was not restored: %s.%n", what, why.asText()));
     String targets =
         accepted
             .path("indices")
@@ -98,6 +104,20 @@ final class RestoreCommand extends SnapshotCommand.InRepository {
                         alias ->
                             System.out.printf(
                                 "The alias %s is in use, and stays where it is.%n", alias)));
+  }
+
+  /** A router of the last release restores no template or pipeline, and lacks their options. */
+  private JsonNode begin(ClusterClient client, String path, ObjectNode body) {
+    ObjectNode sparing =
+        body.deepCopy()
+            .put("overwrite", false)
+            .put("include_templates", indexes.isEmpty() && newName == null);
+    var reply = client.send(Request.post(path, sparing).withTimeout(LONG));
+    if (reply.status() == 400
+        && reply.json().at("/error/reason").asText().contains("[overwrite]")) {
+      reply = client.send(Request.post(path, body).withTimeout(LONG));
+    }
+    return reply.orThrow().json();
   }
 
   /**

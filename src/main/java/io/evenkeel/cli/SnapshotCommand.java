@@ -153,6 +153,10 @@ final class SnapshotCommand {
           status.requiredAt("/stats/time_in_millis").asLong() / 1e3,
           status.at("/stats/total/size_in_bytes").asLong(),
           status.at("/stats/incremental/size_in_bytes").asLong());
+      if (status.path("state").asText().equals("PARTIAL")) {
+        throw new CommandException(
+            "The snapshot can be restored, but " + status.path("reason").asText() + ".");
+      }
     }
   }
 

@@ -7,11 +7,13 @@ import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Surrogates;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -51,6 +53,11 @@ public final class NamedBodies {
     return registry.known();
   }
 
+  /** Its endpoints are at this path and a name. */
+  public String path() {
+    return kind.path();
+  }
+
   public List<Route> routes() {
     String noun = kind.path().replaceAll("[/_]+", "_");
     String one = kind.path() + "/{name}";
@@ -75,19 +82,24 @@ public final class NamedBodies {
       throw ApiException.badRequest(
           "a name cannot start with [_], or have a space, [*], [,] or over 255 characters");
     }
+    put(name, request::requiredJson, !request.params().flag("create", false), request.permit());
+    return acknowledged();
+  }
+
+  /** Stores a body, which it may change, or throws a 400. Blocks. */
+  public void put(String name, Supplier<ObjectNode> given, boolean overwrites, Permit permit) {
     ObjectNode before;
     ObjectNode body;
     do {
       before = registry.latest().get(name);
-      if (before != null && request.params().flag("create", false)) {
+      if (before != null && !overwrites) {
         throw ApiException.badRequest("[" + name + "] already exists");
       }
-      body = kind.checked(name, request.requiredJson());
+      body = kind.checked(name, given.get());
       if (Surrogates.hasHalf(body.toString())) {
         throw ApiException.badRequest("[" + name + "] has half of a surrogate pair");
       }
-    } while (!registry.set(name, before, body, request.permit()));
-    return acknowledged();
+    } while (!registry.set(name, before, body, permit));
   }
 
   private RestResponse get(RestRequest request) {

@@ -33,6 +33,7 @@ public record Archive(Blobs blobs) {
    * How a snapshot ended.
    *
    * @param manifest its file, or null if it failed
+   * @param failure why it failed, or else the names of the indexes that it left out, with commas
    * @param added the part of {@code stored} that no earlier snapshot had
    */
   public record End(
@@ -67,11 +68,33 @@ public record Archive(Blobs blobs) {
       return start == null ? 0 : start.millis;
     }
 
+    /** Those that it has, or is to have. */
     public List<IndexId> indexes() {
-      return start == null ? List.of() : start.indexes;
+      return start == null
+          ? List.of()
+          : start.indexes.stream().filter(index -> !leftOut().contains(index.name())).toList();
+    }
+
+    /** The names of the indexes that were deleted while it was taken. */
+    public List<String> leftOut() {
+      return end == null || end.manifest == null || end.failure.isEmpty()
+          ? List.of()
+          : List.of(end.failure.split(",", -1));
     }
   }
 
+  /** Templates and search pipelines as JSON, by their paths. */
+  record Bodies(Map<String, String> byPath) {}
+
+  /**
+   * Ends the name of a manifest that has {@link Bodies}, in a file of its name and {@link #BESIDE}.
+   * Earlier releases' sweeps keep such a file.
+   */
+  private static final String GLOBAL = ".global.manifest";
+
+  private static final String BESIDE = ".bodies";
+
+  static final ValueFormat<Bodies> BODIES = ValueFormat.of(Bodies.class);
   static final ValueFormat<Start> START = ValueFormat.of(Start.class);
   static final ValueFormat<End> END = ValueFormat.of(End.class);
   static final ValueFormat<Manifest> MANIFEST = ValueFormat.of(Manifest.class);
@@ -135,9 +158,12 @@ public record Archive(Blobs blobs) {
    * Stores the manifest, once every layer is found whole. It counts for nothing until it is
    * {@linkplain #finish named}.
    */
-  public End store(SnapshotId id, Manifest manifest, long nowMillis) {
+  public End store(SnapshotId id, Manifest manifest, Map<String, String> bodies, long nowMillis) {
     requireLayers(manifest);
-    String file = id.folder() + SnapshotId.unique() + ".manifest";
+    String file = id.folder() + SnapshotId.unique() + (bodies.isEmpty() ? ".manifest" : GLOBAL);
+    if (!bodies.isEmpty()) {
+      BODIES.write(blobs, file + BESIDE, new Bodies(bodies));
+    }
     MANIFEST.write(blobs, file, manifest);
     return new End(
         nowMillis,
@@ -153,11 +179,21 @@ public record Archive(Blobs blobs) {
 
   /** Throws {@link Damage} unless the snapshot exists and has succeeded. */
   public Manifest manifest(SnapshotId id) {
+    return MANIFEST.read(blobs, manifestFile(id));
+  }
+
+  /** Its templates and search pipelines, by their paths. Throws as {@link #manifest} does. */
+  public Map<String, String> bodies(SnapshotId id) {
+    String file = manifestFile(id);
+    return file.endsWith(GLOBAL) ? BODIES.read(blobs, file + BESIDE).byPath : Map.of();
+  }
+
+  private String manifestFile(SnapshotId id) {
     Snapshot snapshot = find(id).orElseThrow(() -> new Damage(id.name(), "has been deleted"));
     if (snapshot.problem() != null) {
       throw new Damage(id.name(), "is of no use: " + snapshot.problem());
     }
-    return MANIFEST.read(blobs, requireNonNull(requireNonNull(snapshot.end).manifest));
+    return requireNonNull(requireNonNull(snapshot.end).manifest);
   }
 
   /**

@@ -28,6 +28,7 @@ public final class Sweep {
           """
           ( snapshots/ [\\w.*+%-]+ \\.UUID \\.(start|end)
           | layers/UUID/ UUID \\.(\\d+|contents|fingerprints|manifest)
+          | layers/UUID/ UUID \\.global\\.manifest (\\.bodies)?
           | log/ \\d{13} \\.UUID \\.round
           | changes/\\d+/ \\d{13} \\.UUID \\.\\d+
           ) (\\.[0-9a-f]{1,16}\\.partial)?

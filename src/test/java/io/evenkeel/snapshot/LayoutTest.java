@@ -27,6 +27,7 @@ class LayoutTest {
     assertThat(ValueFormat.FORMAT + ":" + Hashes.of(all))
         .as(all)
         .isEqualTo("1:2241040108067100587");
+    assertThat(Hashes.of(Archive.BODIES.codec().describe())).isEqualTo(7849904892667025778L);
   }
 
   @Test

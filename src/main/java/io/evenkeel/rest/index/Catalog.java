@@ -115,10 +115,9 @@ public final class Catalog {
         return UnreadableIndexes.refusal(index);
       }
     }
-    OpenIndex unrestored = index(name);
-    return unrestored == null
-        ? ApiException.noSuchIndex(name)
-        : RestoredIndexes.refusal(unrestored);
+    return RestoredIndexes.awaiting(name, this)
+        .map(RestoredIndexes::refusal)
+        .orElseGet(() -> ApiException.noSuchIndex(name));
   }
 
   /** Why {@link #toRead} gives none. */

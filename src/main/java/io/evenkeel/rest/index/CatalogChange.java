@@ -48,6 +48,8 @@ final class CatalogChange {
           400, "resource_already_exists_exception", "index [" + name + "] already exists");
     } else if (!before.resolve(name).isEmpty()) {
       throw IndexNames.invalid("index", name, "already exists as alias");
+    } else if (schema.restore() == null && RestoredIndexes.awaiting(name, before).isPresent()) {
+      throw before.absent(name);
     }
     checkFilters(name, schema, ownAliases);
     String definition = Schema.parse(schema.inWordSpace(freeWordSpace())).withAliases(ownAliases);

@@ -58,6 +58,17 @@ public record RestoredIndexes(Indexes indexes) {
     return Json.MAPPER.convertValue(requireNonNull(index.schema().restore()), Note.class);
   }
 
+  /** An index that is being restored, and is to have that name or alias when it opens. */
+  static Optional<OpenIndex> awaiting(String name, Catalog catalog) {
+    return catalog.all().stream()
+        .filter(index -> !index.isWhole())
+        .filter(
+            index ->
+                index.name().equals(name)
+                    || noteOf(index).aliases.stream().anyMatch(alias -> alias.name.equals(name)))
+        .findFirst();
+  }
+
   /** What to tell whoever asks for an index that is not whole. */
   static ApiException refusal(OpenIndex index) {
     return ApiException.blocked(describe(index));

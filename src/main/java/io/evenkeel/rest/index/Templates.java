@@ -37,10 +37,13 @@ public final class Templates {
     legacy = new NamedBodies(coordination, new Legacy());
   }
 
+  /** Each comes after those that it may name. */
+  public List<NamedBodies> kinds() {
+    return List.of(components, composable, legacy);
+  }
+
   public List<Route> routes() {
-    return Stream.of(composable, components, legacy)
-        .flatMap(kind -> kind.routes().stream())
-        .toList();
+    return kinds().stream().flatMap(kind -> kind.routes().stream()).toList();
   }
 
   /** A request to create an index, laid over the templates that fit its name. */
@@ -122,7 +125,7 @@ public final class Templates {
     PARTS.forEach(options::object);
     options.finish();
     WordLists.CONFIGURED.inline(layer);
-    if (options.has("settings")) {
+    if (!layer.path("settings").isEmpty()) {
       ((ObjectNode) layer)
           .set(
               "settings",

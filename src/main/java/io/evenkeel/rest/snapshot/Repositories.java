@@ -97,7 +97,8 @@ final class Repositories {
             new TreeMap<>(Json.scalars(body.path("settings")).values()));
     repository.check();
     var _ = Shipping.intervalOf(repository);
-    var _ = parts.storage().open(repository);
+    var _ = parts.storage().allowed(repository);
+    parts.folders().forgetUnused(registry, request.permit());
     if (request.params().flag("verify", true)) {
       parts.storage().check(repository);
       var _ = verify(repository, request.permit());
@@ -136,6 +137,7 @@ final class Repositories {
       }
     } while (!registry.set(name, before, next, permit));
     parts.jobs().matchLog(name, permit);
+    parts.folders().forgetUnused(registry, permit);
   }
 
   /** Writes a file, and has every node look for it. Gives those that answered. */
@@ -143,7 +145,10 @@ final class Repositories {
     ObjectNode nodes = Json.object();
     try {
       Archive archive = parts.archive(repository);
-      var _ = archive.ids();
+      // A reader may come before the cluster that is to write there.
+      if (!repository.readOnly() || archive.blobs().isFounded()) {
+        var _ = archive.ids();
+      }
       if (!repository.readOnly()) {
         String file = "verify-" + SnapshotId.unique();
         archive.blobs().write(file, new byte[1]);

@@ -11,7 +11,6 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
-import io.evenkeel.map.Command;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.OpenIndex;
@@ -29,8 +28,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -57,6 +58,8 @@ record Restores(SnapshotParts parts, Repositories repositories) {
           "ignore_unavailable",
           "include_global_state",
           "include_aliases",
+          "include_templates",
+          "overwrite",
           "partial",
           "until",
           "rename_pattern",
@@ -83,7 +86,10 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     Invalid.refuseUnknownFields("the body", body, FIELDS);
     Params options = Json.scalars(body);
     options.choice("partial", "false");
-    boolean pins = options.flag("include_global_state", false);
+    boolean global = options.flag("include_global_state", false);
+    var treatment =
+        new GlobalState.Options(
+            options.flag("include_templates", true), options.flag("overwrite", true));
     Repository repository = repositories.named(request.params());
     if (!parts.coordination().map().laidOut()) {
       throw ApiException.blocked("the cluster's first servers have not all started yet");
@@ -99,9 +105,11 @@ record Restores(SnapshotParts parts, Repositories repositories) {
                 .findAny()
                 .orElseThrow(() -> Snapshots.missing(repository, name)));
     Manifest manifest;
+    Map<String, String> bodies;
     List<Moments.Moment> moments;
     try {
       manifest = archive.manifest(job.snapshot());
+      bodies = global ? archive.bodies(job.snapshot()) : Map.of();
       List<Manifest.Index> chosen = choose(manifest, body);
       archive.requireLayers(new Manifest(chosen, List.of()));
       moments = new Moments(parts, job).find(chosen, options.get("until"), request.permit());
@@ -116,6 +124,14 @@ record Restores(SnapshotParts parts, Repositories repositories) {
             .toList();
     Permit client = request.permit();
     var created = new ArrayList<OpenIndex>();
+    var leftOut = new TreeMap<String, String>();
+    Runnable lastStep =
+        () -> {
+          if (global) {
+            leftOut.putAll(
+                new GlobalState(parts).restore(manifest.pinnedWords(), bodies, treatment, client));
+          }
+        };
     var _ =
         parts
             .jobs()
@@ -129,29 +145,19 @@ record Restores(SnapshotParts parts, Repositories repositories) {
                           .find(job.snapshot())
                           .orElseThrow(() -> Snapshots.missing(repository, name));
                   created.addAll(
-                      parts
-                          .restored()
-                          .create(
-                              plans,
-                              parts.time().millis(),
-                              client,
-                              () -> {
-                                if (pins) {
-                                  parts
-                                      .coordination()
-                                      .apply(
-                                          new Command.ChangePins(manifest.pinnedWords(), List.of()),
-                                          client);
-                                }
-                              }));
+                      parts.restored().create(plans, parts.time().millis(), client, lastStep));
                 });
     if (created.size() < plans.size()) {
       throw refusal(job, ABANDONED);
     }
-    return waits ? await(job, created, client) : accepted(job, created);
+    ObjectNode reply = waits ? await(job, created, client) : accepted(job, created);
+    if (!leftOut.isEmpty()) {
+      reply.putPOJO("left_out", leftOut);
+    }
+    return RestResponse.ok(waits ? Json.object().set("snapshot", reply) : reply);
   }
 
-  private static RestResponse accepted(RepositoryJob job, List<OpenIndex> created) {
+  private static ObjectNode accepted(RepositoryJob job, List<OpenIndex> created) {
     ObjectNode body = Json.object().put("accepted", true).put("restore_uuid", job.id());
     Moments.name(created, body);
     ObjectNode byName = body.putObject("indices");
@@ -161,7 +167,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
                 .putObject(index.name())
                 .put("uuid", index.uuid())
                 .putPOJO("aliases", aliasesDue(index)));
-    return RestResponse.ok(body);
+    return body;
   }
 
   private static List<String> aliasesDue(OpenIndex unrestored) {
@@ -273,7 +279,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
   }
 
   /** A client that is told of a failure needs no index to be left behind as a sign of it. */
-  private RestResponse await(RepositoryJob job, List<OpenIndex> created, Permit client) {
+  private ObjectNode await(RepositoryJob job, List<OpenIndex> created, Permit client) {
     parts.jobs().await(job, client);
     List<OpenIndex> unfinished = parts.restored().of(job.id());
     if (!unfinished.isEmpty()) {
@@ -294,7 +300,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     }
     int ranges = created.size() * parts.coordination().map().groups().size();
     result.putObject("shards").put("total", ranges).put("failed", 0).put("successful", ranges);
-    return RestResponse.ok(Json.object().set("snapshot", result));
+    return result;
   }
 
   private OpenIndex opened(RepositoryJob job, OpenIndex created) {

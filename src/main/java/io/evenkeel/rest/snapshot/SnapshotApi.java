@@ -70,6 +70,7 @@ public record SnapshotApi(List<Route> routes, Supplier<Map<String, Long>> heldUp
             indexes,
             refresher,
             host.storage,
+            new FoundedFolders(coordination),
             workshop,
             jobs,
             () ->

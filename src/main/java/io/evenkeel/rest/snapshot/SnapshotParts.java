@@ -6,6 +6,7 @@ import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.snapshot.blob.Repository;
 import io.evenkeel.snapshot.blob.Storage;
 import io.evenkeel.snapshot.work.Work;
@@ -21,6 +22,7 @@ record SnapshotParts(
     Indexes indexes,
     Refresher refresher,
     Storage storage,
+    FoundedFolders folders,
     Workshop workshop,
     RepositoryJobs jobs,
     Supplier<List<Address>> routers,
@@ -28,7 +30,9 @@ record SnapshotParts(
   static final int BATCHES_PER_ROUTER = 8;
 
   Archive archive(Repository repository) {
-    return new Archive(storage.open(repository));
+    Blobs blobs = storage.open(repository);
+    folders.beforeUse(repository, blobs);
+    return new Archive(blobs);
   }
 
   int batchesAtOnce() {

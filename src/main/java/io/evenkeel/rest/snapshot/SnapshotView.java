@@ -2,6 +2,7 @@ package io.evenkeel.rest.snapshot;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.runtime.Lists;
@@ -18,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 record SnapshotView(Archive.Snapshot snapshot, Turn.@Nullable Progress progress, long nowMillis) {
   String state() {
-    return progress != null ? "IN_PROGRESS" : snapshot.problem() == null ? "SUCCESS" : "FAILED";
+    if (progress != null) {
+      return "IN_PROGRESS";
+    }
+    return snapshot.problem() != null
+        ? "FAILED"
+        : snapshot.leftOut().isEmpty() ? "SUCCESS" : "PARTIAL";
   }
 
   ObjectNode brief() {
@@ -38,8 +44,17 @@ record SnapshotView(Archive.Snapshot snapshot, Turn.@Nullable Progress progress,
         .put("start_time_in_millis", snapshot.startMillis())
         .put("end_time", Instant.ofEpochMilli(endMillis()).toString())
         .put("end_time_in_millis", endMillis())
-        .put("duration_in_millis", millis())
-        .putArray("failures");
+        .put("duration_in_millis", millis());
+    ArrayNode failures = json.putArray("failures");
+    for (String index : snapshot.leftOut()) {
+      failures
+          .addObject()
+          .put("index", index)
+          .put("index_uuid", index)
+          .put("shard_id", 0)
+          .put("reason", "the index was deleted meanwhile")
+          .put("status", "NOT_FOUND");
+    }
     json.putObject("shards")
         .put("total", total())
         .put("failed", failed())
@@ -76,6 +91,9 @@ record SnapshotView(Archive.Snapshot snapshot, Turn.@Nullable Progress progress,
 
   private ObjectNode explained(ObjectNode json) {
     json.put("include_global_state", snapshot.start() != null && snapshot.start().globalState());
+    if (!snapshot.leftOut().isEmpty()) {
+      return json.put("reason", "it lacks " + snapshot.leftOut() + ", deleted meanwhile");
+    }
     String reason = progress == null ? snapshot.problem() : progress.trouble();
     return reason == null || reason.isEmpty() ? json : json.put("reason", reason);
   }
@@ -99,6 +117,9 @@ record SnapshotView(Archive.Snapshot snapshot, Turn.@Nullable Progress progress,
   }
 
   long failed() {
-    return state().equals("FAILED") ? total() : 0;
+    int lacking = snapshot.leftOut().size();
+    return state().equals("FAILED")
+        ? total()
+        : total() * lacking / Math.max(1, lacking + snapshot.indexes().size());
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.http.Errors;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.Archive;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The job that takes a snapshot. A router that takes it over uploads everything again. */
 record Taking(SnapshotParts parts, Turn turn) {
@@ -29,6 +29,9 @@ record Taking(SnapshotParts parts, Turn turn) {
   private static final Duration REPOSITORY_PATIENCE = Duration.ofSeconds(30);
 
   private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  /** A router of an earlier level ships no log if a manifest lacks one of its start's indexes. */
+  private static final int PARTIAL_LEVEL = 16;
 
   void run() {
     turn.giveUpWhen(
@@ -52,8 +55,22 @@ record Taking(SnapshotParts parts, Turn turn) {
   private Archive.End attempt(Archive archive, Archive.Start start) {
     try {
       Manifest manifest = upload(start, turn.persist(() -> bases(archive, start)));
-      return turn.persist(
-          () -> archive.store(turn.job().snapshot(), manifest, parts.time().millis()));
+      List<String> deleted =
+          start.indexes().stream()
+              .filter(index -> manifest.index(index).isEmpty())
+              .map(IndexId::name)
+              .toList();
+      if (!deleted.isEmpty()
+          && (manifest.indexes().isEmpty()
+              || parts.coordination().map().featureLevel() < PARTIAL_LEVEL)) {
+        throw ApiException.notFound("index [" + deleted.getFirst() + "] was deleted meanwhile");
+      }
+      Map<String, String> bodies = start.globalState() ? new GlobalState(parts).bodies() : Map.of();
+      Archive.End end =
+          turn.persist(
+              () -> archive.store(turn.job().snapshot(), manifest, bodies, parts.time().millis()));
+      return new Archive.End(
+          end.millis(), end.manifest(), String.join(",", deleted), end.stored(), end.added());
     } catch (RuntimeException e) {
       turn.require();
       ApiException failure = Errors.explain(e);
@@ -84,35 +101,40 @@ record Taking(SnapshotParts parts, Turn turn) {
 
   private Manifest upload(Archive.Start start, Function<Leaders.Part, List<Layer>> bases) {
     RepositoryJob job = turn.job();
-    Map<IndexId, List<Piece>> pieces =
+    Map<IndexId, List<Optional<Piece>>> pieces =
         Leaders.cover(
             start.indexes(),
             parts.coordination(),
             turn,
             (server, own, done) -> {
               for (Leaders.Part part : own) {
-                long indexId = find(part.index(), parts.coordination().map()).id();
+                long indexId = part.index().number();
                 var upload =
                     new Work.Upload(
                         job.repository(), job.snapshot(), indexId, part.range(), bases.apply(part));
                 done.accept(
-                    part, parts.workshop().ask(server, upload, Work.Stored.class, turn).piece());
+                    part,
+                    parts.coordination().map().hasDeleted(indexId)
+                        ? Optional.empty()
+                        : Optional.of(
+                            parts.workshop().ask(server, upload, Work.Stored.class, turn).piece()));
               }
             });
     // The definitions come last, so that they have every field that a stored listing brought.
     ClusterMap map = turn.persist(() -> parts.coordination().latest().join());
     return new Manifest(
-        Lists.map(
-            start.indexes(),
-            index ->
-                new Manifest.Index(
-                    index, find(index, map).definition(), requireNonNull(pieces.get(index)))),
+        start.indexes().stream()
+            .flatMap(
+                index ->
+                    Stream.ofNullable(map.index(index.number()))
+                        .map(
+                            live ->
+                                new Manifest.Index(
+                                    index,
+                                    live.definition(),
+                                    Lists.map(
+                                        requireNonNull(pieces.get(index)), Optional::orElseThrow))))
+            .toList(),
         start.globalState() ? map.pinnedWords() : List.of());
-  }
-
-  private static IndexInfo find(IndexId index, ClusterMap map) {
-    return Optional.ofNullable(map.index(index.number()))
-        .orElseThrow(
-            () -> ApiException.notFound("index [" + index.name() + "] was deleted meanwhile"));
   }
 }

@@ -11,6 +11,13 @@ import org.jspecify.annotations.Nullable;
 public interface Blobs {
   String FAILURE = "repository_exception";
 
+  /** Makes an empty repository of a place that is none yet. A bucket is one as it stands. */
+  default void found() {}
+
+  default boolean isFounded() {
+    return true;
+  }
+
   void write(String name, byte[] bytes);
 
   /** The whole file, or null if there is none. */

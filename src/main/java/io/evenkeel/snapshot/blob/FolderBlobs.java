@@ -18,9 +18,43 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A folder that every server and router has mounted at the same path. */
+/**
+ * A folder that every server and router has mounted at the same path. A lost mount leaves an empty
+ * folder, so every call fails unless {@link #LANDMARK} is there both before and after it.
+ */
 public record FolderBlobs(Path root) implements Blobs {
   private static final int WRITE_TRIES = 100;
+
+  /** Only {@link #found} makes it. Earlier releases made it for the first snapshot, and kept it. */
+  private static final String LANDMARK = "snapshots";
+
+  @Override
+  public void found() {
+    try {
+      DurableFiles.createFolder(root.resolve(LANDMARK));
+    } catch (IOException e) {
+      throw failure("create", LANDMARK, e);
+    }
+  }
+
+  @Override
+  public boolean isFounded() {
+    return Files.isDirectory(root.resolve(LANDMARK));
+  }
+
+  private void requireMounted() {
+    try {
+      if (!Files.readAttributes(root.resolve(LANDMARK), BasicFileAttributes.class).isDirectory()) {
+        throw Blobs.failure("[" + root.resolve(LANDMARK) + "] is not a folder");
+      }
+    } catch (NoSuchFileException _) {
+      throw Blobs.failure(
+          "[%s] is missing. See that the repository is mounted. If it was emptied on purpose, unregister it and register it again"
+              .formatted(root.resolve(LANDMARK)));
+    } catch (IOException e) {
+      throw failure("read", LANDMARK, e);
+    }
+  }
 
   /** Fails unless the root is a folder that can be used, or can be made in one. */
   void check(boolean readOnly) {
@@ -36,16 +70,26 @@ public record FolderBlobs(Path root) implements Blobs {
       throw Blobs.failure(
           "this node may not " + (readOnly ? "read" : "write") + " in [" + path + "]");
     }
-    var _ = read("absent"); // The system names any other fault, such as too long a name.
+    try {
+      var _ = Files.size(root.resolve("absent"));
+    } catch (NoSuchFileException _) {
+      // The system names any other fault, such as too long a name.
+    } catch (IOException e) {
+      throw failure("read", "absent", e);
+    }
   }
 
   @Override
   public void write(String name, byte[] bytes) {
     Path file = root.resolve(name);
     for (int tries = 1; ; tries++) {
+      requireMounted();
       try {
-        DurableFiles.createFolder(requireNonNull(file.getParent()));
+        if (!name.startsWith(LANDMARK + "/")) {
+          DurableFiles.createFolder(requireNonNull(file.getParent()));
+        }
         DurableFiles.replace(file, bytes);
+        requireMounted();
         return;
       } catch (IOException e) {
         // A sweep cannot tell the draft, or its empty folder, from one that a crash left behind.
@@ -63,9 +107,11 @@ public record FolderBlobs(Path root) implements Blobs {
 
   @Override
   public byte @Nullable [] read(String name, int offset, int length) {
+    requireMounted();
     try (InputStream in = Files.newInputStream(root.resolve(name))) {
       return in.skip(offset) == offset ? in.readNBytes(length) : new byte[0];
     } catch (NoSuchFileException _) {
+      requireMounted();
       return null;
     } catch (IOException e) {
       throw failure("read", name, e);
@@ -74,6 +120,7 @@ public record FolderBlobs(Path root) implements Blobs {
 
   @Override
   public NavigableMap<String, Long> list(String folder) {
+    requireMounted();
     var sizes = new TreeMap<String, Long>();
     try {
       Files.walkFileTree(
@@ -95,12 +142,14 @@ public record FolderBlobs(Path root) implements Blobs {
     } catch (IOException e) {
       throw failure("list", folder, e);
     }
+    requireMounted();
     return sizes;
   }
 
   /** The last file takes its folder with it, unless that is directly under the root. */
   @Override
   public void delete(String name) {
+    requireMounted();
     Path file = root.resolve(name);
     try {
       Files.deleteIfExists(file);
@@ -112,6 +161,7 @@ public record FolderBlobs(Path root) implements Blobs {
     } catch (IOException e) {
       throw failure("delete", name, e);
     }
+    requireMounted();
   }
 
   private ApiException failure(String verb, String name, IOException cause) {

@@ -34,8 +34,20 @@ public record Storage(@Nullable Path settings) {
     }
   }
 
-  /** Throws a 400 if the file does not allow it. */
+  /** Fails as in an outage while the file does not allow it, since that may be half written. */
   public Blobs open(Repository repository) {
+    return new ReopenedBlobs(
+        () -> {
+          try {
+            return allowed(repository);
+          } catch (ApiException e) {
+            throw Blobs.failure(e.reason());
+          }
+        });
+  }
+
+  /** The repository as the file has it now. Throws a 400 if that does not allow it. */
+  public Blobs allowed(Repository repository) {
     if (settings == null) {
       throw repository.invalid("this node has no settings folder");
     }
@@ -45,6 +57,9 @@ public record Storage(@Nullable Path settings) {
           Files.exists(file, LinkOption.NOFOLLOW_LINKS)
               ? StrictJson.MAPPER.readTree(Files.readAllBytes(file))
               : StrictJson.newObject();
+      if (!allowed.isObject()) {
+        throw repository.invalid(file + " is not a JSON object");
+      }
       return repository.type().equals("fs")
           ? folder(repository, settings, allowed.path("folders"))
           : bucket(repository, allowed.path("s3"));
@@ -64,7 +79,7 @@ public record Storage(@Nullable Path settings) {
    */
   public void check(Repository repository) {
     try {
-      if (open(repository) instanceof FolderBlobs folder) {
+      if (allowed(repository) instanceof FolderBlobs folder) {
         folder.check(repository.readOnly());
       }
     } catch (ApiException e) {

@@ -1,14 +1,12 @@
 package io.evenkeel.sim.cluster;
 
+import static io.evenkeel.sim.cluster.BackupScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class ShippedLogTest {
@@ -133,91 +131,5 @@ class ShippedLogTest {
           run.ok("PUT", "/_snapshot/r/next?wait_for_completion", "");
           assertThat(run.restoredUntil("latest")).isEqualTo(1);
         });
-  }
-
-  private static void play(Consumer<Script> events) {
-    new Script(events).run();
-  }
-
-  private static final class Script extends SnapshotRun {
-    private final Consumer<Script> events;
-
-    Script(Consumer<Script> events) {
-      super(1);
-      this.events = events;
-    }
-
-    @Override
-    void play() {
-      cluster.awaitRest(RECOVERY_LIMIT);
-      add(1);
-      events.accept(this);
-    }
-
-    void begin(String interval) {
-      register(interval);
-      snapshot();
-      pass(3);
-    }
-
-    void register(String interval) {
-      ok(
-          "PUT",
-          REPOSITORY,
-          "{'type': 'fs', 'settings': {'location': 'r', 'log_interval': '%s'}}"
-              .formatted(interval));
-    }
-
-    void snapshot() {
-      ok("PUT", REPOSITORY + "/s?wait_for_completion", "");
-    }
-
-    /** Returns a moment between this write and the next. */
-    long add(int id) {
-      assertThat(send("PUT", "/jobs/_doc/" + id, "{}").status()).isEqualTo(201);
-      long moment = cluster.whole.time.millis();
-      world.runFor(Duration.ofMillis(2));
-      return moment;
-    }
-
-    long writeAfterRestoreInPlace() {
-      begin("1s");
-      ok("DELETE", "/jobs", "");
-      ok("POST", REPOSITORY + "/s/_restore?wait_for_completion", "");
-      long moment = add(2);
-      pass(3);
-      return moment;
-    }
-
-    void pass(int seconds) {
-      world.runFor(Duration.ofSeconds(seconds));
-    }
-
-    void restartRouters(Consumer<Log> meanwhile) {
-      cluster.routers.forEach(RouterProcess::kill);
-      meanwhile.accept(new Log(blobs()));
-      cluster.routers.forEach(RouterProcess::startIfDown);
-      pass(15);
-    }
-
-    int restoredUntil(Object until) {
-      Answer answer = restore(until);
-      assertThat(answer.status()).as("%s", answer).isEqualTo(200);
-      return ok("GET", "/copy/_count", "").path("count").asInt();
-    }
-
-    Answer restore(Object until) {
-      return send(
-          "POST",
-          REPOSITORY + "/s/_restore?wait_for_completion",
-          "{'rename_pattern': '.+', 'rename_replacement': 'copy', 'until': '%s'}".formatted(until));
-    }
-
-    Answer send(String method, String url, String body) {
-      var answers = new ArrayList<Answer>();
-      client.send(call(method, url, body), answers::add, () -> {});
-      cluster.await(() -> !answers.isEmpty(), RECOVERY_LIMIT, () -> url + " has no reply");
-      return answers.getFirst();
-    }
   }
 }

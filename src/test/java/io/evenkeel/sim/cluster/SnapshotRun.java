@@ -118,7 +118,7 @@ class SnapshotRun extends SeededRun {
   }
 
   final Blobs blobs() {
-    return cluster.whole.storage().open(new Repository("r", "fs", Map.of("location", "r")));
+    return cluster.whole.storage().allowed(new Repository("r", "fs", Map.of("location", "r")));
   }
 
   @Override

@@ -37,6 +37,7 @@ class BlobsTest {
   }
 
   private static void keepsFiles(Blobs blobs) {
+    blobs.found();
     String name = "a/b/caf%C3%A9+1.0";
     blobs.write(name, new byte[] {1, 2, 3, 4});
     blobs.write("ab/c", new byte[1]);
@@ -112,12 +113,13 @@ class BlobsTest {
   }
 
   private Blobs folder(String location) {
-    return new Storage(dir).open(new Repository("r", "fs", Map.of("location", location)));
+    return new Storage(dir).allowed(new Repository("r", "fs", Map.of("location", location)));
   }
 
   @Test
   void aWriteOutlastsTheSweepingOfItsDraft() {
     var blobs = new FolderBlobs(dir);
+    blobs.found();
     var sweeps =
         CompletableFuture.runAsync(
             () -> {

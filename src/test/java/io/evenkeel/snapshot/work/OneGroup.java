@@ -194,6 +194,7 @@ final class OneGroup implements AutoCloseable {
         archive.store(
             id,
             new Manifest(List.of(new Manifest.Index(INDEX, "{}", List.of(piece))), List.of()),
+            Map.of(),
             millis));
   }
 

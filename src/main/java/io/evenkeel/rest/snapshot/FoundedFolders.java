@@ -1,0 +1,69 @@
+package io.evenkeel.rest.snapshot;
+
+import io.evenkeel.http.Errors;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Registry;
+import io.evenkeel.runtime.Permit;
+import io.evenkeel.snapshot.blob.Blobs;
+import io.evenkeel.snapshot.blob.Repository;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The map's note of which registered folders have been made repositories. Each is founded once, so
+ * that one which is empty later is known to have lost its mount.
+ */
+final class FoundedFolders {
+  private static final Logger LOG = LoggerFactory.getLogger(FoundedFolders.class);
+
+  private final Coordination coordination;
+  private final Registry<Note> byLocation;
+
+  record Note(String repository) {}
+
+  FoundedFolders(Coordination coordination) {
+    this.coordination = coordination;
+    byLocation = new Registry<>(coordination, "founded/", Note.class);
+  }
+
+  /** Founds a folder at its first use. If that fails, so does the use, and the next tries again. */
+  void beforeUse(Repository repository, Blobs blobs) {
+    String location = locationOf(repository);
+    if (location == null
+        || byLocation.known().containsKey(location)
+        || !coordination.isCoordinated()) {
+      return;
+    }
+    try {
+      if (!repository.readOnly() && !byLocation.latest().containsKey(location)) {
+        blobs.found();
+      }
+      if (blobs.isFounded()) {
+        var _ = byLocation.set(location, null, new Note(repository.name()), Permit.ALWAYS);
+      }
+    } catch (RuntimeException e) {
+      LOG.warn(
+          "The folder of [{}] is not noted as a repository yet: {}",
+          repository.name(),
+          Errors.explain(e).reason());
+    }
+  }
+
+  /** Forgets the folders that no repository has any more. */
+  void forgetUnused(Registry<Repository> repositories, Permit permit) {
+    byLocation
+        .latest()
+        .forEach(
+            (location, note) -> {
+              if (repositories.known().values().stream()
+                  .noneMatch(each -> location.equals(locationOf(each)))) {
+                var _ = byLocation.set(location, note, null, permit);
+              }
+            });
+  }
+
+  private static @Nullable String locationOf(Repository repository) {
+    return repository.settings().get("location");
+  }
+}

@@ -1,0 +1,128 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.http.SimHttp.Call;
+import io.evenkeel.snapshot.Log;
+import io.evenkeel.snapshot.blob.FolderBlobs;
+import java.io.File;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One story of backups, told step by step on a cluster whose index has one listing. */
+final class BackupScript extends SnapshotRun {
+  private final Consumer<BackupScript> events;
+
+  BackupScript(Consumer<BackupScript> events) {
+    super(1);
+    this.events = events;
+  }
+
+  @Override
+  void play() {
+    cluster.awaitRest(RECOVERY_LIMIT);
+    add(1);
+    events.accept(this);
+  }
+
+  void begin(String interval) {
+    register(interval);
+    snapshot();
+    pass(3);
+  }
+
+  void register(String interval) {
+    ok(
+        "PUT",
+        REPOSITORY,
+        "{'type': 'fs', 'settings': {'location': 'r', 'log_interval': '%s'}}".formatted(interval));
+  }
+
+  void snapshot() {
+    ok("PUT", REPOSITORY + "/s?wait_for_completion", "");
+  }
+
+  /** Returns a moment between this write and the next. */
+  long add(int id) {
+    assertThat(send("PUT", "/jobs/_doc/" + id, "{}").status()).isEqualTo(201);
+    long moment = cluster.whole.time.millis();
+    world.runFor(Duration.ofMillis(2));
+    return moment;
+  }
+
+  long writeAfterRestoreInPlace() {
+    begin("1s");
+    ok("DELETE", "/jobs", "");
+    ok("POST", REPOSITORY + "/s/_restore?wait_for_completion", "");
+    long moment = add(2);
+    pass(3);
+    return moment;
+  }
+
+  void pass(int seconds) {
+    world.runFor(Duration.ofSeconds(seconds));
+  }
+
+  void restartRouters(Consumer<Log> meanwhile) {
+    cluster.routers.forEach(RouterProcess::kill);
+    meanwhile.accept(new Log(blobs()));
+    cluster.routers.forEach(RouterProcess::startIfDown);
+    pass(15);
+  }
+
+  int restoredUntil(Object until) {
+    Answer answer = restore(until);
+    assertThat(answer.status()).as("%s", answer).isEqualTo(200);
+    return ok("GET", "/copy/_count", "").path("count").asInt();
+  }
+
+  Answer restore(Object until) {
+    return send(
+        "POST",
+        REPOSITORY + "/s/_restore?wait_for_completion",
+        "{'rename_pattern': '.+', 'rename_replacement': 'copy', 'until': '%s'}".formatted(until));
+  }
+
+  Answer send(String method, String url, String body) {
+    var answers = new ArrayList<Answer>();
+    client.send(call(method, url, body), answers::add, () -> {});
+    cluster.await(() -> !answers.isEmpty(), RECOVERY_LIMIT, () -> url + " has no reply");
+    return answers.getFirst();
+  }
+
+  static void play(Consumer<BackupScript> events) {
+    new BackupScript(events).run();
+  }
+
+  /** Leaves an empty folder in the repository's place for a while. Nothing may be written there. */
+  void unmounted(Runnable meanwhile) {
+    File root = ((FolderBlobs) blobs()).root().toFile();
+    var away = new File(root + "-away");
+    assertThat(root.renameTo(away) && root.mkdir()).isTrue();
+    meanwhile.run();
+    assertThat(root).isEmptyDirectory();
+    assertThat(root.delete() && away.renameTo(root)).isTrue();
+  }
+
+  /** Sends a request, and returns what waits for its reply as soon as the condition holds. */
+  Supplier<Answer> sendUntil(Call call, BooleanSupplier condition) {
+    var answers = new ArrayList<Answer>();
+    client.send(call, answers::add, () -> {});
+    while (answers.isEmpty() && !condition.getAsBoolean()) {
+      world.runFor(Duration.ofNanos(50_000));
+    }
+    assertThat(answers).isEmpty();
+    return () -> {
+      cluster.await(() -> !answers.isEmpty(), RECOVERY_LIMIT, () -> call + " has no reply");
+      return answers.getFirst();
+    };
+  }
+
+  String get(String url) {
+    return ok("GET", url, "").toString();
+  }
+}

@@ -1,0 +1,86 @@
+package io.evenkeel.sim.cluster;
+
+import static io.evenkeel.sim.cluster.BackupScript.play;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.Lists;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GlobalStateTest {
+  private static final List<String> PATHS =
+      List.of(
+          "/_index_template/months",
+          "/_component_template/pay",
+          "/_template/old",
+          "/_search/pipeline/blend");
+
+  @Test
+  void templatesAndPipelinesComeBackAsTheyWere() {
+    play(
+        run -> {
+          defineAndSnapshot(run);
+          List<String> before = Lists.map(PATHS, run::get);
+          PATHS.forEach(path -> run.ok("DELETE", path, ""));
+          run.ok("PUT", "/_template/old", "{'index_patterns': ['wrong-*']}");
+          run.ok("POST", "/_snapshot/r/_cleanup", "");
+          assertThat(restore(run, "").has("left_out")).isFalse();
+          assertThat(Lists.map(PATHS, run::get)).isEqualTo(before);
+        });
+  }
+
+  @Test
+  void liveOnesCanBeLeftAlone() {
+    play(
+        run -> {
+          defineAndSnapshot(run);
+          PATHS.forEach(path -> run.ok("DELETE", path, ""));
+          run.ok("PUT", "/_template/old", "{'index_patterns': ['newer-*']}");
+          restore(run, ", 'include_templates': false");
+          assertThat(run.get("/_search/pipeline")).contains("blend");
+          assertThat(run.get("/_index_template")).doesNotContain("months");
+          assertThat(restore(run, ", 'overwrite': false").path("left_out").toString())
+              .contains("/_template/old");
+          assertThat(run.get("/_index_template")).contains("months");
+          assertThat(run.get("/_template/old")).contains("newer-*");
+        });
+  }
+
+  @Test
+  void aTemplateThatClashesWithALiveOneIsNamed() {
+    play(
+        run -> {
+          defineAndSnapshot(run);
+          run.ok("DELETE", "/_index_template/months", "");
+          run.ok("PUT", "/_index_template/rival", "{'index_patterns': ['month-*']}");
+          assertThat(restore(run, "").path("left_out").path("/_index_template/months").asText())
+              .contains("rival");
+        });
+  }
+
+  private static void defineAndSnapshot(BackupScript run) {
+    run.ok(
+        "PUT",
+        "/_component_template/pay",
+        "{'template': {'settings': {'max_result_window': 500}, 'mappings': {'properties': {'pay': {'type': 'double'}}}}}");
+    run.ok(
+        "PUT", "/_index_template/months", "{'index_patterns': 'month-*', 'composed_of': ['pay']}");
+    run.ok("PUT", "/_template/old", "{'index_patterns': ['old-*']}");
+    run.ok(
+        "PUT",
+        "/_search/pipeline/blend",
+        "{'phase_results_processors': [{'normalization-processor': {}}]}");
+    run.ok("PUT", "/_snapshot/r", "{'type': 'fs', 'settings': {'location': 'r'}}");
+    run.snapshot();
+  }
+
+  private static JsonNode restore(BackupScript run, String options) {
+    run.ok("DELETE", "/jobs", "");
+    return run.ok(
+            "POST",
+            "/_snapshot/r/s/_restore?wait_for_completion",
+            "{'include_global_state': true" + options + "}")
+        .path("snapshot");
+  }
+}
