@@ -1,5 +1,7 @@
 package io.evenkeel.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.netty.buffer.ByteBuf;
@@ -29,6 +31,7 @@ final class BodyCollector {
   private static final byte[] EMPTY = {};
 
   private final int maxBytes;
+  private final @Nullable String inPlaceOfLonger;
   private final long declaredBytes;
   private final @Nullable String contentType;
   private final String encoding;
@@ -36,26 +39,28 @@ final class BodyCollector {
   private byte[] bytes = EMPTY;
   private int size;
 
+  /** What the handler gets, once the body has turned out too long to keep. */
+  private byte @Nullable [] replacement;
+
   /** Throws if the headers alone show that the body will be refused. */
-  BodyCollector(HttpRequest head, int maxBytes, MemoryBudget.Claim claim) {
-    this.maxBytes = maxBytes;
+  BodyCollector(HttpRequest head, Route route, MemoryBudget.Claim claim) {
+    maxBytes = route.maxBodyBytes();
+    inPlaceOfLonger = route.inPlaceOfLongerBody();
     this.claim = claim;
     declaredBytes = HttpUtil.getContentLength(head, -1L);
     contentType = head.headers().get(HttpHeaderNames.CONTENT_TYPE);
     encoding =
         head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity").toLowerCase(Locale.ROOT);
-    if (declaredBytes > 0) {
-      checkSize(declaredBytes);
+    if (declaredBytes > 0 && keeps(declaredBytes)) {
       claim.expect(declaredBytes);
     }
   }
 
   void add(ByteBuf chunk) {
     int length = chunk.readableBytes();
-    if (length == 0) {
+    if (length == 0 || !keeps((long) size + length)) {
       return;
     }
-    checkSize((long) size + length);
     claim.add(length);
     if (size == 0) {
       checkType();
@@ -72,7 +77,7 @@ final class BodyCollector {
   }
 
   boolean isCompressed() {
-    return size > 0 && !encoding.equals("identity");
+    return size > 0 && replacement == null && !encoding.equals("identity");
   }
 
   /** The decompressed body. Call it once. */
@@ -80,7 +85,7 @@ final class BodyCollector {
     byte[] body =
         isCompressed() ? inflate() : size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
     bytes = EMPTY;
-    return body;
+    return replacement == null ? body : replacement;
   }
 
   private void makeRoom(int needed) {
@@ -98,7 +103,9 @@ final class BodyCollector {
       byte[] scratch = new byte[8192];
       for (int read; (read = measured.read(scratch)) >= 0; ) {
         length += read;
-        checkSize(length);
+        if (!keeps(length)) {
+          return EMPTY;
+        }
       }
       claim.add(length);
       byte[] body = new byte[(int) length];
@@ -128,14 +135,19 @@ final class BodyCollector {
     };
   }
 
-  private void checkSize(long length) {
+  /** Whether a body of that length is kept. Throws if it is refused. */
+  private boolean keeps(long length) {
     if (maxBytes == 0) {
       throw ApiException.badRequest("this request does not support having a body");
     }
     if (length > maxBytes) {
-      throw ApiException.tooLarge(
-          "the body is larger than this endpoint's limit of " + maxBytes + " bytes");
+      if (inPlaceOfLonger == null) {
+        throw ApiException.tooLarge(
+            "the body is larger than this endpoint's limit of " + maxBytes + " bytes");
+      }
+      replacement = inPlaceOfLonger.getBytes(UTF_8);
     }
+    return replacement == null;
   }
 
   private void checkType() {

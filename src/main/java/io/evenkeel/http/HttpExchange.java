@@ -1,5 +1,6 @@
 package io.evenkeel.http;
 
+import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Futures;
@@ -116,7 +117,7 @@ final class HttpExchange {
         route,
         role,
         params,
-        new BodyCollector(head, route.maxBodyBytes(), claim),
+        new BodyCollector(head, route, claim),
         new RenderBudget(claim, limits.rendering(), route.role() == Role.READ && !route.isProbe()));
   }
 

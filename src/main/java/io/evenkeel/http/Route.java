@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One endpoint. Built by chained calls before the server starts, and only read afterwards. */
 public final class Route {
@@ -32,6 +33,7 @@ public final class Route {
   private final List<Path> paths = new ArrayList<>();
   private final Set<String> params = new HashSet<>(COMMON_PARAMS);
   private int maxBodyBytes;
+  private @Nullable String inPlaceOfLongerBody;
   private boolean blocking;
   private boolean probe;
 
@@ -104,6 +106,12 @@ public final class Route {
     return this;
   }
 
+  /** The same, but a longer body is dropped unread, and the handler gets that one instead. */
+  public Route body(int maxBytes, String instead) {
+    inPlaceOfLongerBody = instead;
+    return body(maxBytes);
+  }
+
   /** If it changes anything, gives each request a second permit, by how long ago it was read. */
   public Route within(Function<Duration, Permit> permits) {
     if (role != Role.READ) {
@@ -130,6 +138,10 @@ public final class Route {
 
   List<Path> paths() {
     return paths;
+  }
+
+  @Nullable String inPlaceOfLongerBody() {
+    return inPlaceOfLongerBody;
   }
 
   int maxBodyBytes() {

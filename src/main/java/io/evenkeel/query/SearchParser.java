@@ -181,7 +181,7 @@ public record SearchParser(
 
   private SearchRequest request(
       ParseContext context, Options options, @Nullable SourceFilter sourceInUrl) {
-    var asked = SearchQuery.parse(context, options, circumstances);
+    var asked = SearchQuery.parse(context, options, circumstances, nowMillis);
     Node query = asked.query();
     Node postFilter = asked.postFilter();
     Map<String, Node> named = context.named().isEmpty() ? Map.of() : new HashMap<>(context.named());
@@ -253,7 +253,7 @@ public record SearchParser(
                 suggestions,
                 context.preliminaries().next())
             : null,
-        asked.newestField());
+        asked.basis());
   }
 
   /** The kinds of lists of hits: a search's own, {@code inner_hits} and {@code top_hits}. */
@@ -304,7 +304,7 @@ public record SearchParser(
         Aggregations.NONE,
         null,
         null,
-        0);
+        ScoreBasis.NONE);
   }
 
   private Collapse collapse(

@@ -15,20 +15,58 @@ import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What decides a search's hits and their scores: its {@code query}, with its {@code min_score} and
  * {@code rescore}, and its {@code post_filter}. Its alias's filter becomes the context's scope.
- *
- * @param newestField as in {@link SearchRequest}
  */
-record SearchQuery(Node query, @Nullable Node postFilter, int newestField) {
+record SearchQuery(Node query, @Nullable Node postFilter, ScoreBasis basis) {
   /** So many of each part's hits score in a hybrid query, unless the page needs more. */
   private static final int HYBRID_DEPTH = 100;
 
-  static SearchQuery parse(ParseContext context, Options search, Circumstances circumstances) {
+  static SearchQuery parse(
+      ParseContext context, Options search, Circumstances circumstances, long nowMillis) {
+    var period = new AtomicLong();
+    LongSupplier scoreMillis =
+        () -> {
+          // Other purposes keep the first page's time themselves.
+          if (circumstances.purpose() == Circumstances.Purpose.SEARCH) {
+            period.set(period(search, nowMillis));
+          }
+          return period.get() == 0 ? nowMillis : ScoreMarks.endMillis(period.get());
+        };
+    return context
+        .clock()
+        .withScoresAt(scoreMillis, () -> read(context, search, circumstances, period));
+  }
+
+  /** That of the search's first page, or 0 if it does not sort by score. */
+  private static long period(Options search, long nowMillis) {
+    int key =
+        search.list("sort").stream()
+            .flatMap(
+                entry ->
+                    entry.isObject()
+                        ? entry.propertyStream().map(Map.Entry::getKey)
+                        : Stream.of(entry.asText()))
+            .toList()
+            .indexOf("_score");
+    if (key < 0) {
+      return 0;
+    }
+    List<JsonNode> cursor = search.list("search_after");
+    return ScoreMarks.period(
+        key < cursor.size() ? ScoreMarks.in(cursor.get(key).asDouble(), true) : 0, nowMillis);
+  }
+
+  private static SearchQuery read(
+      ParseContext context, Options search, Circumstances circumstances, AtomicLong period) {
     Node scope =
         circumstances.filter() == null
             ? Node.ALL
@@ -77,7 +115,9 @@ record SearchQuery(Node query, @Nullable Node postFilter, int newestField) {
       query = Rescorers.apply(context, search, query, postFilter);
     }
     return new SearchQuery(
-        query, postFilterJson == null ? null : postFilter, context.newestField());
+        query,
+        postFilterJson == null ? null : postFilter,
+        new ScoreBasis(context.newestField(), context.weighsTerms(), period.get()));
   }
 
   private static Stream<SortKey> sort(ParseContext context, Options search) {

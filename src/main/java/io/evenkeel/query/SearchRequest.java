@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param plan its {@code topN} is {@code from + size}
  * @param timeout how long the client wants to wait for servers, if it said
- * @param newestField the mapping version that added the newest field of its query. A new field can
- *     change every score, as by counting a word that the other fields drop
  */
 public record SearchRequest(
     Plan plan,
@@ -43,7 +41,7 @@ public record SearchRequest(
     Aggregations aggregations,
     @Nullable Duration timeout,
     @Nullable Extras extras,
-    int newestField) {
+    ScoreBasis basis) {
   /** Optional parts of a response: of all the hits, and of each. */
   public record Shown(
       boolean total,
@@ -114,7 +112,7 @@ public record SearchRequest(
         timeout,
         new Extras(
             extras.schema(), List.of(), null, Map.of(), List.of(), false, null, null, wanted),
-        newestField);
+        basis);
   }
 
   /** The same search, but for one listing, whether or not that matches. */
@@ -130,7 +128,7 @@ public record SearchRequest(
         Aggregations.NONE,
         timeout,
         extras,
-        newestField);
+        basis);
   }
 
   /** The same search, showing the hits before its page too. */
@@ -146,7 +144,7 @@ public record SearchRequest(
         aggregations,
         timeout,
         extras,
-        newestField);
+        basis);
   }
 
   /** The best score of all matches if it was sought apart from the hits, and otherwise NaN. */

@@ -4,6 +4,9 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.query.ScoreBasis;
+import io.evenkeel.query.ScoreMarks;
+import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
@@ -21,18 +24,20 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the weights that a {@linkplain Cursors cursor's} mark stands for. A mark covers all that
- * decides an unchanged listing's score: the statistics' version, and how queries are read. A page
- * has the weights of the page before, or fails. Thread-safe.
+ * decides an unchanged listing's score: the statistics' version, how queries are read, and the
+ * time. A page has the weights of the page before, or fails. Thread-safe.
  */
 public final class CursorWeights {
   /** The statistics of each of some indexes, and the mark that stands for them all. */
   public record Pinned(List<Statistics> statistics, int mark) {}
 
   /** An index, and all but its statistics that decides the scores of one search there. */
-  public record Scoring(IndexInfo index, int newestField) {
-    private int hash() {
+  public record Scoring(IndexInfo index, ScoreBasis basis) {
+    /** What a mark adds to a version. A later period leads to one that is too old to be kept. */
+    private int shift() {
       int reading = reading(Schema.parse(index.definition()));
-      return Math.floorMod(Hashes.of(reading + " " + newestField), MARKS);
+      int hash = Math.floorMod(Hashes.of(reading + " " + basis.newestField()), MARKS);
+      return Math.floorMod(hash + VERSIONS_PER_PERIOD * basis.period(), MARKS);
     }
   }
 
@@ -41,6 +46,9 @@ public final class CursorWeights {
 
   private static final Codec<Combination> COMBINATIONS = Codec.of(Combination.class);
   private static final int MARKS = (1 << Statistics.VERSION_BITS) - 1;
+
+  /** More than a keeper holds. */
+  private static final int VERSIONS_PER_PERIOD = 512;
 
   private static final LoadingCache<Schema, Integer> READINGS =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(CursorWeights::hashOfReading);
@@ -77,12 +85,31 @@ public final class CursorWeights {
 
   private static ApiException expired() {
     return lost(
-        "the scores in [search_after] have lost digits, or were made with term statistics that are no longer kept, or for other indexes, fields or analyzers");
+        "the scores in [search_after] have lost digits, or were made with term statistics that are no longer kept, or with a [now] that is too long ago, or for other indexes, fields or analyzers");
   }
 
   /** Marks are above 0, as versions are. */
   static int mark(Scoring scoring, int version) {
-    return shifted(version, scoring.hash());
+    return timed(shifted(version, scoring.shift()), List.of(scoring));
+  }
+
+  private static int timed(int weights, List<Scoring> indexes) {
+    return ScoreMarks.of(weights, period(indexes));
+  }
+
+  /** It is the same in all the indexes that have one. */
+  private static long period(List<Scoring> indexes) {
+    return indexes.stream().mapToLong(each -> each.basis.period()).max().orElse(0);
+  }
+
+  /** The mark in a plan's cursor, or 0. */
+  static int wanted(List<Scoring> indexes, Plan plan) {
+    return Cursors.markIn(plan, period(indexes) != 0);
+  }
+
+  /** Whether the order of a search's hits, and so its cursors, depend on the terms' weights. */
+  public static boolean decideOrder(SearchRequest search) {
+    return applyTo(search.plan()) && search.basis().weighsTerms();
   }
 
   /** Whether a plan's cursors have marks. */
@@ -91,13 +118,13 @@ public final class CursorWeights {
   }
 
   /**
-   * The mark of a search that weighs no term, whose scores only a new field can change. It throws
-   * if the plan's cursor has another.
+   * The mark of a search that weighs no term, whose scores only a new field or the time can change.
+   * It throws if the plan's cursor has another.
    */
   static int unweighedMark(List<Scoring> indexes, Plan plan) {
-    String fields = indexes.stream().map(Scoring::newestField).toList().toString();
-    int mark = 1 + Math.floorMod(Hashes.of(fields), MARKS);
-    int wanted = Cursors.markIn(plan);
+    String fields = indexes.stream().map(each -> each.basis.newestField()).toList().toString();
+    int mark = timed(1 + Math.floorMod(Hashes.of(fields) + period(indexes), MARKS), indexes);
+    int wanted = wanted(indexes, plan);
     if (wanted != 0 && wanted != mark) {
       throw expired();
     }
@@ -114,7 +141,7 @@ public final class CursorWeights {
   }
 
   private CompletableFuture<Optional<Statistics>> kept(Scoring scoring, int mark) {
-    return of(scoring.index).pinned(shifted(mark, -scoring.hash()));
+    return of(scoring.index).pinned(shifted(ScoreMarks.weightsOf(mark), -scoring.shift()));
   }
 
   /** The newest statistics of an index, once there are any. */
@@ -128,10 +155,12 @@ public final class CursorWeights {
         .thenApply(newest -> new Pinned(newest, unweighedMark(indexes, plan)));
   }
 
-  /** The weights for a search of several indexes. Their mark is a hash of each one's own. */
+  /**
+   * The weights for a search of several indexes. Their mark is the key of a note with each one's
+   * own.
+   */
   public CompletableFuture<Pinned> find(List<Scoring> indexes, Plan plan) {
-    int wanted = Cursors.markIn(plan);
-    List<Long> ids = indexes.stream().map(each -> each.index.id()).toList();
+    int wanted = wanted(indexes, plan);
     return Futures.all(indexes.stream().map(each -> newest(each.index)).toList())
         .thenCompose(
             newest -> {
@@ -139,30 +168,43 @@ public final class CursorWeights {
                   IntStream.range(0, indexes.size())
                       .mapToObj(i -> mark(indexes.get(i), newest.get(i).version()))
                       .toList();
-              int mark = 1 + Math.floorMod(Hashes.of(marks.toString()), MARKS);
-              return wanted == 0 || wanted == mark
-                  ? notes()
-                      .remember(mark + " of " + ids, COMBINATIONS.encode(new Combination(marks)))
-                      .thenApply(_ -> new Pinned(newest, mark))
-                  : notes()
-                      .find(
-                          wanted + " of " + ids,
-                          note -> allKept(indexes, COMBINATIONS.decode(note).marks))
-                      .thenApply(
-                          found -> new Pinned(found.orElseThrow(CursorWeights::expired), wanted));
+              return register(indexes, marks, Hashes.of(marks.toString()))
+                  .thenCompose(
+                      mark ->
+                          wanted == 0 || wanted == mark
+                              ? CompletableFuture.completedFuture(new Pinned(newest, mark))
+                              : registered(indexes, wanted));
             });
   }
 
-  private CompletableFuture<Optional<List<Statistics>>> allKept(
-      List<Scoring> indexes, List<Integer> marks) {
-    return Futures.all(
-            IntStream.range(0, marks.size())
-                .mapToObj(i -> kept(indexes.get(i), marks.get(i)))
-                .toList())
-        .thenApply(
-            each ->
-                Optional.of(each.stream().flatMap(Optional::stream).toList())
-                    .filter(found -> found.size() == marks.size()));
+  /** Takes the first number from that one on which stands for no other marks. */
+  private CompletableFuture<Integer> register(
+      List<Scoring> indexes, List<Integer> marks, long number) {
+    int mark = timed(1 + Math.floorMod(number, MARKS), indexes);
+    return notes()
+        .remember(key(indexes, mark), COMBINATIONS.encode(new Combination(marks)))
+        .thenCompose(
+            outcome ->
+                outcome == KeptNotes.Outcome.KEY_TAKEN
+                    ? register(indexes, marks, number + 1)
+                    : CompletableFuture.completedFuture(mark));
+  }
+
+  private static String key(List<Scoring> indexes, int mark) {
+    return mark + " of " + indexes.stream().map(each -> each.index.id()).toList();
+  }
+
+  private CompletableFuture<Pinned> registered(List<Scoring> indexes, int mark) {
+    return notes()
+        .find(key(indexes, mark))
+        .thenApply(note -> COMBINATIONS.decode(note.orElseThrow(CursorWeights::expired)).marks)
+        .thenCompose(
+            marks ->
+                Futures.all(
+                    IntStream.range(0, marks.size())
+                        .mapToObj(i -> find(indexes.get(i), marks.get(i)))
+                        .toList()))
+        .thenApply(found -> new Pinned(found, mark));
   }
 
   private StatisticsClient of(IndexInfo index) {

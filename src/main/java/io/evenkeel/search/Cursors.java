@@ -1,35 +1,28 @@
 package io.evenkeel.search;
 
+import io.evenkeel.query.ScoreMarks;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.Hit;
-import io.evenkeel.statistics.Statistics;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Pins the statistics across pages. A score is a float but travels to the client as a double, and a
- * {@linkplain CursorWeights mark} rides in the bits to spare. So a client that sends a hit's sort
- * values back as {@code search_after} gets the next page on the same weights, without knowing of
- * it.
+ * Pins the scores across pages, by the {@linkplain ScoreMarks mark} in a score's sort value. So a
+ * client that sends a hit's sort values back as {@code search_after} gets the next page on the same
+ * weights, without knowing of it.
  */
 final class Cursors {
-  private static final int SPARE_BITS = 29;
 
   private Cursors() {}
 
   /** The mark that the plan's cursor carries, or 0. */
-  static int markIn(Plan plan) {
+  static int markIn(Plan plan, boolean timed) {
     int key = scoreKey(plan);
-    if (key < 0 || plan.after().isEmpty()) {
-      return 0;
-    }
-    double score = plan.after().get(key).asDouble();
-    long spare = Double.doubleToRawLongBits(score) & ((1L << SPARE_BITS) - 1);
-    // The few digits of a hit's own score are no mark, whatever bits they come to as a double.
-    boolean plain = score == Double.parseDouble(Float.toString((float) score));
-    return plain || spare >> Statistics.VERSION_BITS != 0 ? 0 : (int) spare;
+    return key < 0 || plan.after().isEmpty()
+        ? 0
+        : ScoreMarks.in(plan.after().get(key).asDouble(), timed);
   }
 
   /** The plan with a plain score in its cursor. */
@@ -57,11 +50,7 @@ final class Cursors {
     List<SortValue> marked = new ArrayList<>(values);
     for (int key = 0; key < marked.size(); key++) {
       if (plan.sort().get(key) instanceof SortKey.Score) {
-        float score = (float) values.get(key).asDouble();
-        // Zero is zero on any weights, and marked it would read as 1e-318.
-        boolean markable = Float.isFinite(score) && score != 0;
-        long bits = Double.doubleToRawLongBits(score) | (markable ? mark : 0);
-        marked.set(key, SortValue.ofDouble(Double.longBitsToDouble(bits)));
+        marked.set(key, SortValue.ofDouble(ScoreMarks.marked(values.get(key).asDouble(), mark)));
       }
     }
     return marked;

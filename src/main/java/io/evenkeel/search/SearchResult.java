@@ -58,6 +58,11 @@ public record SearchResult(
     return Expansions.foundBy(request.plan(), merged);
   }
 
+  public SearchResult withPage(List<Shown> other) {
+    return new SearchResult(
+        request, merged, other, maxScore, servers, missing, timedOut, slowest, inner);
+  }
+
   /** The same, also naming the servers that were missing from a search that it was planned by. */
   public SearchResult after(SearchResult preliminary) {
     var all = new TreeSet<>(Comparator.comparingInt(ServerInfo::id));

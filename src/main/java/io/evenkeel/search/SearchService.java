@@ -28,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -150,7 +149,6 @@ public final class SearchService {
     var none = new NoStatistics();
     boolean known = fixed != null || newest.version() != 0;
     SearchRequest request = parse.apply(known ? newest : none);
-    BooleanSupplier weighsTerms = () -> known ? pagesByWeights(parse) : none.wanted();
     Track track = PlanCost.isCostly(request.plan()) ? costly : cheap;
     Duration timeout = requireNonNullElse(request.timeout(), FanOut.LONGEST_WAIT);
     if (!track.admission.tryEnter(track.parts.loop.nowNanos(), timeout.toNanos())) {
@@ -159,14 +157,14 @@ public final class SearchService {
     Parts parts = track.parts.paidBy(payer);
     BiFunction<SearchRequest, Statistics, CompletableFuture<SearchResult>> start =
         (parsed, used) -> {
-          int mark = markOf(index, parsed, used, () -> fixed != null || weighsTerms.getAsBoolean());
+          int mark = markOf(index, parsed, used, fixed != null || parsed.basis().weighsTerms());
           return new RunningSearch(parts, index, parsed, mark, onlyServers, caller)
               .start(startNanos);
         };
     return Futures.attempt(
             () -> {
               var other =
-                  fixed != null ? null : otherStatistics(index, request, newest, weighsTerms);
+                  fixed != null ? null : otherStatistics(index, request, newest, none.wanted());
               return other == null
                   ? start.apply(request, newest)
                   : other.thenCompose(found -> start.apply(parse.apply(found), found));
@@ -188,35 +186,38 @@ public final class SearchService {
   }
 
   private static int markOf(
-      IndexInfo index, SearchRequest request, Statistics used, BooleanSupplier weighsTerms) {
+      IndexInfo index, SearchRequest request, Statistics used, boolean weighsTerms) {
     if (!CursorWeights.applyTo(request.plan())) {
       return 0;
     }
-    var scoring = new CursorWeights.Scoring(index, request.newestField());
-    if (!weighsTerms.getAsBoolean()) {
+    var scoring = new CursorWeights.Scoring(index, request.basis());
+    if (!weighsTerms) {
       return CursorWeights.unweighedMark(List.of(scoring), request.plan());
     }
     return used.version() == 0 ? 0 : CursorWeights.mark(scoring, used.version());
   }
 
-  /** The statistics to parse the request again with, or null if the newest here will do. */
+  /**
+   * The statistics to parse the request again with, or null if the newest here will do.
+   *
+   * @param lacked whether it asked for some while there were none
+   */
   private @Nullable CompletableFuture<Statistics> otherStatistics(
-      IndexInfo index, SearchRequest request, Statistics newest, BooleanSupplier weighsTerms) {
-    int mark = Cursors.markIn(request.plan());
-    var scoring = new CursorWeights.Scoring(index, request.newestField());
-    boolean suffices =
-        newest.version() != 0
-            && (mark == 0 || mark == CursorWeights.mark(scoring, newest.version()));
-    if (suffices || !request.needsStatistics() || !weighsTerms.getAsBoolean()) {
+      IndexInfo index, SearchRequest request, Statistics newest, boolean lacked) {
+    if (!request.needsStatistics()) {
       return null;
     }
-    return mark == 0 ? pins.newest(index) : pins.find(scoring, mark);
-  }
-
-  /** Whether the order of a search's hits, and so its cursors, depend on the terms' weights. */
-  public static boolean pagesByWeights(Function<TermStatistics, SearchRequest> parse) {
-    var none = new NoStatistics();
-    return Cursors.hasScores(parse.apply(none).plan()) && none.wanted();
+    var scoring = new CursorWeights.Scoring(index, request.basis());
+    int mark =
+        CursorWeights.decideOrder(request)
+            ? CursorWeights.wanted(List.of(scoring), request.plan())
+            : 0;
+    if (mark == 0) {
+      return lacked ? pins.newest(index) : null;
+    }
+    boolean suffices =
+        newest.version() != 0 && mark == CursorWeights.mark(scoring, newest.version());
+    return suffices ? null : pins.find(scoring, mark);
   }
 
   public long nowNanos() {

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 final class EditionVersions {
   private static final int FEWEST = 2;
 
-  /** With more, a cursor's version would too often be taken for another's. */
   private static final int MOST = 256;
 
   private static final long BYTES_OF_ALL_INDEXES = 32 << 20;

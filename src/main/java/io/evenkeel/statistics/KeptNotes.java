@@ -11,7 +11,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.NodeRequest;
-import java.nio.ByteBuffer;
+import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -19,14 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a next page needs, and its cursor has no room for. The {@linkplain Keepers keepers} remember
- * such notes, so that the page may go through any router. A newer note takes the key of an older
- * one. Thread-safe.
+ * such notes, so that the page may go through any router. A key stands for one note for as long as
+ * that is kept. Thread-safe.
  */
 public final class KeptNotes {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -37,10 +38,17 @@ public final class KeptNotes {
   /** Tells a keeper a note, or asks for it if there is none. */
   record Exchange(String key, byte @Nullable [] note) implements NodeRequest<Known> {}
 
-  /** Null unless the keeper was asked, and knows. */
+  /** What became of a note that was to be remembered. */
+  public enum Outcome {
+    KEPT,
+    NO_KEEPER,
+    KEY_TAKEN
+  }
+
+  /** The keeper's note of that key, or null if it has none but the one that it was told. */
   record Known(byte @Nullable [] note) {}
 
-  private record Told(String key, int noteHash, Replica keeper) {}
+  private record Told(String key, long noteHash, Replica keeper) {}
 
   /** The notes that were used last. */
   private static final class Memory {
@@ -54,12 +62,14 @@ public final class KeptNotes {
       return notes.get(key);
     }
 
-    synchronized void put(String key, byte[] note) {
-      byte[] older = notes.put(key, note);
-      bytes += older == null ? weigh(Map.entry(key, note)) : note.length - older.length;
+    /** Keeps the note and returns null, or else returns the other one that has its key. */
+    synchronized byte @Nullable [] offer(String key, byte[] note) {
+      byte[] older = notes.putIfAbsent(key, note);
+      bytes += older == null ? weigh(Map.entry(key, note)) : 0;
       while (bytes > MOST_BYTES) {
         bytes -= weigh(notes.pollFirstEntry());
       }
+      return Arrays.equals(older, note) ? null : older;
     }
 
     private static long weigh(Map.Entry<String, byte[]> note) {
@@ -90,79 +100,88 @@ public final class KeptNotes {
     calls.serve(
         Exchange.class,
         Runnable::run,
-        exchange -> {
-          if (exchange.note == null) {
-            return completedFuture(new Known(kept.get(exchange.key)));
+        exchange ->
+            completedFuture(
+                new Known(
+                    exchange.note == null
+                        ? kept.get(exchange.key)
+                        : kept.offer(exchange.key, exchange.note))));
+  }
+
+  /**
+   * The keepers are first asked for a new key, since one that has restarted would take any note.
+   */
+  public CompletableFuture<Outcome> remember(String key, byte[] note) {
+    byte[] known = own.get(key);
+    CompletableFuture<Outcome> asked =
+        known != null
+            ? completedFuture(Arrays.equals(known, note) ? Outcome.KEPT : Outcome.KEY_TAKEN)
+            : poll(note, keeper -> calls.call(keeper.address(), new Exchange(key, null), TIMEOUT));
+    return asked
+        .thenCompose(
+            outcome ->
+                outcome == Outcome.KEPT
+                    ? poll(note, keeper -> tell(keeper, key, note))
+                    : completedFuture(outcome))
+        .whenComplete(
+            (outcome, _) -> {
+              if (outcome != Outcome.KEY_TAKEN) {
+                var _ = own.offer(key, note);
+              }
+            });
+  }
+
+  /** Completes once a keeper has another note, most have none, or all have been tried. */
+  private CompletableFuture<Outcome> poll(
+      byte[] note, Function<ServerInfo, CompletableFuture<Known>> call) {
+    List<ServerInfo> all = keepers.now();
+    var outcome = new CompletableFuture<Outcome>();
+    var agreed = new AtomicInteger();
+    Consumer<Known> heard =
+        reply -> {
+          if (reply.note != null && !Arrays.equals(reply.note, note)) {
+            outcome.complete(Outcome.KEY_TAKEN);
+          } else if (agreed.incrementAndGet() > all.size() / 2) {
+            outcome.complete(Outcome.KEPT);
           }
-          kept.put(exchange.key, exchange.note);
-          return completedFuture(new Known(null));
-        });
+        };
+    var _ =
+        Futures.all(
+                all.stream()
+                    .map(keeper -> call.apply(keeper).thenAccept(heard).handle((_, _) -> true))
+                    .toList())
+            .thenRun(() -> outcome.complete(agreed.get() > 0 ? Outcome.KEPT : Outcome.NO_KEEPER));
+    return outcome;
   }
 
-  /** Completes with true once a keeper has the note, and with false if none could take it. */
-  public CompletableFuture<Boolean> remember(String key, byte[] note) {
-    own.put(key, note);
-    var taken = new CompletableFuture<Boolean>();
-    List<CompletableFuture<Boolean>> each =
-        keepers.now().stream()
-            .map(
-                keeper ->
-                    tell(keeper, new Exchange(key, note))
-                        .handle((_, failure) -> failure == null && taken.complete(true)))
-            .toList();
-    var _ = Futures.all(each).thenRun(() -> taken.complete(false));
-    return taken;
-  }
-
-  private CompletableFuture<Known> tell(ServerInfo keeper, Exchange exchange) {
-    var key = new Told(exchange.key, Arrays.hashCode(exchange.note), keeper.replica());
-    CompletableFuture<Known> reply = told.getIfPresent(key);
+  private CompletableFuture<Known> tell(ServerInfo keeper, String key, byte[] note) {
+    var telling = new Told(key, Hashes.of(note, 0, note.length), keeper.replica());
+    CompletableFuture<Known> reply = told.getIfPresent(telling);
     if (reply == null || reply.isCompletedExceptionally()) {
-      reply = calls.call(keeper.address(), exchange, TIMEOUT);
-      told.put(key, reply);
+      reply = calls.call(keeper.address(), new Exchange(key, note), TIMEOUT);
+      told.put(telling, reply);
     }
     return reply;
   }
 
-  /** The note of a key that is never used for another. */
+  /** The note of a key. Fails with a 503 if a keeper that might know it did not say. */
   public CompletableFuture<Optional<byte[]>> find(String key) {
-    return find(key, note -> completedFuture(Optional.of(note)));
+    byte[] known = own.get(key);
+    return known != null ? completedFuture(Optional.of(known)) : askKeepers(key);
   }
 
-  /**
-   * What a note stands for, unless no note of that key is of any use. This router or a keeper may
-   * have missed the newest, so each one's is tried. Fails with a 503 if one that might know did not
-   * say.
-   *
-   * @param reading gives nothing for a note that is out of date
-   */
-  public <T> CompletableFuture<Optional<T>> find(
-      String key, Function<byte[], CompletableFuture<Optional<T>>> reading) {
-    Map<ByteBuffer, CompletableFuture<Optional<T>>> readings = new ConcurrentHashMap<>();
-    Function<byte @Nullable [], CompletableFuture<Optional<T>>> once =
-        note ->
-            note == null
-                ? completedFuture(Optional.empty())
-                : readings.computeIfAbsent(ByteBuffer.wrap(note), _ -> reading.apply(note));
-    return once.apply(own.get(key))
-        .exceptionally(_ -> Optional.empty())
-        .thenCompose(found -> found.isPresent() ? completedFuture(found) : askKeepers(key, once));
-  }
-
-  private <T> CompletableFuture<Optional<T>> askKeepers(
-      String key, Function<byte @Nullable [], CompletableFuture<Optional<T>>> reading) {
-    var first = new CompletableFuture<Optional<T>>();
+  private CompletableFuture<Optional<byte[]>> askKeepers(String key) {
+    var first = new CompletableFuture<Optional<byte[]>>();
     var answered =
         keepers.now().stream()
             .map(
                 keeper ->
                     calls
                         .call(keeper.address(), new Exchange(key, null), TIMEOUT)
-                        .thenCompose(known -> reading.apply(known.note))
                         .handle(
-                            (found, failure) -> {
-                              if (failure == null && found.isPresent()) {
-                                first.complete(found);
+                            (known, failure) -> {
+                              if (failure == null && known.note != null) {
+                                first.complete(Optional.of(known.note));
                               }
                               return failure == null;
                             }))

@@ -91,6 +91,7 @@ public final class Publisher {
   private final Announcements announcements;
   private final Calls calls;
   private final EditionVersions versions = new EditionVersions();
+  private final VersionNumbers numbers = new VersionNumbers();
 
   /** The version that each other keeper has been sent. */
   private final Map<Replica, Integer> shared = new HashMap<>();
@@ -326,7 +327,9 @@ public final class Publisher {
                 recounts.counted(
                     isWhole(size, gathered.missing()) ? size : Size.of(size.listings()));
                 Limit limit = Limit.published(maps.current().indexes().size());
-                keep(Published.of(edition, counts.commonest(limit), size.listings()));
+                TermCounts commonest = counts.commonest(limit);
+                int version = numbers.of(commonest, versions.newest(), loop.random());
+                keep(new Published(version, commonest, size.listings()));
                 share();
               }
             },

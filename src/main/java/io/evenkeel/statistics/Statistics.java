@@ -3,6 +3,7 @@ package io.evenkeel.statistics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.LongLongHashMap;
+import io.evenkeel.query.ScoreMarks;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.Map;
 /** One published version of the counts, unpacked for a router's parser. */
 public final class Statistics implements TermStatistics {
   /** Versions are above 0 and fit in this many bits, so that a paging cursor can carry one. */
-  public static final int VERSION_BITS = 24;
+  public static final int VERSION_BITS = ScoreMarks.WEIGHT_BITS;
 
   static final Statistics NONE = new Statistics(new Published(0, new TermCounts(Map.of(), 0), 0));
 

@@ -1,19 +1,35 @@
 package io.evenkeel.search;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.query.ScoreMarks;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.Hit;
+import io.evenkeel.schema.Schema;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CursorsTest {
   private static final float SCORE = 7.654321f;
   private static final int VERSION = 0xFFFFFF;
+  private static final String MAPPINGS =
+      "{\"mappings\": {\"properties\": {\"posted\": {\"type\": \"date\"}}}}";
+  private static final IndexInfo INDEX =
+      new IndexInfo(1, "jobs", Schema.define(MAPPINGS.getBytes(UTF_8)), 1, 0);
 
   @Test
   void aScoreSentBackAsTextGivesTheVersionAndTheExactScore() {
@@ -22,14 +38,14 @@ class CursorsTest {
 
     Plan next = after(Double.parseDouble(Double.toString(shown)));
 
-    assertThat(Cursors.markIn(next)).isEqualTo(VERSION);
+    assertThat(Cursors.markIn(next, false)).isEqualTo(VERSION);
     assertThat(Cursors.unmarked(next).after()).isEqualTo(hit.sort());
   }
 
   @Test
   void aScoreCopiedFromTheHitItselfStillPages() {
     Plan next = after(7.654321);
-    assertThat(Cursors.markIn(next)).isZero();
+    assertThat(Cursors.markIn(next, false)).isZero();
     assertThat(Cursors.unmarked(next).after()).containsExactly(SortValue.ofDouble(SCORE));
   }
 
@@ -38,7 +54,55 @@ class CursorsTest {
     new SplittableRandom(1)
         .doubles(10_000, 0.01, 50)
         .map(score -> Double.parseDouble(Float.toString((float) score)))
-        .forEach(score -> assertThat(Cursors.markIn(after(score))).isZero());
+        .forEach(score -> assertThat(Cursors.markIn(after(score), true)).isZero());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'function_score': {'gauss': {'posted': {'origin': 'now-1h', 'scale': '7d'}}}}",
+        "{'function_score': {'random_score': {}}}",
+        "{'function_score': {'functions': [{'weight': 2, 'filter': FRESH}]}}",
+        "{'boosting': {'positive': {'match_all': {}}, 'negative': FRESH, 'negative_boost': 0.5}}",
+        "{'bool': {'must': {'match_all': {}}, 'should': FRESH}}"
+      })
+  void aCursorKeepsTheTimeOfItsScoresOrIsRefused(String query) {
+    SearchRequest first = parse(query, "", 0);
+    int mark = markOf(first);
+    String cursor = ", 'search_after': [%s, 'a']".formatted(ScoreMarks.marked(SCORE, mark));
+
+    for (int minutes = -2; minutes <= 26; minutes++) {
+      SearchRequest next = parse(query, cursor, minutes);
+      assertThat(next.plan().query()).isEqualTo(first.plan().query());
+      assertThat(markOf(next)).isEqualTo(mark);
+    }
+    assertThat(parse(query, "", 2).plan().query()).isNotEqualTo(first.plan().query());
+    for (int minutes = 28; minutes < 200; minutes++) {
+      SearchRequest late = parse(query, cursor, minutes);
+      assertThatThrownBy(() -> markOf(late)).hasMessageContaining("too long ago");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FRESH", "{'bool': {'filter': FRESH}}", "{'bool': {'should': FRESH}}"})
+  void whatDecidesMatchesFollowsTheRealTime(String query) {
+    assertThat(parse(query, "", 0).basis().period()).isZero();
+    assertThat(parse(query, "", 1).plan().query()).isNotEqualTo(parse(query, "", 0).plan().query());
+  }
+
+  private static SearchRequest parse(String query, String cursor, int minutes) {
+    String body =
+        "{'sort': ['_score', '_id'], 'query': %s%s}"
+            .formatted(query, cursor)
+            .replace("FRESH", "{'range': {'posted': {'gte': 'now-1d'}}}");
+    long nowMillis = Duration.ofDays(20_000).plusMinutes(minutes).toMillis();
+    return new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), nowMillis)
+        .search(body.replace('\'', '"').getBytes(UTF_8), Map.of());
+  }
+
+  private static int markOf(SearchRequest search) {
+    return CursorWeights.unweighedMark(
+        List.of(new CursorWeights.Scoring(INDEX, search.basis())), search.plan());
   }
 
   private static Plan after(double score) {

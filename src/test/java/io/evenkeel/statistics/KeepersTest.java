@@ -17,10 +17,8 @@ import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -147,58 +145,58 @@ class KeepersTest {
   void aNoteThatNoKeeperTookIsToldAtItsNextUse() {
     KeptNotes notes = newRoutersNotes();
     world.filter((from, _, _) -> from.host().startsWith("router"));
-    assertThat(awaited(notes.remember("key", NOTE))).isFalse();
+    assertThat(awaited(notes.remember("key", NOTE))).isEqualTo(KeptNotes.Outcome.NO_KEEPER);
     world.filter((_, _, _) -> false);
 
-    assertThat(awaited(notes.remember("key", NOTE))).isTrue();
+    assertThat(awaited(notes.remember("key", NOTE))).isEqualTo(KeptNotes.Outcome.KEPT);
     assertThat(awaited(newRoutersNotes().find("key"))).contains(NOTE);
   }
 
   @Test
-  void aNewerNoteTakesTheKeyOfAnOlderOne() {
-    KeptNotes notes = newRoutersNotes();
-    awaited(notes.remember("key", new byte[] {9}));
-    world.runFor(Duration.ofSeconds(11));
-    awaited(notes.remember("key", NOTE));
+  void aNoteKeepsItsKeyWhenAnotherAsksForIt() {
+    KeptNotes first = newRoutersNotes();
+    KeptNotes second = newRoutersNotes();
+    awaited(first.remember("key", NOTE));
+    boot(0);
 
-    assertThat(awaited(notes.find("key"))).contains(NOTE);
-    assertThat(awaited(newRoutersNotes().find("key"))).contains(NOTE);
+    var outcomes =
+        List.of(
+            awaited(first.remember("key", new byte[] {9})),
+            awaited(second.remember("key", new byte[] {9})));
+
+    for (KeptNotes notes : List.of(first, second, newRoutersNotes())) {
+      assertThat(awaited(notes.find("key"))).contains(NOTE);
+    }
+    assertThat(outcomes).containsOnly(KeptNotes.Outcome.KEY_TAKEN);
   }
 
   @Test
-  void aRouterThatKnewTheOlderNoteFindsTheNewerOne() {
-    KeptNotes notes = newRoutersNotes();
-    awaited(notes.remember("key", new byte[] {9}));
-    awaited(newRoutersNotes().remember("key", NOTE));
+  void theSameCountsOfAnotherIndexAreAnotherVersion() {
+    maps.apply(new Command.DeleteIndex(maps.current().indexes().getFirst().id()));
+    createIndex();
 
-    assertThat(awaited(notes.find("key", KeepersTest::ifCurrent))).contains(NOTE);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void soDoesOneThatAsksKeepersOfWhichOnlyOneHasTheNewer(int told) {
-    awaited(newRoutersNotes().remember("key", new byte[] {9}));
-    Address keeper = new Keepers(maps).now().get(told).address();
-    world.filter((from, to, _) -> from.host().startsWith("router") && !to.equals(keeper));
-    awaited(newRoutersNotes().remember("key", NOTE));
-    world.filter((_, _, _) -> false);
-
-    assertThat(awaited(newRoutersNotes().find("key", KeepersTest::ifCurrent))).contains(NOTE);
+    assertThat(newRouter().newest().version()).isNotIn(0, before);
   }
 
   @Test
-  void aNewerNoteIsToldHoweverSoonItFollows() {
-    KeptNotes notes = newRoutersNotes();
-    awaited(notes.remember("key", new byte[] {9}));
-    assertThat(awaited(notes.find("key", KeepersTest::ifCurrent))).isEmpty();
-    awaited(notes.remember("key", NOTE));
-
-    assertThat(awaited(newRoutersNotes().find("key"))).contains(NOTE);
+  void eachVersionHasTheNextNumber() {
+    for (int later = 1; later <= 3; later++) {
+      listings[1]++;
+      assertThat(newRouter().newest().version()).isEqualTo(before + later);
+    }
   }
 
-  private static CompletableFuture<Optional<byte[]>> ifCurrent(byte[] note) {
-    return CompletableFuture.completedFuture(
-        Optional.of(note).filter(each -> Arrays.equals(each, NOTE)));
+  @Test
+  void aNewRootDoesNotReuseANumberThatOnlyTheOldRootKnew() {
+    world.filter((_, _, message) -> message instanceof Fetch.Keep);
+    listings[1]++;
+    int unshared = newRouter().newest().version();
+    listings[1]++;
+    boot(0);
+
+    Statistics next = newRouter().newest();
+    assertThat(next.docCount("title")).isEqualTo(42);
+    assertThat(next.version()).isNotIn(before, unshared);
   }
 
   @Test

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** A router that starts while the root is frozen. */
 class StatisticsClientTest {
   private static final Edition INDEX = new Edition(7_000, 0);
-  private static final Published PUBLISHED = Published.of(INDEX, new TermCounts(Map.of(), 0), 0);
+  private static final Published PUBLISHED = new Published(1, new TermCounts(Map.of(), 0), 0);
 
   private final SimWorld world = new SimWorld(1);
   private SimNode root;
@@ -82,12 +82,6 @@ class StatisticsClientTest {
     assertThat(first.exceptionNow())
         .isInstanceOfSatisfying(
             ApiException.class, failure -> assertThat(failure.status()).isEqualTo(503));
-  }
-
-  @Test
-  void theSameCountsOfAnotherIndexAreAnotherVersion() {
-    assertThat(Published.of(new Edition(7_001, 0), PUBLISHED.counts(), 0).version())
-        .isNotEqualTo(PUBLISHED.version());
   }
 
   private void assertAwaits(CompletableFuture<Statistics> wanted) {

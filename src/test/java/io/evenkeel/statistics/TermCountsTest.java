@@ -3,10 +3,10 @@ package io.evenkeel.statistics;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.index.Edition;
 import io.evenkeel.index.SmallIndex;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.testing.SmallHeap;
+import io.evenkeel.wire.Codec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 
 class TermCountsTest {
   private static final Limit LIMIT = Limit.passedUp(1);
-  private static final Edition EDITION = new Edition(1, 0);
 
   @Test
   void theStatisticsDoNotDependOnWhichServerHoldsWhat() {
@@ -27,7 +26,7 @@ class TermCountsTest {
             .plus(count("night nurse"), LIMIT)
             .plus(count("nurse nurse école"), LIMIT);
 
-    assertThat(published(apart).version()).isEqualTo(published(together).version());
+    assertThat(bytes(apart)).isEqualTo(bytes(together));
     var statistics = new Statistics(published(apart));
     assertThat(statistics.docFreq("title", "nurse")).isEqualTo(2);
     assertThat(statistics.docCount("title")).isEqualTo(3);
@@ -46,18 +45,21 @@ class TermCountsTest {
   @Test
   void deadSlotsAreNotCountedWhetherOrNotTheyHaveBeenFoldedAway() {
     List<LiveSegment> deltas = SmallIndex.ofTitles("night nurse", "nurse nurse zoo", "day nurse");
-    long expected = published(count("night nurse", "day nurse")).version();
+    byte[] expected = bytes(count("night nurse", "day nurse"));
     for (List<LiveSegment> segments : List.of(deltas, SmallIndex.folded(deltas))) {
       LiveSegment all = segments.getFirst();
       List<LiveSegment> fewer = List.of(all.without(slot -> all.segment().seqNo(slot) == 1));
-      assertThat(published(TermCounts.of(fewer, LIMIT)).version()).isEqualTo(expected);
-      assertThat(published(TermCounts.of(SmallIndex.folded(fewer), LIMIT)).version())
-          .isEqualTo(expected);
+      assertThat(bytes(TermCounts.of(fewer, LIMIT))).isEqualTo(expected);
+      assertThat(bytes(TermCounts.of(SmallIndex.folded(fewer), LIMIT))).isEqualTo(expected);
     }
   }
 
+  private static byte[] bytes(TermCounts counts) {
+    return Codec.of(TermCounts.class).encode(counts);
+  }
+
   private static Published published(TermCounts counts) {
-    return Published.of(EDITION, counts, 0);
+    return new Published(1, counts, 0);
   }
 
   @Test
@@ -75,8 +77,7 @@ class TermCountsTest {
       var sieve = new Sieve(SmallIndex.ofTitles(titles), limit);
       sieve.count("title");
 
-      assertThat(published(sieve.result()).version())
-          .isEqualTo(published(count(titles).commonest(limit)).version());
+      assertThat(bytes(sieve.result())).isEqualTo(bytes(count(titles).commonest(limit)));
     }
   }
 

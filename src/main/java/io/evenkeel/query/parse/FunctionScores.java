@@ -17,6 +17,7 @@ import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -48,7 +49,7 @@ final class FunctionScores {
     for (JsonNode json : options.list("functions")) {
       Options function = ParseContext.options(json, "functions");
       JsonNode filter = function.get("filter");
-      parts.add(part(function, filter == null ? Node.ALL : queries.filter(filter)));
+      parts.add(part(function, filter == null ? Node.ALL : scoring(filter)));
       function.finish();
     }
     if (parts.isEmpty() && !options.remaining().isEmpty()) {
@@ -63,13 +64,18 @@ final class FunctionScores {
     return new Node.FunctionScore(query, new Rescoring(parts, mode, boostMode, maxBoost));
   }
 
+  /** A filter that picks the listings whose scores change. */
+  private Node scoring(JsonNode filter) {
+    return context.clock().forScores(() -> queries.filter(filter));
+  }
+
   Node boosting(Options options, float outer) {
     Node positive = queries.parse(options.require("positive"), ParseContext.boost(options, outer));
     options.require("negative_boost");
     return times(
         positive,
         new Rescoring.Part(
-            queries.filter(options.require("negative")),
+            scoring(options.require("negative")),
             new Formula.One(),
             nonNegative(options, "negative_boost", 0)));
   }
@@ -127,7 +133,10 @@ final class FunctionScores {
 
   /** With {@code _seq_no} too it goes by the id, so an edit does not move a listing. */
   private Formula random(Options options) {
-    String seed = options.text("seed", String.valueOf(context.nowMillis()));
+    SearchClock clock = context.clock();
+    String seed =
+        Objects.requireNonNullElseGet(
+            options.optionalText("seed"), () -> clock.forScores(clock::millis).toString());
     String path = options.text("field", LuceneLayout.ID);
     options.finish();
     boolean byId = path.equals(LuceneLayout.ID) || path.equals("_seq_no");
@@ -183,7 +192,14 @@ final class FunctionScores {
     Formula formula =
         switch (context.sortable(path)) {
           case FieldType.Date type -> {
-            long origin = context.dates(type.format()).parse(options.text("origin", "now"), false);
+            long origin =
+                context
+                    .clock()
+                    .forScores(
+                        () ->
+                            context
+                                .dates(type.format())
+                                .parse(options.text("origin", "now"), false));
             yield new Formula.NumberDecay(
                 path, false, (double) origin, curve(shape, options, Units::millis));
           }

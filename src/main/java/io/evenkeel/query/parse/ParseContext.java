@@ -44,7 +44,7 @@ public final class ParseContext {
   private final Weights weights;
   private final Nesting nesting;
   private final Preliminaries preliminaries;
-  private final long nowMillis;
+  private final SearchClock clock;
   private final Circumstances circumstances;
   private Map<String, Node> named = Map.of();
   private boolean filtersByScore;
@@ -71,7 +71,7 @@ public final class ParseContext {
     this.nesting = new Nesting(schema);
     this.weights =
         new Weights(statistics, this::countAutomaton, this::refuseInWrite, automata, expansions);
-    this.nowMillis = nowMillis;
+    this.clock = new SearchClock(nowMillis);
   }
 
   /** Options whose errors are parsing exceptions. */
@@ -148,8 +148,13 @@ public final class ParseContext {
     }
   }
 
-  long nowMillis() {
-    return nowMillis;
+  public SearchClock clock() {
+    return clock;
+  }
+
+  /** Whether anything that is parsed so far has read the statistics. */
+  public boolean weighsTerms() {
+    return weights.areRead();
   }
 
   Weights weights() {
@@ -258,14 +263,14 @@ public final class ParseContext {
       return new DateMath(
           format == null ? mapped : DateFormat.of(format),
           zone == null ? ZoneOffset.UTC : ZoneId.of(zone),
-          () -> nowMillis);
+          clock::millis);
     } catch (DateTimeException _) {
       throw options.unsupported("time_zone", String.valueOf(zone));
     }
   }
 
   DateMath dates(DateFormat mapped) {
-    return new DateMath(mapped, ZoneOffset.UTC, () -> nowMillis);
+    return new DateMath(mapped, ZoneOffset.UTC, clock::millis);
   }
 
   /** Notes a query's {@code _name}, if it has one, and returns the query. */

@@ -198,12 +198,17 @@ public final class QueryParser {
 
   private Node bool(Options options, float boost) {
     List<Node> must = clauses(options, "must", boost);
-    List<Node> should = clauses(options, "should", boost);
+    int minimum =
+        MinimumShouldMatch.of(
+            options.optionalText("minimum_should_match"), options.list("should").size());
+    boolean optional = minimum == 0 && !(must.isEmpty() && options.list("filter").isEmpty());
+    List<Node> should =
+        optional
+            ? context.clock().forScores(() -> clauses(options, "should", boost))
+            : clauses(options, "should", boost);
     List<Node> filter = clauses(options, "filter", 1);
     List<Node> mustNot = clauses(options, "must_not", 1);
     options.allowOnly("adjust_pure_negative", "true");
-    int minimum =
-        MinimumShouldMatch.of(options.optionalText("minimum_should_match"), should.size());
     if (must.isEmpty() && should.isEmpty() && filter.isEmpty()) {
       context.countClause();
       return mustNot.isEmpty()

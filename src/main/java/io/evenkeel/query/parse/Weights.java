@@ -37,6 +37,7 @@ final class Weights {
   private final Expansions expansions;
   private int phrasePrefixes;
   private boolean decideMatches;
+  private boolean read;
   private Map<List<String>, Long> blendedFreqs = Map.of();
 
   Weights(
@@ -58,7 +59,7 @@ final class Weights {
   }
 
   Node term(String field, String text, float boost) {
-    return term(field, text, statistics.docFreq(field, text), boost);
+    return term(field, text, read().docFreq(field, text), boost);
   }
 
   private Node term(String field, String text, long docFreq, float boost) {
@@ -71,12 +72,12 @@ final class Weights {
    */
   List<Node> blended(Map<String, Float> boosts, String text) {
     var frequencies = new TreeSet<Long>(Comparator.reverseOrder());
-    boosts.keySet().forEach(field -> frequencies.add(statistics.docFreq(field, text)));
+    boosts.keySet().forEach(field -> frequencies.add(read().docFreq(field, text)));
     blendedFreqs = blendedFreqs.isEmpty() ? new HashMap<>() : blendedFreqs;
     List<Node> terms = new ArrayList<>();
     boosts.forEach(
         (field, boost) -> {
-          int rank = frequencies.headSet(statistics.docFreq(field, text)).size();
+          int rank = frequencies.headSet(read().docFreq(field, text)).size();
           blendedFreqs.put(List.of(field, text), frequencies.first() + rank);
           terms.add(term(field, text, frequencies.first() + rank, boost));
         });
@@ -90,7 +91,7 @@ final class Weights {
         schema,
         statistics,
         (field, text) ->
-            blendedFreqs.getOrDefault(List.of(field, text), statistics.docFreq(field, text)));
+            blendedFreqs.getOrDefault(List.of(field, text), read().docFreq(field, text)));
   }
 
   Node synonyms(String field, List<String> texts, float boost) {
@@ -165,12 +166,12 @@ final class Weights {
     if (texts.size() == 1) {
       return texts;
     }
-    List<String> found = texts.stream().filter(text -> statistics.mayExist(field, text)).toList();
+    List<String> found = texts.stream().filter(text -> read().mayExist(field, text)).toList();
     return found.isEmpty() ? texts : found;
   }
 
   private List<String> firstCompletions(String field, List<String> prefixes) {
-    Dictionary dictionary = Dictionary.of(statistics, field);
+    Dictionary dictionary = Dictionary.of(read(), field);
     return prefixes.stream()
         .flatMap(prefix -> dictionary.startingWith(prefix, COMPLETIONS_WEIGHED).stream())
         .distinct()
@@ -181,7 +182,7 @@ final class Weights {
   private float idfSum(String field, List<String> texts) {
     double sum = 0;
     for (String text : texts) {
-      sum += idf(field, statistics.docFreq(field, text));
+      sum += idf(field, read().docFreq(field, text));
     }
     return (float) sum;
   }
@@ -254,27 +255,36 @@ final class Weights {
 
   private List<String> published(String field, NearTerms near) {
     var automaton = automata.count(near).automaton().runAutomaton;
-    return automaton == null ? List.of() : Dictionary.of(statistics, field).acceptedBy(automaton);
+    return automaton == null ? List.of() : Dictionary.of(read(), field).acceptedBy(automaton);
   }
 
   TermStatistics statistics() {
     decideMatches = true;
+    return read();
+  }
+
+  boolean areRead() {
+    return read;
+  }
+
+  private TermStatistics read() {
+    read = true;
     return statistics;
   }
 
   private long commonest(String field, List<String> texts) {
-    return texts.stream().mapToLong(text -> statistics.docFreq(field, text)).max().orElse(0);
+    return texts.stream().mapToLong(text -> read().docFreq(field, text)).max().orElse(0);
   }
 
   private float idf(String field, long docFreq) {
-    long docCount = statistics.docCount(field);
+    long docCount = read().docCount(field);
     return Bm25.idf(Math.min(docFreq, docCount), docCount);
   }
 
   private float averageLength(String field) {
-    long docCount = statistics.docCount(field);
+    long docCount = read().docCount(field);
     return docCount == 0
         ? 1
-        : (float) Math.max(1, statistics.sumTotalTermFreq(field) / (double) docCount);
+        : (float) Math.max(1, read().sumTotalTermFreq(field) / (double) docCount);
   }
 }

@@ -20,6 +20,7 @@ import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -100,6 +101,12 @@ record MatchPages(
             Objects.requireNonNull(found.get()));
     var _ = fixed.check();
     return fixed;
+  }
+
+  MatchPages withSize(int size) {
+    var sized = new HashMap<>(parameters);
+    sized.put("size", Integer.toString(size));
+    return new MatchPages(searcher, purpose, index, nowMillis, body, sized, aliases, expansions);
   }
 
   /** The aliases if the search asks for them, and otherwise none. */

@@ -24,7 +24,9 @@ record ScrollIds(KeptNotes notes) {
     }
     byte[] search = id.next(0, null).encode().getBytes(US_ASCII);
     String key = digest(search);
-    return notes.remember(key, search).join() ? key + "." + id.place().encode() : whole;
+    return notes.remember(key, search).join() == KeptNotes.Outcome.KEPT
+        ? key + "." + id.place().encode()
+        : whole;
   }
 
   ScrollId read(String text) {

@@ -28,10 +28,10 @@ import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.search.CursorWeights;
 import io.evenkeel.search.SearchResult;
-import io.evenkeel.search.SearchService;
 import io.evenkeel.statistics.Extract;
 import io.evenkeel.statistics.Statistics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Scrolls(Searcher searcher) {
   private static final String PATH = "/_search/scroll";
+  private static final int MOST_PAST_THE_TOTAL = 50_000;
+  private static final int FURTHER_HITS_AT_ONCE = 1000;
 
   public List<Route> routes() {
     return List.of(
@@ -57,7 +59,8 @@ public record Scrolls(Searcher searcher) {
         Route.blocking("clear_scroll", Role.READ, Scrolls::clear)
             .on("DELETE", PATH, PATH + "/{scroll_id}")
             .params("scroll_id")
-            .body(ScrollId.MAX_BYTES));
+            // Some clients send the id of every page, and there is nothing to free.
+            .body(ScrollId.MAX_BYTES, "{\"scroll_id\":\"_all\"}"));
   }
 
   /** Answers a {@code _search} that has the {@code scroll} parameter. */
@@ -120,7 +123,7 @@ public record Scrolls(Searcher searcher) {
             0,
             null);
     SearchResult page = matches.page(null, id.statistics());
-    return answer(request, id.next(page.merged().total(), null), page);
+    return answer(request, id.next(page.merged().total(), null), 0, page);
   }
 
   private static byte @Nullable [] weights(MatchPages matches) {
@@ -197,23 +200,51 @@ public record Scrolls(Searcher searcher) {
             id.parameters(),
             id.aliases(),
             id.expansions());
-    JsonNode after = id.after() == null ? null : parse(id.after()).get("sort");
+    ObjectNode place = id.after() == null ? Json.object() : parse(id.after());
+    long shown = place.path("shown").asLong();
     SearchEndpoints.reserved(request, matches.check());
-    SearchResult page = matches.page(after, id.statistics());
+    SearchResult page = matches.page(place.get("sort"), id.statistics());
+    if (shown < id.total() && shown + page.page().size() >= id.total()) {
+      page = withTheRest(request, matches, id, page);
+    }
     // Under another edition or other synonyms, listings have other scores and sort values, so the
     // cursor would skip or repeat some.
     OpenIndex index = indexOf(id);
     Schema schema = index.schema();
     if ((page.request().sortFields().size() > 1 && schema.edition() != id.edition())
         || (CursorWeights.reading(schema) != id.reading()
-            && SearchService.pagesByWeights(matches::parse))) {
+            && CursorWeights.decideOrder(matches.check()))) {
       throw ended(id, "redefined");
     }
     if (index.info().mappingVersion() != id.mappingVersion()
         && matches.meaningIn(index) != id.meaning()) {
       throw ended(id, "given a field or an analyzer that changes what the search means");
     }
-    return answer(request, id, page);
+    return answer(request, id, shown, page);
+  }
+
+  /**
+   * Many clients stop at the page that reaches the total. Listings that have come to match since
+   * the first page have taken others' places by then, so that page has all that are left.
+   */
+  private static SearchResult withTheRest(
+      RestRequest request, MatchPages matches, ScrollId id, SearchResult page) {
+    List<SearchResult.Shown> all = new ArrayList<>(page.page());
+    for (SearchResult last = page; last.page().size() == last.request().size(); ) {
+      MatchPages further =
+          matches.withSize(Math.min(FURTHER_HITS_AT_ONCE, matches.index().schema().resultWindow()));
+      SearchEndpoints.reserved(request, further.check());
+      last = further.page(sortValues(last), id.statistics());
+      all.addAll(last.page());
+      if (all.size() - page.page().size() > MOST_PAST_THE_TOTAL) {
+        throw new ApiException(
+            409,
+            "search_phase_execution_exception",
+            "this scroll has reached its total with over %d matches left, because listings came to match or moved in its order while it ran. Use [search_after], or a query that those do not match"
+                .formatted(MOST_PAST_THE_TOTAL));
+      }
+    }
+    return page.withPage(all);
   }
 
   private OpenIndex indexOf(ScrollId id) {
@@ -233,9 +264,11 @@ public record Scrolls(Searcher searcher) {
     return new ScrollIds(searcher.service().pins().notes());
   }
 
-  private RestResponse answer(RestRequest request, ScrollId id, SearchResult page) {
+  private RestResponse answer(
+      RestRequest request, ScrollId id, long shownBefore, SearchResult page) {
     SearchResponse.Style style = SearchResponse.Style.of(request.params());
-    String nextId = ids().spell(page.page().isEmpty() ? id : id.next(id.total(), cursor(page)));
+    String nextId =
+        ids().spell(page.page().isEmpty() ? id : id.next(id.total(), place(shownBefore, page)));
     var answer =
         new SearchResponse(
             id.index(), page, new SearchResponse.Scrolled(id.total(), id.shownSorts()), List.of());
@@ -248,14 +281,21 @@ public record Scrolls(Searcher searcher) {
         });
   }
 
-  private static String cursor(SearchResult page) {
+  private static String place(long shownBefore, SearchResult page) {
+    return Json.object()
+        .put("shown", shownBefore + page.page().size())
+        .set("sort", sortValues(page))
+        .toString();
+  }
+
+  private static ArrayNode sortValues(SearchResult page) {
     Hit last = page.page().getLast().hit();
     List<SortField> fields = page.request().sortFields();
-    ObjectNode cursor = Json.object();
+    ArrayNode values = StrictJson.MAPPER.createArrayNode();
     for (int i = 0; i < fields.size(); i++) {
-      cursor.withArrayProperty("sort").add(fields.get(i).writer().apply(last.sort().get(i)));
+      values.add(fields.get(i).writer().apply(last.sort().get(i)));
     }
-    return cursor.toString();
+    return values;
   }
 
   /** There is nothing to free, but clients expect to be told so. */

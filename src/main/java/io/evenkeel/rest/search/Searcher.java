@@ -136,12 +136,10 @@ public record Searcher(
             .map(
                 index ->
                     new CursorWeights.Scoring(
-                        index.info(),
-                        on(index, nowMillis, each).apply(new NoStatistics()).newestField()))
+                        index.info(), on(index, nowMillis, each).apply(new NoStatistics()).basis()))
             .toList();
     var found =
-        selected.stream()
-                .anyMatch(index -> SearchService.pagesByWeights(on(index, nowMillis, each)))
+        scorings.stream().anyMatch(scoring -> scoring.basis().weighsTerms())
             ? service.pins().find(scorings, request.plan())
             : service.pins().unweighed(scorings, request.plan());
     return found.isDone() ? found.thenCompose(run) : found.thenComposeAsync(run, caller);

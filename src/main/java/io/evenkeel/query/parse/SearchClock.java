@@ -1,0 +1,45 @@
+package io.evenkeel.query.parse;
+
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code now} stands for in one search. Where it only bears on scores it can be fixed at
+ * another time, so that every page of a cursor has the same scores while filters follow the real
+ * time.
+ */
+public final class SearchClock {
+  private final long searchMillis;
+  private @Nullable LongSupplier scoreMillis;
+  private boolean scoring;
+
+  SearchClock(long searchMillis) {
+    this.searchMillis = searchMillis;
+  }
+
+  /** Parses a query. The time for scores is asked for only if they read it. */
+  public <T> T withScoresAt(LongSupplier millis, Supplier<T> parse) {
+    scoreMillis = millis;
+    try {
+      return parse.get();
+    } finally {
+      scoreMillis = null;
+    }
+  }
+
+  /** Parses something that changes scores, and no match. */
+  <T> T forScores(Supplier<T> parse) {
+    boolean before = scoring;
+    scoring = true;
+    try {
+      return parse.get();
+    } finally {
+      scoring = before;
+    }
+  }
+
+  long millis() {
+    return scoring && scoreMillis != null ? scoreMillis.getAsLong() : searchMillis;
+  }
+}

@@ -1,0 +1,121 @@
+package io.evenkeel.rest.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Response;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cursors, when the pages' requests, the time or the set of matches differ. */
+class CursorsIT {
+  private static final int LISTINGS = 60;
+
+  private final Jobs jobs = new Jobs(TestCluster.shared());
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'aggs': {'remote': {'filter': {'term': {'remote': true}}}}",
+        "'aggs': {'kinds': {'filters': {'filters': [{'match': {'title': 'night'}}]}}}",
+        "'suggest': {'spelling': {'text': 'nihgt', 'term': {'field': 'title'}}}"
+      })
+  void onlyOnePageNeedHaveAFacetOrASuggester(String extra) {
+    jobs.load("jobs", "", 10, _ -> "{'title': 'night nurse', 'remote': true}");
+    String plain = "{'size': 3, 'sort': ['_score', '_id'], 'query': {'match_all': {}}%s}";
+
+    JsonNode first = jobs.search("jobs", plain.formatted(", " + extra));
+    JsonNode second = jobs.search("jobs", plain.formatted(after(first)));
+    JsonNode third = jobs.search("jobs", plain.formatted(after(second) + ", " + extra));
+
+    assertThat(ids(second)).containsExactly("3", "4", "5");
+    assertThat(ids(third)).containsExactly("6", "7", "8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'exp': {'posted': {'origin': 'now', 'scale': '1h'}}",
+        "'linear': {'posted': {'scale': '1h'}}",
+        "'random_score': {}"
+      })
+  void scoresThatReadTheClockStayAsOnTheFirstPage(String function) {
+    Instant now = Instant.now();
+    for (String index : List.of("east", "west")) {
+      jobs.load(
+          index,
+          index,
+          LISTINGS,
+          i -> "{'title': 'nurse', 'posted': '%s'}".formatted(now.minusSeconds(3000L * (i / 15))));
+    }
+    String search =
+        "{'size': 7, 'sort': ['_score', '_id'], 'query': {'function_score': {'query': %s, %s}}%s}";
+
+    for (String query : List.of("{'match_all': {}}", "{'match': {'title': 'nurse'}}")) {
+      for (String target : List.of("east", "east,west")) {
+        int matches = LISTINGS * target.split(",", -1).length;
+        var ids = new ArrayList<String>();
+        JsonNode page = jobs.search(target, search.formatted(query, function, ""));
+        while (ids.addAll(ids(page)) && ids.size() <= matches) {
+          page = jobs.search(target, search.formatted(query, function, after(page)));
+        }
+        assertThat(ids).doesNotHaveDuplicates().hasSize(matches);
+      }
+    }
+  }
+
+  /** The others are new, or are edited into the matches. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientThatScrollsUpToTheTotalHasEveryUntouchedMatch(boolean othersExist) {
+    jobs.load("jobs", "a", 10, _ -> "{'open': true}");
+    jobs.load("jobs", "c", LISTINGS, _ -> "{'open': true}");
+    if (othersExist) {
+      jobs.load("jobs", "b", 25, _ -> "{'open': false}");
+    }
+    JsonNode page =
+        jobs.send(
+            "POST",
+            "/jobs/_search?scroll=1m&size=10",
+            "{'sort': '_id', 'query': {'term': {'open': true}}}");
+    int total = page.at("/hits/total/value").asInt();
+    jobs.load("jobs", "b", 25, _ -> "{'open': true}");
+
+    var ids = new ArrayList<>(ids(page));
+    for (int read = 10; read < total; read += 10) {
+      page = next(page).orThrow().json();
+      ids.addAll(ids(page));
+    }
+
+    assertThat(ids).doesNotHaveDuplicates().filteredOn(id -> id.startsWith("c")).hasSize(LISTINGS);
+    assertThat(ids(next(page).orThrow().json())).isEmpty();
+  }
+
+  @Test
+  void anyNumberOfScrollIdsCanBeCleared() {
+    String ids = String.join(",", Collections.nCopies(1000, "'" + "x".repeat(15_000) + "'"));
+
+    JsonNode reply = jobs.send("DELETE", "/_search/scroll", "{'scroll_id': [" + ids + "]}");
+
+    assertThat(reply.get("succeeded").asBoolean()).isTrue();
+  }
+
+  private Response next(JsonNode page) {
+    return jobs.reply(
+        "POST", "/_search/scroll", "{'scroll_id': %s}".formatted(page.get("_scroll_id")));
+  }
+
+  private static List<String> ids(JsonNode page) {
+    return page.at("/hits/hits").findValuesAsText("_id");
+  }
+
+  private static String after(JsonNode page) {
+    return ", 'search_after': " + page.findValues("sort").getLast();
+  }
+}
