@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -141,11 +142,17 @@ public final class FanOut {
     PackedAnswers packed = merged.answers();
     int offset = merged.offsets()[place];
     long bytes = merged.offsets()[place + 1] - offset + packed.glossary().excessBytes();
+    long packedBytes = Math.max(0, bytes - LARGE_BYTES);
+    var objectBytes = new AtomicLong();
     try {
-      if (bytes > LARGE_BYTES) {
-        pay.accept(2 * (bytes - LARGE_BYTES));
+      if (packedBytes > 0) {
+        pay.accept(2 * packedBytes);
       }
-      Partial partial = packed.read(offset, job.plan());
+      Partial partial =
+          packed.read(
+              offset,
+              job.plan(),
+              more -> pay.accept(packedBytes + Math.max(packedBytes, objectBytes.addAndGet(more))));
       answer.complete(
           new Answer(partial, packed.hasMore(offset), merged.owners(), merged.coverage()));
     } catch (ApiException failure) {

@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.query.result.AnswerWriter;
@@ -114,14 +115,25 @@ final class FrameRun implements AutoCloseable {
 
     private @Nullable PackedAnswers answer() {
       long startCpuNanos = Platform.threadCpuNanos();
-      for (; plans.hasNext(); searches++) {
-        if (!wanted.getAsBoolean()) {
-          return null;
+      try (plans) {
+        for (; plans.hasNext(); searches++) {
+          if (!wanted.getAsBoolean()) {
+            return null;
+          }
+          answerNext();
         }
-        search(plans.next(), owners, writer);
       }
       cpuNanos = Platform.threadCpuNanos() - startCpuNanos;
       return plans.inOrderOfJobs(writer.finish());
+    }
+
+    private void answerNext() {
+      try {
+        search(plans.next(), owners, writer);
+      } catch (ApiException noRoom) {
+        writer.begin(Plan.of(Node.NONE, 0));
+        writer.fail(noRoom);
+      }
     }
   }
 

@@ -2,7 +2,6 @@ package io.evenkeel.fanout;
 
 import com.carrotsearch.hppc.LongArrayList;
 import io.evenkeel.query.plan.Likeness;
-import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
@@ -57,12 +56,11 @@ final class PackedJob {
     return jobs.toArray();
   }
 
-  /** What an owner runs for the next job. */
-  static Plan readPlan(byte[] frame, ByteReader in) {
+  /** Moves on to the plan that an owner runs for the next job, and returns its length. */
+  static int openPlan(ByteReader in) {
     in.readUnsigned();
     in.readSignedInt();
-    in.readCount(1);
-    return PlanCodec.read(frame, in);
+    return in.readCount(1);
   }
 
   void writeTo(ByteWriter out) {

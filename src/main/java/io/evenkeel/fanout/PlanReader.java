@@ -1,9 +1,14 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.PlanCodec;
+import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.query.result.PackedAnswers;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.wire.ByteReader;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,11 +16,19 @@ import java.util.function.Consumer;
 /**
  * Decodes a frame's plans several at a time, in order of their likeness. A search pushes the
  * decoder out of the processor's caches, so decoding one plan between two searches is several times
- * slower than in a loop.
+ * slower than in a loop. Large plans take room of the heap until the next are decoded.
  */
-final class PlanReader {
+final class PlanReader implements AutoCloseable {
   /** Few enough that what was fetched for the last is still in the cache when its turn comes. */
   private static final int AT_A_TIME = 8;
+
+  /** Plans that are longer than this together are decoded apart. */
+  private static final int BYTES_AT_A_TIME = 32 << 10;
+
+  /** So much of the heap is each reader's own, so that large plans get no usual one refused. */
+  private static final long FREE_BYTES = 1 << 20;
+
+  private static final AnswerRoom ROOM = AnswerRoom.of(HeapShare.LARGE_PLANS);
 
   private final byte[] frame;
   private final ByteReader in;
@@ -26,10 +39,12 @@ final class PlanReader {
   /** In the order of running, each job's likeness above its index. */
   private final long[] order;
 
-  private final Plan[] decoded = new Plan[AT_A_TIME];
+  private final ArrayDeque<Plan> decoded = new ArrayDeque<>(AT_A_TIME);
   private final Consumer<List<Plan>> coming;
 
-  private int taken;
+  private int read;
+  private long madeBytes;
+  private long heldBytes;
 
   /**
    * Reads some jobs of a frame. {@code coming} hears of each few plans before the first of them is
@@ -46,19 +61,62 @@ final class PlanReader {
   }
 
   boolean hasNext() {
-    return taken < order.length;
+    return read < order.length || !decoded.isEmpty();
   }
 
+  /** Throws a 400 or a 429 in the place of a plan that there is no room for. */
   Plan next() {
-    if (taken % AT_A_TIME == 0) {
-      int count = Math.min(AT_A_TIME, order.length - taken);
-      for (int i = 0; i < count; i++) {
-        in.seek((int) jobs[(int) order[taken + i]]);
-        decoded[i] = PackedJob.readPlan(frame, in);
-      }
-      coming.accept(Arrays.asList(Arrays.copyOf(decoded, count)));
+    if (decoded.isEmpty()) {
+      decodeSome();
+      coming.accept(List.copyOf(decoded));
     }
-    return decoded[taken++ % AT_A_TIME];
+    return decoded.remove();
+  }
+
+  private void decodeSome() {
+    close();
+    int bytes = 0;
+    while (read < order.length && decoded.size() < AT_A_TIME) {
+      in.seek((int) jobs[(int) order[read]]);
+      bytes += PackedJob.openPlan(in);
+      boolean large = bytes > BYTES_AT_A_TIME;
+      if (large && !decoded.isEmpty()) {
+        return;
+      }
+      read++;
+      in.meterWith(large ? this::hold : _ -> {});
+      decoded.add(PlanCodec.read(frame, in));
+    }
+  }
+
+  private void hold(long bytes) {
+    madeBytes += bytes;
+    if (madeBytes <= FREE_BYTES) {
+      return;
+    }
+    long mebibytes = ROOM.mostBytes() >> 20;
+    if (heldBytes + bytes > ROOM.mostBytes()) {
+      throw new ApiException(
+          400,
+          "search_too_costly_exception",
+          "a search is limited to %d MiB as a server holds it. That counts its query again for each [top_hits] or [inner_hits]"
+              .formatted(mebibytes));
+    } else if (!ROOM.tryTake(bytes)) {
+      throw ApiException.overloaded(
+          "the large searches that a server holds at once are limited to %d MiB; try again"
+              .formatted(mebibytes));
+    }
+    heldBytes += bytes;
+  }
+
+  /** Gives back the room of the plans that were given out. */
+  @Override
+  public void close() {
+    if (heldBytes > 0) {
+      ROOM.giveBack(heldBytes);
+    }
+    heldBytes = 0;
+    madeBytes = 0;
   }
 
   /** Puts the answers to all its plans in the order of their jobs. */

@@ -10,6 +10,7 @@ public enum HeapShare {
   FOLDS(4, 128),
   ANALYZERS(5),
   LARGE_ANSWERS(16),
+  LARGE_PLANS(8),
   KEYWORD_NOTES(16),
 
   // These yield, down to one byte in the last figure.

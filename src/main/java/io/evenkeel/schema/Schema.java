@@ -579,15 +579,16 @@ public final class Schema {
     };
   }
 
-  /** The strings that a listing gives to each text and keyword field, copies included. */
-  public Map<String, List<String>> strings(byte[] source) {
+  /** The strings that a listing gives to some text and keyword fields, copies included. */
+  public Map<String, List<String>> strings(byte[] source, Predicate<String> paths) {
     class Strings implements ValueSink {
       final Map<String, List<String>> byField = new HashMap<>();
 
       @Override
       public void read(Mapped.Leaf field, JsonNode value) {
-        if (!(field.type() instanceof FieldType.Keyword type)
-            || value.asText().length() <= type.ignoreAbove()) {
+        if (paths.test(field.path())
+            && (!(field.type() instanceof FieldType.Keyword type)
+                || value.asText().length() <= type.ignoreAbove())) {
           byField
               .computeIfAbsent(field.path(), _ -> new ArrayList<>())
               .add(Surrogates.mended(value.asText()));

@@ -4,18 +4,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.analysis.Budget;
+import io.evenkeel.schema.analysis.TokenPaths;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.json.Surrogates;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.miscellaneous.ConcatenateGraphFilter;
-import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
-import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.apache.lucene.analysis.TokenStream;
 
 /**
  * One input of a {@code completion} field. It is indexed as a nested object under the field's name,
@@ -98,23 +96,8 @@ public record Suggestion(String text, int weight) {
 
   /** A text's terms joined into one, in each way that synonyms allow. */
   public static List<String> spellings(FieldType.Completion type, Analyzer analyzer, String text) {
-    Character separator =
-        type.keepsSeparators() ? ConcatenateGraphFilter.DEFAULT_TOKEN_SEPARATOR : null;
-    try (var joined =
-        new ConcatenateGraphFilter(
-            analyzer.tokenStream("", text),
-            separator,
-            type.keepsGaps(),
-            ConcatenateGraphFilter.DEFAULT_MAX_GRAPH_EXPANSIONS)) {
-      var term = joined.getAttribute(TermToBytesRefAttribute.class);
-      List<String> spellings = new ArrayList<>();
-      joined.reset();
-      while (spellings.size() < MOST_SPELLINGS && joined.incrementToken()) {
-        spellings.add(term.getBytesRef().utf8ToString());
-      }
-      return spellings;
-    } catch (TooComplexToDeterminizeException e) {
-      throw new IllegalArgumentException("its analyzer gives it too many spellings", e);
+    try (TokenStream tokens = analyzer.tokenStream("", text)) {
+      return TokenPaths.first(MOST_SPELLINGS, tokens, type.keepsSeparators(), type.keepsGaps());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

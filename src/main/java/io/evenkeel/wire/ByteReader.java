@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
  * Reads what a {@link ByteWriter} wrote. It trusts nothing: a length is checked against the bytes
@@ -12,10 +13,22 @@ import java.util.Arrays;
 public final class ByteReader {
   private static final int MAX_DEPTH = 256;
 
+  // About what decoded values take on the heap, beside their own bytes. An item may be boxed.
+  private static final int OBJECT_BYTES = 32;
+
+  private static final int ITEM_BYTES = 20;
+
+  private static final int BYTES_BETWEEN_REPORTS = 64 << 10;
+
   private final byte[] bytes;
   private final int end;
   private int position;
   private int depth;
+  private LongConsumer meter = _ -> {};
+  private long unreportedBytes;
+
+  /** Whether the meter has thrown, which is no fault of the bytes. */
+  boolean refused;
 
   /** Decides which components that are marked {@link Since} the bytes have. */
   int format = Integer.MAX_VALUE;
@@ -28,6 +41,31 @@ public final class ByteReader {
   public ByteReader(byte[] bytes, int length) {
     this.bytes = bytes;
     end = length;
+  }
+
+  /**
+   * From now on, reports the heap that decoded values take, 64 KiB or more at a time. A few bytes
+   * can become objects of thirty times their size, so the meter may end the reading by throwing.
+   */
+  public void meterWith(LongConsumer moreBytes) {
+    meter = moreBytes;
+    unreportedBytes = 0;
+  }
+
+  /** Counts heap that is about to be taken for what is read. */
+  public void willTake(long heapBytes) {
+    unreportedBytes += heapBytes;
+    if (unreportedBytes >= BYTES_BETWEEN_REPORTS) {
+      refused = true;
+      meter.accept(unreportedBytes);
+      refused = false;
+      unreportedBytes = 0;
+    }
+  }
+
+  /** Counts a collection with that many items. */
+  public void willCollect(long items) {
+    willTake(OBJECT_BYTES + ITEM_BYTES * items);
   }
 
   public byte readByte() {
@@ -90,11 +128,13 @@ public final class ByteReader {
   /** Reads how many items follow, and gives their bytes without a copy. */
   ByteBuffer readItems(int bytesEach) {
     int length = readCount(bytesEach) * bytesEach;
+    willTake((long) OBJECT_BYTES + length);
     return ByteBuffer.wrap(bytes, take(length), length);
   }
 
   public byte[] readBytes() {
     int from = take(readCount(1));
+    willTake((long) OBJECT_BYTES + position - from);
     return Arrays.copyOfRange(bytes, from, position);
   }
 
@@ -104,7 +144,9 @@ public final class ByteReader {
 
   /** Reads that many bytes as UTF-8. */
   public String readString(int length) {
-    return new String(bytes, take(length), length, UTF_8);
+    int from = take(length);
+    willTake((long) OBJECT_BYTES + length);
+    return new String(bytes, from, length, UTF_8);
   }
 
   /** Moves past what {@link #readBytes} would read, and returns where those bytes begin. */
@@ -126,6 +168,7 @@ public final class ByteReader {
   }
 
   void enter() {
+    willTake(OBJECT_BYTES);
     if (++depth > MAX_DEPTH) {
       throw new MalformedException("records are nested more than " + MAX_DEPTH + " deep");
     }

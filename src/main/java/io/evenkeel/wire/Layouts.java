@@ -126,7 +126,9 @@ final class Layouts {
       int count = in.readCount(1);
       if (count == 0) {
         return List.of();
-      } else if (count <= 2 && !(item instanceof Maybe)) {
+      }
+      in.willCollect(count);
+      if (count <= 2 && !(item instanceof Maybe)) {
         // One object, where the general case takes three. Most lists in a plan are this short.
         Object first = requireNonNull(item.read(in));
         return count == 1 ? List.of(first) : List.of(first, requireNonNull(item.read(in)));
@@ -159,6 +161,7 @@ final class Layouts {
     public Object read(ByteReader in) {
       Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
       for (int left = in.readCount(2); left > 0; left--) {
+        in.willCollect(2);
         map.put(key.read(in), item.read(in));
       }
       return Collections.unmodifiableMap(map);

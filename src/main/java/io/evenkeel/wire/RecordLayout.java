@@ -49,7 +49,7 @@ final class RecordLayout implements Layout {
     } catch (MalformedException e) {
       throw e;
     } catch (RuntimeException e) {
-      throw new MalformedException("not a valid " + type.getSimpleName(), e);
+      throw in.refused ? e : new MalformedException("not a valid " + type.getSimpleName(), e);
     } finally {
       in.leave();
     }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.schema.Schema;
@@ -14,10 +16,12 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.testing.SmallHeap;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +56,46 @@ class CostlySearchTest {
   @ValueSource(strings = {"one phrase", "many phrases", "synonyms", "prefix", "many filters"})
   void phrasesWithSlopKeepWithinASmallHeap(String kind) throws IOException {
     SmallHeap.assertRuns(96, LongPhrases.class, kind);
+  }
+
+  @Test
+  void manyPhrasesThatEveryListingHasKeepWithinASmallHeap() throws IOException {
+    SmallHeap.assertRuns(96, CommonPhrases.class);
+  }
+
+  static final class CommonPhrases {
+    private static final int PHRASES = 512;
+
+    private CommonPhrases() {}
+
+    public static void main(String[] args) {
+      System.setProperty("evenkeel.searchCpuMillis", "1000000");
+      String[] titles = new String[30_000];
+      Arrays.setAll(
+          titles,
+          n -> "an equal opportunity ".repeat(1 + n % 3) + "x ".repeat(n % 7) + "ref r" + n);
+      var base = SmallIndex.folded(SmallIndex.ofTitles(titles));
+      for (int slop = 0; slop < 2; slop++) {
+        Node phrase = phrase(slop, "an", "equal", "opportunity");
+        var one = SmallIndex.search(base, Plan.of(phrase, 3000)).hits();
+        var many = SmallIndex.search(base, anyOf(PHRASES, phrase)).hits();
+        assertThat(many.stream().map(hit -> hit.id() + " " + hit.score() / PHRASES).toList())
+            .isEqualTo(one.stream().map(hit -> hit.id() + " " + hit.score()).toList());
+      }
+      Node prefix = new Node.PhrasePrefix(phrase(1, "ref", "r"));
+      assertThatThrownBy(() -> SmallIndex.search(base, anyOf(32, prefix)))
+          .hasMessageContaining("working memory");
+      assertThat(SmallIndex.search(base, anyOf(2, prefix)).total()).isEqualTo(titles.length);
+    }
+
+    private static Node.Phrase phrase(int slop, String... texts) {
+      var words = IntStream.range(0, texts.length).mapToObj(i -> new Node.Phrase.Word(texts[i], i));
+      return new Node.Phrase("title", words.toList(), slop, 1, 10);
+    }
+
+    private static Plan anyOf(int copies, Node node) {
+      return Plan.of(Nodes.anyOf(Collections.nCopies(copies, node)), 3000);
+    }
   }
 
   static final class LongPhrases {

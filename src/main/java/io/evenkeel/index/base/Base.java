@@ -28,7 +28,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 /** A segment in a file, mapped into memory until its last holder releases it. Thread-safe. */
 public final class Base extends Segment {
   /** Changes whenever a file written before could be misread. Such a file is deleted. */
-  public static final int FORMAT = 11;
+  public static final int FORMAT = 12;
 
   private static final int SIGHTS_KEPT = 64;
 

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class BaseNumbers extends NumberField {
   private final boolean several;
   private final long starts;
+  private final long holders;
+  private final boolean points;
   private final long present;
   private final long values;
   private final boolean full;
@@ -22,18 +24,22 @@ final class BaseNumbers extends NumberField {
     present = file + field.present();
     values = file + field.values();
     full = field.full();
+    holders = SparseSlots.address(file, field.holders());
+    points = field.points();
     bins = field.bins() == null ? null : new BaseBins(field.bins(), file, values, slots, full);
     boxes = field.boxes();
   }
 
   @Override
   public boolean holdsPoints() {
-    return boxes != null;
+    return points;
   }
 
   @Override
   public int start(int slot) {
-    return several ? Memory.i32(starts + 4L * slot) : slot;
+    return several
+        ? Memory.i32(starts + 4L * (holders == 0 ? slot : SparseSlots.rank(holders, slot)))
+        : slot;
   }
 
   @Override

@@ -18,10 +18,19 @@ final class BaseVectorField extends VectorField {
    *
    * @param count how many slots have a vector
    * @param ranks an int for each slot: the place of its vector among them all, or -1
+   * @param holders the {@link SparseSlots} that stand for the ranks, if the field is sparse
    */
-  record Sections(String name, int dimension, int count, long ranks, long quantized, long floats) {}
+  record Sections(
+      String name,
+      int dimension,
+      int count,
+      long ranks,
+      long holders,
+      long quantized,
+      long floats) {}
 
   private final long ranks;
+  private final long holders;
   private final long quantized;
   private final long floats;
   private final long quantizedBytes;
@@ -29,13 +38,15 @@ final class BaseVectorField extends VectorField {
   BaseVectorField(Sections sections, long file, int slots) {
     super(sections.dimension, sections.count == slots);
     ranks = file + sections.ranks;
+    holders = SparseSlots.address(file, sections.holders);
     quantized = file + sections.quantized;
     floats = file + sections.floats;
     quantizedBytes = Quantized.bytes(dimension());
   }
 
   /** Writes one, unless no live listing has the field. No vector passes through the heap. */
-  static Optional<Sections> write(Seating seating, String name, FileWriter out) throws IOException {
+  static Optional<Sections> write(Seating seating, String name, FileWriter out, boolean sparing)
+      throws IOException {
     var fields =
         seating.sources().stream()
             .map(source -> source.segment().vectorFields().get(name))
@@ -55,6 +66,7 @@ final class BaseVectorField extends VectorField {
         dimension = field.dimension();
       }
     }
+    SparseSlots few = sparing ? SparseSlots.ifFew(ranks.length, slot -> ranks[slot] >= 0) : null;
     return quantized.isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -62,7 +74,8 @@ final class BaseVectorField extends VectorField {
                 name,
                 dimension,
                 quantized.size(),
-                out.section(MemorySegment.ofArray(ranks)),
+                few == null ? out.section(MemorySegment.ofArray(ranks)) : 0,
+                few == null ? 0 : few.write(out),
                 gather(quantized, Quantized.bytes(dimension), out),
                 gather(floats, Float.BYTES * dimension, out)));
   }
@@ -77,7 +90,7 @@ final class BaseVectorField extends VectorField {
   }
 
   private int rank(int slot) {
-    return Memory.i32(ranks + 4L * slot);
+    return holders == 0 ? Memory.i32(ranks + 4L * slot) : SparseSlots.rankIfAmong(holders, slot);
   }
 
   @Override

@@ -91,7 +91,7 @@ final class ChildrenWriter {
     }
     return new Contents.Nested(
         path,
-        Fold.write(seating, out, cancellation),
+        Fold.write(seating, true, out, cancellation),
         out.section(MemorySegment.ofArray(parentOf)),
         out.section(MemorySegment.ofArray(byParent)),
         out.section(MemorySegment.ofArray(starts)));

@@ -62,10 +62,11 @@ record Contents(
    * @param starts an int for each slot and one more: where its {@link TokenUnits} start
    * @param width if there are no starts, every slot has one keyword at most, and {@code units} has
    *     its number plus one in this many bytes
+   * @param holders the {@link SparseSlots} that alone have starts and norms, if the field is sparse
    */
-  record Texts(long starts, long units, int width, PairLists.Sections pairLists) {
+  record Texts(long starts, long units, int width, PairLists.Sections pairLists, long holders) {
     Texts(long starts, long units, int width) {
-      this(starts, units, width, PairLists.Sections.NONE);
+      this(starts, units, width, PairLists.Sections.NONE, 0);
     }
   }
 
@@ -74,14 +75,17 @@ record Contents(
    *
    * @param starts an int for each slot and one more: the index of its first value. Without them, a
    *     slot has one value at most, its index is the slot, and {@code present} is a bitmap
+   * @param holders the {@link SparseSlots} that alone have starts, if the field is sparse
    * @param full whether every slot has exactly one value
    */
   record Numbers(
       String name,
       long starts,
+      long holders,
       long present,
       long values,
       boolean full,
+      boolean points,
       @Nullable Binning bins,
       @Nullable Boxes boxes) {}
 

@@ -35,7 +35,7 @@ public record Fold(Base base, Seating seating) {
     var seating = new Seating(sources, cancellation);
     try {
       try (var out = new FileWriter(path, cancellation)) {
-        out.finish(Contents.CODEC.encode(write(seating, out, cancellation)));
+        out.finish(Contents.CODEC.encode(write(seating, false, out, cancellation)));
       }
       // Damage must not pass into a new file, whose checksum would then vouch for it.
       check(sources, cancellation);
@@ -55,21 +55,27 @@ public record Fold(Base base, Seating seating) {
     }
   }
 
-  /** Writes the sections of one segment. */
-  static Contents write(Seating seating, FileWriter out, Cancellation cancellation)
+  /** Writes the sections of one segment, of listings or of nested objects. */
+  static Contents write(
+      Seating seating, boolean ofObjects, FileWriter out, Cancellation cancellation)
       throws IOException {
+    Set<String> numberNames = names(seating, segment -> segment.numberFields().keySet());
+    Set<String> vectorNames = names(seating, segment -> segment.vectorFields().keySet());
+    Set<String> termNames = names(seating, segment -> segment.termFields().keySet());
+    boolean sparing =
+        SparseSlots.suit(ofObjects, numberNames.size() + vectorNames.size() + termNames.size());
     List<Contents.Numbers> numbers = new ArrayList<>();
-    for (String name : names(seating, segment -> segment.numberFields().keySet())) {
-      new NumbersWriter(seating, name, cancellation).write(out).ifPresent(numbers::add);
+    for (String name : numberNames) {
+      new NumbersWriter(seating, name, cancellation).write(out, sparing).ifPresent(numbers::add);
     }
     List<BaseVectorField.Sections> vectors = new ArrayList<>();
-    for (String name : names(seating, segment -> segment.vectorFields().keySet())) {
-      BaseVectorField.write(seating, name, out).ifPresent(vectors::add);
+    for (String name : vectorNames) {
+      BaseVectorField.write(seating, name, out, sparing).ifPresent(vectors::add);
     }
     int[] idPlaces = {};
     List<Contents.Terms> terms = new ArrayList<>();
-    for (String name : names(seating, segment -> segment.termFields().keySet())) {
-      var writer = new TermsWriter(seating, name, cancellation);
+    for (String name : termNames) {
+      var writer = new TermsWriter(seating, name, sparing, cancellation);
       writer.write(out).ifPresent(terms::add);
       idPlaces = name.equals(LuceneLayout.ID) ? writer.placesOfSoleKeywords() : idPlaces;
     }

@@ -39,9 +39,24 @@ final class NumbersWriter {
   }
 
   /** Writes nothing if no live listing has the field. */
-  Optional<Contents.Numbers> write(FileWriter out) throws IOException {
+  Optional<Contents.Numbers> write(FileWriter out, boolean sparing) throws IOException {
     if (values.isEmpty()) {
       return Optional.empty();
+    }
+    SparseSlots few =
+        sparing ? SparseSlots.ifFew(slots, slot -> starts[slot] < starts[slot + 1]) : null;
+    if (few != null) {
+      return Optional.of(
+          new Contents.Numbers(
+              name,
+              out.section(MemorySegment.ofArray(few.ownStarts(starts))),
+              few.write(out),
+              0,
+              out.section(MemorySegment.ofArray(values.toArray())),
+              false,
+              points,
+              null,
+              null));
     }
     long[] present = new long[KeyEntry.words(slots)];
     long[] indexed = several ? values.toArray() : new long[slots];
@@ -61,9 +76,11 @@ final class NumbersWriter {
         new Contents.Numbers(
             name,
             several ? out.section(MemorySegment.ofArray(starts)) : 0,
+            0,
             several ? 0 : out.section(MemorySegment.ofArray(present)),
             out.section(MemorySegment.ofArray(indexed)),
             !several && values.size() == slots,
+            points,
             points || several
                 ? null
                 : BinsWriter.write(values.toArray(), indexed, present, out, cancellation),

@@ -25,9 +25,10 @@ final class TermsWriter {
   private final FieldKeys keys;
   private final byte[] norms;
   private final int[] places;
+  private final @Nullable SparseSlots few;
   private int[] pairs = {};
 
-  TermsWriter(Seating seating, String name, Cancellation cancellation) {
+  TermsWriter(Seating seating, String name, boolean sparing, Cancellation cancellation) {
     this.name = name;
     this.cancellation = cancellation;
     slots = seating.size();
@@ -36,6 +37,7 @@ final class TermsWriter {
     keys = vocabulary.keys();
     norms = new byte[slots];
     places = new int[keys.size()];
+    few = sparing ? SparseSlots.ifFew(slots, slot -> vocabulary.tokens(slot).length > 0) : null;
   }
 
   /** Writes nothing of use if no live listing has the field. */
@@ -49,7 +51,7 @@ final class TermsWriter {
     // A token is one sighting, and may also end a pair or be stacked.
     try (var sightings = new Sightings(keys.size(), 2 * sums.tokens() + slots, out.spillPath());
         var lists = new PairListsWriter(vocabulary, out, cancellation)) {
-      boolean single = !text && sums.tokens() == sums.listings();
+      boolean single = !text && few == null && sums.tokens() == sums.listings();
       texts = single ? writeColumn(out, sightings) : writeUnits(out, sightings, lists);
       entries = writeEntries(out, sightings, impacts);
     }
@@ -68,7 +70,7 @@ final class TermsWriter {
             out.section(MemorySegment.ofArray(cells)),
             cells.length,
             vocabulary.write(out),
-            text ? out.section(MemorySegment.ofArray(norms)) : 0,
+            text ? out.section(MemorySegment.ofArray(few == null ? norms : few.own(norms))) : 0,
             texts,
             impacts == null ? null : impacts.write(out)));
   }
@@ -133,7 +135,11 @@ final class TermsWriter {
       cancellation.check();
     }
     return new Contents.Texts(
-        out.section(MemorySegment.ofArray(starts)), section, 0, lists.write(out));
+        out.section(MemorySegment.ofArray(few == null ? starts : few.ownStarts(starts))),
+        section,
+        0,
+        lists.write(out),
+        few == null ? 0 : few.write(out));
   }
 
   private void sight(int slot, int[] tokens, int length, int units, Sightings sightings) {

@@ -23,7 +23,7 @@ final class FirstTerms {
   private FirstTerms() {}
 
   static AggPartial.Expanded of(AggPlan.Expand plan, Matches matches, Scratch scratch) {
-    var lucene = new LuceneLeaves(scratch.budget);
+    var lucene = new LuceneLeaves();
     var all = new AggPartial.Expanded(List.of(), plan.most());
     for (Matches.Part part : matches.parts()) {
       TermField field = part.segment().terms(plan.field());
@@ -62,6 +62,7 @@ final class FirstTerms {
         word,
         field,
         scratch.buffer,
+        scratch.newMeter(),
         number -> {
           BytesRef term = field.term(number, scratch.bytes);
           found.add(new Candidate(new Choice(term.utf8ToString(), near.nearness(term)), number));

@@ -24,17 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one search's queries on terms that the kernel has no clause for. */
 public final class LuceneLeaves {
-  private final Meter meter;
 
   /** A query may hold an automaton, which is dear to build, so all segments share it. */
   private final IdentityHashMap<Node, Query> matching = new IdentityHashMap<>();
 
-  public LuceneLeaves(Meter meter) {
-    this.meter = meter;
-  }
-
   /** Passes on the number of each term that fits a pattern, a range or a list. */
-  public void expand(Node leaf, TermField field, Postings.Buffer buffer, IntConsumer numbers) {
+  public void expand(
+      Node leaf, TermField field, Postings.Buffer buffer, Meter meter, IntConsumer numbers) {
     var query = (MultiTermQuery) matching.computeIfAbsent(leaf, LuceneQueries::matching);
     if (leaf instanceof Node.Wildcard wildcard
         && wildcard.pattern().startsWith("*")
@@ -64,7 +60,7 @@ public final class LuceneLeaves {
   }
 
   /** Null if nothing matches. Its documents are the segment's slots, dead ones included. */
-  public @Nullable Scorer scorer(Node leaf, Segment segment, boolean scored) {
+  public @Nullable Scorer scorer(Node leaf, Segment segment, boolean scored, Meter meter) {
     var searcher = new IndexSearcher(new SegmentReader(segment, meter));
     searcher.setQueryCache(null);
     Query query =

@@ -1,9 +1,9 @@
 package io.evenkeel.index.lucene;
 
-import io.evenkeel.query.lucene.PositionRoom;
+import io.evenkeel.query.lucene.QueryMemory;
 
 /** Hears what Lucene's queries take in one search, and may end it by throwing. */
-public interface Meter extends PositionRoom {
+public interface Meter extends QueryMemory {
   /** Notes work, in steps of about 50 ns. */
   void spend(int steps);
 }

@@ -3,6 +3,7 @@ package io.evenkeel.index.lucene;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.query.lucene.QueryMemory;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.ByteVectorValues;
 import org.apache.lucene.index.DocValuesSkipper;
@@ -25,7 +26,7 @@ import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
 
 /** A segment's terms, positions and norms as a Lucene reader, which has nothing else. */
-final class SegmentReader extends LeafReader {
+final class SegmentReader extends LeafReader implements QueryMemory {
   private static final LeafMetaData META =
       new LeafMetaData(Version.LATEST.major, Version.LATEST, null, false);
 
@@ -48,6 +49,16 @@ final class SegmentReader extends LeafReader {
   public @Nullable NumericDocValues getNormValues(String name) {
     TermField field = segment.terms(name);
     return field == null || !field.isText() ? null : new Norms(field, segment.size());
+  }
+
+  @Override
+  public void holdPositions(int more) {
+    meter.holdPositions(more);
+  }
+
+  @Override
+  public void holdBytes(long more) {
+    meter.holdBytes(more);
   }
 
   /** Every slot has a norm, though scorers ask only for those that have a term. */

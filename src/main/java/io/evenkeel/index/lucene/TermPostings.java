@@ -4,11 +4,10 @@ import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
-import io.evenkeel.query.lucene.PositionRoom;
 import io.evenkeel.schema.PositionsOnly;
 
 /** One term's postings, for Lucene. */
-final class TermPostings extends PositionsOnly implements PositionRoom {
+final class TermPostings extends PositionsOnly {
   private final long[] words = new long[Slots.WORDS];
   private final IntArrayList found = new IntArrayList();
   private final int[] asked = new int[1];
@@ -93,16 +92,11 @@ final class TermPostings extends PositionsOnly implements PositionRoom {
   }
 
   @Override
-  public void holdPositions(int more) {
-    meter.holdPositions(more);
-  }
-
-  @Override
   public int nextPosition() {
     meter.spend(1);
     if (nextPosition == 0) {
       int frequency = freq();
-      holdPositions(Math.max(0, frequency - mostFound));
+      meter.holdPositions(Math.max(0, frequency - mostFound));
       mostFound = Math.max(mostFound, frequency);
       found.elementsCount = 0;
       field.positions(slot, postings.number(), frequency, found);

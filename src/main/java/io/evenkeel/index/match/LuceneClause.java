@@ -15,13 +15,20 @@ final class LuceneClause extends Clause {
   private final @Nullable TwoPhaseIterator check;
   private final boolean scored;
   private final Scratch scratch;
-  private final SlotValues scores = new SlotValues();
+  private final SlotValues scores;
 
-  LuceneClause(Scorer scorer, boolean scored, Scratch scratch) {
+  LuceneClause(Scorer scorer, boolean scored, ClauseMemory memory, Scratch scratch) {
     super(ASKS_LUCENE, scored ? Float.POSITIVE_INFINITY : 0);
     this.scratch = scratch;
     this.scorer = scorer;
     this.scored = scored;
+    // A scorer cannot go back, so its scores are kept or the search is refused.
+    scores =
+        new SlotValues(
+            bytes -> {
+              memory.holdBytes(bytes);
+              return true;
+            });
     check = scorer.twoPhaseIterator();
     candidates = check == null ? scorer.iterator() : check.approximation();
   }

@@ -8,7 +8,7 @@ import java.util.List;
 final class PhraseCheck extends Filter implements Occurrences {
   private final PhraseIndex.Counter counter;
   private final List<PostingsClause> parts;
-  private final SlotValues found = new SlotValues();
+  private final SlotValues found;
   private final boolean scored;
 
   /** Each part is in a listing at least as often as the phrase. */
@@ -18,6 +18,7 @@ final class PhraseCheck extends Filter implements Occurrences {
     this.counter = counter;
     this.parts = parts;
     this.scored = scored;
+    found = new SlotValues(scratch.newClauseMemory()::tryCache);
   }
 
   @Override
@@ -40,7 +41,15 @@ final class PhraseCheck extends Filter implements Occurrences {
 
   @Override
   public void presences(int[] slots, int count, int[] out) {
-    found.read(slots, count, out);
+    if (found.isWhole()) {
+      found.read(slots, count, out);
+      return;
+    }
+    counter.count(slots, count, out);
+    for (int i = 0; i < count; i++) {
+      scratch.budget.spend(1);
+      scratch.budget.spendOnText(Postings.norm(out[i]));
+    }
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.lucene.Meter;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.runtime.ApiException;
 import java.lang.management.ManagementFactory;
@@ -9,11 +8,10 @@ import java.time.Duration;
 import org.apache.lucene.util.SmallFloat;
 
 /**
- * Ends a search that has had too much of its thread's CPU time, or holds too many positions.
- * Reading the clock is a system call, so it is read only after each millisecond or so of work,
- * which most searches never reach.
+ * Ends a search that has had too much of its thread's CPU time. Reading the clock is a system call,
+ * so it is read only after each millisecond or so of work, which most searches never reach.
  */
-public final class SearchBudget implements Meter {
+public final class SearchBudget {
   private static final Duration LIMIT =
       Duration.ofMillis(Long.getLong("evenkeel.searchCpuMillis", 10_000));
 
@@ -21,39 +19,20 @@ public final class SearchBudget implements Meter {
   private static final int TOKENS_PER_STEP = 8;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  /** Twice what the longest listing has. Lucene's unions copy each, so it takes up to 16 bytes. */
-  private static final int MOST_POSITIONS = 2 << 20;
-
-  /** Those that the clauses in use hold. They are given back with the {@link Scratch}. */
-  int positions;
-
   private int steps;
   private long startedNanos = -1;
 
   void restart() {
     steps = 0;
-    positions = 0;
+
     startedNanos = -1;
   }
 
   /** Notes some work. A step is about what one clause takes for one run. */
-  @Override
   public void spend(int moreSteps) {
     steps += moreSteps;
     if (steps >= STEPS_BETWEEN_LOOKS) {
       look();
-    }
-  }
-
-  @Override
-  public void holdPositions(int more) {
-    positions += more;
-    if (positions > MOST_POSITIONS) {
-      throw new ApiException(
-          400,
-          "search_too_costly_exception",
-          "the phrases of a search may hold %d positions of their words at once; shorten them, or leave out their slop"
-              .formatted(MOST_POSITIONS));
     }
   }
 

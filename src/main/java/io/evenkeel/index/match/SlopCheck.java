@@ -44,7 +44,7 @@ final class SlopCheck extends Filter {
   private final TermField field;
   private final Word[] words;
   private final PhraseIndex.@Nullable NearCounter counter;
-  private final SlotValues scores = new SlotValues();
+  private final SlotValues scores;
   private final boolean scored;
 
   private SlopCheck(
@@ -54,6 +54,7 @@ final class SlopCheck extends Filter {
     this.field = field;
     this.words = words;
     this.scored = scored;
+    scores = new SlotValues(scratch.newClauseMemory()::tryCache);
     PhraseIndex index = field.phrases();
     int reach = words[words.length - 1].position - words[0].position + phrase.slop();
     counter = index == null || reach > MOST_REACH ? null : counterOf(index, words, phrase.slop());
@@ -91,7 +92,11 @@ final class SlopCheck extends Filter {
         : new Scoring(matcher, phrase.weight()) {
           @Override
           public void score(int[] slots, int count, float[] out) {
-            check.scores.read(slots, count, out, scratch);
+            if (check.scores.isWhole()) {
+              check.scores.read(slots, count, out, scratch);
+            } else {
+              var _ = check.countAndScore(slots, count, out);
+            }
           }
         };
   }
@@ -110,15 +115,30 @@ final class SlopCheck extends Filter {
 
   @Override
   protected int keep(int[] slots, int count) {
+    var mark = scratch.mark();
+    float[] found = scratch.floats.take();
+    int[] scoreBits = scratch.ints.take();
+    float[] frequencies = countAndScore(slots, count, found);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      scoreBits[kept] = Float.floatToRawIntBits(found[i]);
+      slots[kept] = slots[i];
+      kept += frequencies[i] > 0 ? 1 : 0;
+    }
+    scores.add(slots, scoreBits, scored ? kept : 0);
+    scratch.release(mark);
+    return kept;
+  }
+
+  /** Writes the scores of some slots that have all the words, and returns their frequencies. */
+  private float[] countAndScore(int[] slots, int count, float[] out) {
     int mark = scratch.ints.mark();
     int[] norms = scratch.ints.take();
-    int[] scoreBits = scratch.ints.take();
     float[] frequencies = new float[count];
     if (counter != null) {
       counter.count(slots, count, frequencies, norms);
     }
     float[] byNorm = scratch.lengthFactors(phrase.averageLength());
-    int kept = 0;
     for (int i = 0; i < count; i++) {
       int slot = slots[i];
       if (counter == null || frequencies[i] == PhraseIndex.NearCounter.UNSURE) {
@@ -127,14 +147,10 @@ final class SlopCheck extends Filter {
         dropLongLists();
       }
       scratch.budget.spendOnText(norms[i]);
-      float score = Bm25.score(phrase.weight(), frequencies[i], byNorm[norms[i] & 0xFF]);
-      scoreBits[kept] = Float.floatToRawIntBits(score);
-      slots[kept] = slot;
-      kept += frequencies[i] > 0 ? 1 : 0;
+      out[i] = Bm25.score(phrase.weight(), frequencies[i], byNorm[norms[i] & 0xFF]);
     }
-    scores.add(slots, scoreBits, scored ? kept : 0);
     scratch.ints.release(mark);
-    return kept;
+    return frequencies;
   }
 
   /** Otherwise each word of each phrase would keep room for its longest listing. */

@@ -33,7 +33,7 @@ public abstract class NumberField {
     return null;
   }
 
-  /** Only a base has boxes, and only for points. */
+  /** Only a base has boxes, and only for points that are not sparse. */
   public @Nullable Boxes boxes() {
     return null;
   }

@@ -4,10 +4,10 @@ import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.schema.PositionsOnly;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.List;
 import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRefArray;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,9 @@ final class Completions extends PositionsOnly {
   private static final int MOST_POSITIONS = 4 * WINDOW_POSITIONS;
 
   private final TermsEnum dictionary;
-  private final List<Term> terms;
+  private final BytesRefArray terms;
+  private final BytesRefBuilder spelling = new BytesRefBuilder();
+  private final QueryMemory memory;
   private final FixedBitSet wanted;
 
   /** By term, a document before which it has none left. */
@@ -55,7 +57,13 @@ final class Completions extends PositionsOnly {
   private int nextPosition;
 
   /** It takes the dictionary over. The terms have that many positions in all of the segment. */
-  Completions(TermsEnum dictionary, List<Term> terms, long allPositions, FixedBitSet wanted) {
+  Completions(
+      TermsEnum dictionary,
+      BytesRefArray terms,
+      long allPositions,
+      FixedBitSet wanted,
+      QueryMemory memory) {
+    this.memory = memory;
     this.dictionary = dictionary;
     this.terms = terms;
     this.wanted = wanted;
@@ -113,11 +121,11 @@ final class Completions extends PositionsOnly {
     links.elementsCount = 0;
     links.add(0, 0);
     for (int i = 0; i < nextDocs.length && !window.isEmpty(); i++) {
-      if (nextDocs[i] <= lastInWindow() && dictionary.seekExact(terms.get(i).bytes())) {
+      if (nextDocs[i] <= lastInWindow() && dictionary.seekExact(terms.get(spelling, i))) {
         reused = dictionary.postings(reused, PostingsEnum.POSITIONS);
         nextDocs[i] = read(reused);
-        if (reused instanceof PositionRoom room && links.size() / 2 > heldPositions) {
-          room.holdPositions(links.size() / 2 - heldPositions);
+        if (links.size() / 2 > heldPositions) {
+          memory.holdPositions(links.size() / 2 - heldPositions);
           heldPositions = links.size() / 2;
         }
         if (isOverfull()) {

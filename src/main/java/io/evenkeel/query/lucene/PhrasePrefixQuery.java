@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
@@ -27,6 +29,9 @@ import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.search.similarities.Similarity;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefArray;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.Counter;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +92,7 @@ final class PhrasePrefixQuery extends Query {
       PhraseQuery.PostingsAndFreq slot =
           positions[i] < last
               ? words(terms.iterator(), positions[i], candidates)
-              : completions(terms.iterator(), last, candidates);
+              : completions(terms.iterator(), last, candidates, QueryMemory.of(segment));
       if (slot == null) {
         return new PhraseQuery.PostingsAndFreq[0];
       }
@@ -119,23 +124,33 @@ final class PhrasePrefixQuery extends Query {
 
   /** Any term that starts with one of a position's words, in the candidates. */
   private PhraseQuery.@Nullable PostingsAndFreq completions(
-      TermsEnum dictionary, int position, FixedBitSet candidates) throws IOException {
-    List<Term> found = new ArrayList<>();
+      TermsEnum dictionary, int position, FixedBitSet candidates, QueryMemory memory)
+      throws IOException {
+    Set<BytesRef> words =
+        phrase.words().stream().map(word -> new BytesRef(word.text())).collect(Collectors.toSet());
+    var found = new BytesRefArray(Counter.newCounter());
+    var latest = new BytesRefBuilder();
+    // A matcher asks only whether a slot has several terms, and which of them other slots have.
+    List<Term> named = new ArrayList<>();
     long positions = 0;
     for (BytesRef prefix : textsAt(position).stream().sorted().toList()) {
-      if (!found.isEmpty() && found.getLast().bytes().compareTo(prefix) >= 0) {
+      if (found.size() > 0 && found.get(latest, found.size() - 1).compareTo(prefix) >= 0) {
         continue; // A shorter prefix has found its terms.
       }
       BytesRef term =
           dictionary.seekCeil(prefix) == TermsEnum.SeekStatus.END ? null : dictionary.term();
       for (; term != null && StringHelper.startsWith(term, prefix); term = dictionary.next()) {
-        found.add(new Term(phrase.field(), term));
+        memory.holdBytes(term.length + 2L * Integer.BYTES);
+        found.append(term);
+        if (named.size() < 2 || words.contains(term)) {
+          named.add(new Term(phrase.field(), term));
+        }
         positions += dictionary.totalTermFreq();
       }
     }
-    return found.isEmpty()
+    return named.isEmpty()
         ? null
-        : slot(new Completions(dictionary, found, positions, candidates), position, found);
+        : slot(new Completions(dictionary, found, positions, candidates, memory), position, named);
   }
 
   private List<BytesRef> textsAt(int position) {

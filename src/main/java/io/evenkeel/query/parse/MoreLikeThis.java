@@ -6,9 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Tokens;
+import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.Surrogates;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.lucene.search.similarities.ClassicSimilarity;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +36,14 @@ final class MoreLikeThis {
   /** Terms that may be looked for in some fields, with how often the examples have each. */
   private record Candidates(List<Mapped.Leaf> fields, Map<String, Integer> frequencies) {}
 
-  /** What {@code like} or {@code unlike} gives: bare texts, listings' texts by field, and ids. */
+  /** What {@code like} or {@code unlike} gives: bare texts, listings' terms by field, and ids. */
   private record Examples(
-      List<String> texts, Map<String, List<String>> ofListings, List<String> ids) {}
+      List<String> texts, Map<String, Map<String, Integer>> ofListings, List<String> ids) {}
 
   private static final int MOST_EXAMPLES = 100;
+  private static final int BYTES_PER_STEP = 16;
+  private static final long TERM_BYTES = 80;
+  private static final long MOST_MIB = 32;
   private static final ClassicSimilarity TF_IDF = new ClassicSimilarity();
 
   private final ParseContext context;
@@ -53,6 +59,7 @@ final class MoreLikeThis {
   private final String minimumShould;
   private final float termBoost;
   private final float boost;
+  private long heldBytes;
 
   MoreLikeThis(ParseContext context, Options options, float outer) {
     this.context = context;
@@ -80,20 +87,20 @@ final class MoreLikeThis {
     }
     context.refuseInWrite("[more_like_this], whose words depend on the other listings");
     List<Mapped.Leaf> fields = fields();
-    Examples like = examples("like");
-    Examples unlike = examples("unlike");
+    Examples like = examples("like", fields);
+    Examples unlike = examples("unlike", fields);
     Node own = options.flag("include", false) ? Node.NONE : Nodes.ids(like.ids);
     if (fields.isEmpty()) {
       return Node.NONE;
     }
-    Candidates inTexts = candidates(fields, like.texts, unlike);
+    Candidates inTexts = candidates(fields, frequencies(fields.getFirst(), like.texts), unlike);
     AggPlan.checkBuckets((long) fields.size() * inTexts.frequencies.size());
     List<Candidates> inListings = new ArrayList<>();
     var wanted = new TreeMap<String, Set<String>>();
     for (Mapped.Leaf field : fields) {
       inListings.add(
           candidates(
-              List.of(field), like.ofListings.getOrDefault(field.path(), List.of()), unlike));
+              List.of(field), like.ofListings.getOrDefault(field.path(), new TreeMap<>()), unlike));
       var terms = new TreeSet<>(inTexts.frequencies.keySet());
       terms.addAll(inListings.getLast().frequencies.keySet());
       wanted.put(field.path(), terms);
@@ -131,7 +138,7 @@ final class MoreLikeThis {
     return fields;
   }
 
-  private Examples examples(String key) {
+  private Examples examples(String key, List<Mapped.Leaf> fields) {
     if (options.list(key).size() > MOST_EXAMPLES) {
       throw options.error("[" + key + "] is limited to " + MOST_EXAMPLES + " entries");
     }
@@ -158,26 +165,26 @@ final class MoreLikeThis {
     if (!examples.ids.isEmpty()) {
       context.preliminaries().read(examples.ids).forEach(listing -> sources.add(listing.json()));
     }
+    Set<String> paths = Set.copyOf(Lists.map(fields, Mapped.Leaf::path));
     for (byte[] source : sources) {
-      context
-          .schema()
-          .strings(source)
-          .forEach(
-              (path, texts) ->
-                  examples.ofListings.computeIfAbsent(path, _ -> new ArrayList<>()).addAll(texts));
+      Budget.current().step(source.length / BYTES_PER_STEP);
+      Map<String, List<String>> strings = context.schema().strings(source, paths::contains);
+      for (Mapped.Leaf field : fields) {
+        countTerms(
+            field,
+            strings.getOrDefault(field.path(), List.of()),
+            examples.ofListings.computeIfAbsent(field.path(), _ -> new TreeMap<>()));
+      }
     }
     return examples;
   }
 
-  /** As in Lucene, the texts are analysed as for the first field. */
-  private Candidates candidates(List<Mapped.Leaf> fields, List<String> texts, Examples unlike) {
+  /** It takes the frequencies over. As in Lucene, texts are analysed as for the first field. */
+  private Candidates candidates(
+      List<Mapped.Leaf> fields, Map<String, Integer> frequencies, Examples unlike) {
     Mapped.Leaf field = fields.getFirst();
-    Map<String, Integer> frequencies = frequencies(field, texts);
     frequencies.keySet().removeAll(frequencies(field, unlike.texts).keySet());
-    frequencies
-        .keySet()
-        .removeAll(
-            frequencies(field, unlike.ofListings.getOrDefault(field.path(), List.of())).keySet());
+    frequencies.keySet().removeAll(unlike.ofListings.getOrDefault(field.path(), Map.of()).keySet());
 
     frequencies
         .entrySet()
@@ -227,16 +234,36 @@ final class MoreLikeThis {
 
   private Map<String, Integer> frequencies(Mapped.Leaf field, List<String> texts) {
     Map<String, Integer> frequencies = new TreeMap<>();
+    countTerms(field, texts, frequencies);
+    return frequencies;
+  }
+
+  private void countTerms(Mapped.Leaf field, List<String> texts, Map<String, Integer> frequencies) {
+    Consumer<String> count =
+        term -> {
+          if (frequencies.merge(term, 1, Integer::sum) == 1) {
+            hold(term);
+          }
+        };
     for (String text : texts) {
       if (field.type() instanceof FieldType.Text type) {
         Tokens.forEach(
             analyzer == null ? type.analyzer() : context.schema().analyzers().analyzer(analyzer),
             text,
-            term -> frequencies.merge(term.utf8ToString(), 1, Integer::sum));
+            term -> count.accept(term.utf8ToString()));
       } else {
-        frequencies.merge(ValueQueries.termOf(field, text), 1, Integer::sum);
+        Budget.current().step(1L + text.length());
+        count.accept(ValueQueries.termOf(field, text));
       }
     }
-    return frequencies;
+  }
+
+  private void hold(String term) {
+    long bytes = TERM_BYTES + term.length();
+    Budget.current().hold(bytes);
+    heldBytes += bytes;
+    if (heldBytes > MOST_MIB << 20) {
+      throw options.error("is limited to " + MOST_MIB + " MiB of distinct terms in its examples");
+    }
   }
 }

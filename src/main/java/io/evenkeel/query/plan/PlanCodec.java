@@ -26,6 +26,7 @@ public final class PlanCodec {
   private static final byte RANGE = 5;
   private static final byte PHRASE = 6;
   private static final int MAX_DEPTH = 256;
+  private static final long NODE_BYTES = 40;
 
   /**
    * A short search can make a huge plan, since a node is written out in each place that uses it.
@@ -93,10 +94,20 @@ public final class PlanCodec {
   public static Plan read(byte[] source, ByteReader in) {
     Node query = readNode(source, in, 0);
     int topN = in.readSignedInt();
-    Page page = KNOWN_PAGES.read(source, in);
+    Page page = readPage(source, in);
     Narrowing narrowing = in.readByte() == 0 ? NO_NARROWING : NARROWINGS.read(in);
     return new Plan(
         query, narrowing.postFilter, page.sort, narrowing.after, topN, page.scored, page.aggs);
+  }
+
+  /** One that is too long to be known is read in place, where the reader's meter hears of it. */
+  private static Page readPage(byte[] source, ByteReader in) {
+    int start = in.position();
+    if (in.readCount(1) > Recurring.LONGEST_BYTES) {
+      return PAGES.read(in);
+    }
+    in.seek(start);
+    return KNOWN_PAGES.read(source, in);
   }
 
   private static void writeNode(ByteWriter out, Node node) {
@@ -182,7 +193,9 @@ public final class PlanCodec {
       case DISTANCE -> new Node.Distance(field, readDouble(in), readDouble(in), readDouble(in));
       case RANGE -> new Node.NumberRange(field, in.readLong(), in.readLong());
       case PHRASE -> {
-        var words = new Node.Phrase.Word[in.readCount(2)];
+        int count = in.readCount(2);
+        in.willTake(NODE_BYTES * count);
+        var words = new Node.Phrase.Word[count];
         for (int i = 0; i < words.length; i++) {
           words[i] = new Node.Phrase.Word(in.readString(), in.readSignedInt());
         }
@@ -208,6 +221,7 @@ public final class PlanCodec {
     } else if (depth >= MAX_DEPTH) {
       throw new MalformedException("nodes are nested more than " + MAX_DEPTH + " deep");
     }
+    in.willTake(NODE_BYTES * count);
     var nodes = new Node[count];
     for (int i = 0; i < count; i++) {
       nodes[i] = readNode(source, in, depth + 1);

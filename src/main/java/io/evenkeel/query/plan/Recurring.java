@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recurring<T> {
   private static final int ENTRIES = 1024;
-  private static final int LONGEST_BYTES = 512;
+  static final int LONGEST_BYTES = 512;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Entry<T>(byte[] bytes, T value) {}

@@ -107,7 +107,7 @@ public final class Highlighter {
 
   /** The fragments of each field that has any. */
   public Map<String, List<String>> highlight(byte[] source) throws IOException {
-    Map<String, List<String>> strings = schema.strings(sources.apply(source));
+    Map<String, List<String>> strings = schema.strings(sources.apply(source), targets::containsKey);
     Map<String, List<String>> result = new LinkedHashMap<>();
     for (Map.Entry<String, Target> entry : targets.entrySet()) {
       List<String> values = strings.getOrDefault(entry.getKey(), List.of());

@@ -1,5 +1,6 @@
 package io.evenkeel.query.render;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.parse.ParseContext;
@@ -16,16 +17,20 @@ import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.GeoPoint;
 import io.evenkeel.schema.value.NumberKind;
+import java.io.IOException;
 import java.text.DecimalFormat;
 import java.text.DecimalFormatSymbols;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -56,7 +61,7 @@ public final class HitFields {
   private static final int LONGEST_FORMAT = 256;
 
   private final Schema schema;
-  private final List<Wanted> wanted = new ArrayList<>();
+  private final Map<String, List<Wanted>> wanted = new LinkedHashMap<>();
 
   private HitFields(Schema schema) {
     this.schema = schema;
@@ -95,7 +100,9 @@ public final class HitFields {
           throw own.error("is limited to " + MOST_FIELDS + " fields");
         }
       }
-      fields.wanted.addAll(distinct.values());
+      for (Wanted each : distinct.values()) {
+        fields.wanted.computeIfAbsent(each.field.path(), _ -> new ArrayList<>()).add(each);
+      }
     }
     return fields;
   }
@@ -165,38 +172,82 @@ public final class HitFields {
   }
 
   /**
-   * Each field's values, leaving out the fields that have none.
+   * Writes {@code fields} unless all are empty. A value is printed only as it is written, since a
+   * few formats can make a response of any size.
    *
    * @param path that of the nested object which the hit is, or empty for a listing
+   * @param others fields to show too, unless they are among these
    */
-  public ObjectNode of(byte[] source, int mappingVersion, String path) {
-    ObjectNode fields = StrictJson.newObject();
+  public void write(
+      byte[] source, int mappingVersion, String path, ObjectNode others, JsonGenerator json)
+      throws IOException {
     Map<Boolean, Map<String, List<JsonNode>>> read = new HashMap<>();
-    for (Wanted each : wanted) {
-      List<JsonNode> all =
-          read.computeIfAbsent(
-                  each.form == Form.FIELDS,
-                  plain ->
-                      plain
-                          ? GivenValues.inSource(schema, source)
-                          : GivenValues.indexed(schema, source, mappingVersion, path))
-              .getOrDefault(each.field.path(), List.of());
-      if (each.field.type() instanceof FieldType.Vector
-          || each.field.type() instanceof FieldType.Completion) {
-        all.forEach(
-            given ->
-                fields.withArrayProperty(each.field.path()).addAll(StrictJson.oneOrMany(given)));
-        continue;
+    var writer = new FieldsWriter(json);
+    for (List<Wanted> forms : wanted.values()) {
+      for (Wanted each : forms) {
+        List<JsonNode> all =
+            read.computeIfAbsent(
+                    each.form == Form.FIELDS,
+                    plain ->
+                        plain
+                            ? GivenValues.inSource(schema, source)
+                            : GivenValues.indexed(schema, source, mappingVersion, path))
+                .getOrDefault(each.field.path(), List.of());
+        writer.add(each.field.path(), printed(each, all).iterator());
       }
-      Stream<Comparable<?>> values = all.stream().flatMap(given -> valueIfItFits(each, given));
-      if (each.form == Form.DOCVALUE_FIELDS) {
-        values =
-            (each.field.type() instanceof FieldType.Keyword ? values.distinct() : values).sorted();
-      }
-      values.forEach(
-          value -> fields.withArrayProperty(each.field.path()).addPOJO(each.printer.apply(value)));
     }
-    return fields;
+    for (Map.Entry<String, JsonNode> other : others.properties()) {
+      if (!writer.names.contains(other.getKey())) {
+        writer.add(other.getKey(), other.getValue().iterator());
+      }
+    }
+    writer.finish();
+  }
+
+  private static Stream<?> printed(Wanted each, List<JsonNode> all) {
+    if (each.field.type() instanceof FieldType.Vector
+        || each.field.type() instanceof FieldType.Completion) {
+      return all.stream().flatMap(given -> StrictJson.oneOrMany(given).stream());
+    }
+    Stream<Comparable<?>> values = all.stream().flatMap(given -> valueIfItFits(each, given));
+    if (each.form == Form.DOCVALUE_FIELDS) {
+      values =
+          (each.field.type() instanceof FieldType.Keyword ? values.distinct() : values).sorted();
+    }
+    return values.toList().stream().map(each.printer);
+  }
+
+  /** Opens the object, and each field's array, at its first value. */
+  private static final class FieldsWriter {
+    private final JsonGenerator json;
+    private final Set<String> names = new HashSet<>();
+
+    FieldsWriter(JsonGenerator json) {
+      this.json = json;
+    }
+
+    /** The calls for one name must come in a row. */
+    void add(String name, Iterator<?> values) throws IOException {
+      if (values.hasNext() && names.add(name)) {
+        if (names.size() == 1) {
+          json.writeObjectFieldStart("fields");
+        } else {
+          json.writeEndArray();
+        }
+        json.writeArrayFieldStart(name);
+      }
+      var serializers = StrictJson.MAPPER.getSerializerProviderInstance();
+      while (values.hasNext()) {
+        serializers.defaultSerializeValue(values.next(), json);
+      }
+    }
+
+    void finish() throws IOException {
+      if (!names.isEmpty()) {
+        json.writeEndArray();
+        json.writeEndObject();
+      }
+    }
   }
 
   /** A listing that is older than a field can have anything under its name. */

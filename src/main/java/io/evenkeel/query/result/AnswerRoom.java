@@ -25,7 +25,12 @@ public final class AnswerRoom {
 
   /** A sixteenth of this process's heap. Whatever is taken must be given back. */
   public static AnswerRoom ofHeap() {
-    return new AnswerRoom(HeapShare.LARGE_ANSWERS.mostBytes(), HeapShare.LARGE_ANSWERS::add);
+    return of(HeapShare.LARGE_ANSWERS);
+  }
+
+  /** The same for another share. */
+  public static AnswerRoom of(HeapShare share) {
+    return new AnswerRoom(share.mostBytes(), share::add);
   }
 
   public long mostBytes() {

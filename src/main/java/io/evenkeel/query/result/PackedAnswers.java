@@ -9,12 +9,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * A run of {@linkplain Packing packed} answers, and the glossary that their facet values are
  * numbered in. An answer is named by the offset at which it begins. Thread-safe.
  */
 public record PackedAnswers(byte[] bytes, Glossary glossary) {
+  // About what the parts of an aggregation take once they are objects.
+  private static final long PLACE_BYTES = 6;
+  private static final long RESULT_BYTES = 128;
+  private static final long BUCKET_BYTES = 12;
+  private static final long NESTED_BUCKET_BYTES = 96;
+
   /** Where each of that many answers begins, and then where the last ends. */
   public int[] offsets(int count) {
     var in = new ByteReader(bytes);
@@ -51,6 +58,11 @@ public record PackedAnswers(byte[] bytes, Glossary glossary) {
 
   /** The answer as objects. Throws the {@link ApiException} of a plan that could not be run. */
   public Partial read(int offset, Plan plan) {
+    return read(offset, plan, _ -> {});
+  }
+
+  /** The same. The meter hears of the heap that its aggregations take, and may refuse it. */
+  public Partial read(int offset, Plan plan, LongConsumer meter) {
     ByteReader in = open(offset);
     if (in.readByte() == Packing.FAILED) {
       throw new ApiException((int) in.readUnsigned(), in.readString(), in.readString());
@@ -61,6 +73,7 @@ public record PackedAnswers(byte[] bytes, Glossary glossary) {
     for (int end = in.position() + hitBytes; in.position() < end; ) {
       hits.add(readHit(in, plan));
     }
+    in.meterWith(meter);
     return new Partial(total, hits, readResults(in));
   }
 
@@ -90,6 +103,7 @@ public record PackedAnswers(byte[] bytes, Glossary glossary) {
   private List<AggPartial> readResults(ByteReader in) {
     List<AggPartial> results = new ArrayList<>();
     for (byte tag = in.readByte(); tag != Packing.END; tag = in.readByte()) {
+      in.willTake(PLACE_BYTES);
       results.add(tag == Packing.SUMMARY ? Packing.readSummary(in) : readBuckets(in, tag));
     }
     return results;
@@ -97,9 +111,15 @@ public record PackedAnswers(byte[] bytes, Glossary glossary) {
 
   private AggPartial readBuckets(ByteReader in, byte tag) {
     boolean keyed = Packing.hasKeys(tag);
-    long[] counts = new long[in.readCount(1)];
+    int buckets = in.readCount(1);
     long otherCount = keyed ? in.readUnsigned() : 0;
     long errorBound = keyed ? in.readUnsigned() : 0;
+    if (keyed && buckets == 0 && otherCount == 0 && errorBound == 0) {
+      return AggPartial.Terms.NONE;
+    }
+    in.willTake(
+        RESULT_BYTES + buckets * (Packing.isNested(tag) ? NESTED_BUCKET_BYTES : BUCKET_BYTES));
+    long[] counts = new long[buckets];
     int[] numbers = new int[keyed ? counts.length : 0];
     List<List<AggPartial>> subs = new ArrayList<>();
     for (int i = 0; i < counts.length; i++) {

@@ -27,6 +27,11 @@ final class ExportPager {
   private static final int MOST_CALLS_AT_ONCE = 16;
   private static final long PAGE_BYTES = 4 << 20;
 
+  /**
+   * A page ends after so many waits for scans, however few listings it has found among tombstones.
+   */
+  private static final int MOST_STEPS = 256;
+
   /** Reads up to about {@code limit} listings between two unsigned hashes of one group. */
   @FunctionalInterface
   interface Source {
@@ -65,7 +70,7 @@ final class ExportPager {
     var pager = new ExportPager(source, groups, size);
     Cursor next = from;
     // Starting with few calls bounds what is read and then does not fit on the page.
-    for (int calls = 1; next != null && !pager.isFull(); ) {
+    for (int calls = 1, step = 0; next != null && !pager.isFull() && step < MOST_STEPS; step++) {
       next = pager.groupOf(next) == 0 ? pager.startRound(next) : pager.continueRound(next, calls);
       calls = Math.min(2 * calls, MOST_CALLS_AT_ONCE);
     }

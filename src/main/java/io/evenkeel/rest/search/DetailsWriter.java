@@ -31,12 +31,15 @@ final class DetailsWriter {
       throws IOException {
     byte[] source = requireNonNull(shown.listing().source());
     int version = shown.listing().mappingVersion();
-    ObjectNode fields =
-        details == null ? StrictJson.newObject() : details.fields().of(source, version, "");
+    ObjectNode group = StrictJson.newObject();
     if (collapse != null) {
-      collapse.addGroup(shown.hit(), fields);
+      collapse.addGroup(shown.hit(), group);
     }
-    writeFields(json, fields);
+    if (details != null) {
+      details.fields().write(source, version, "", group, json);
+    } else if (!group.isEmpty()) {
+      RawJson.writeField(json, "fields", StrictJson.MAPPER.writeValueAsBytes(group));
+    }
     if (details != null && details.explainer() != null) {
       writeExplanation(
           json, details.explainer(), shown.listing().id(), schema.analyse(source, version));
@@ -53,16 +56,10 @@ final class DetailsWriter {
       AnalysedListing object)
       throws IOException {
     if (details != null) {
-      writeFields(json, details.fields().of(placed, listing.mappingVersion(), path));
+      details.fields().write(placed, listing.mappingVersion(), path, StrictJson.newObject(), json);
       if (details.explainer() != null) {
         writeExplanation(json, details.explainer(), listing.id(), object);
       }
-    }
-  }
-
-  private static void writeFields(JsonGenerator json, ObjectNode fields) throws IOException {
-    if (!fields.isEmpty()) {
-      RawJson.writeField(json, "fields", StrictJson.MAPPER.writeValueAsBytes(fields));
     }
   }
 

@@ -114,6 +114,7 @@ public final class Budget {
   private long bytesLeft;
   private long heededBelowSteps;
   private int renewals;
+  private boolean hasTurn;
 
   private Budget(For purpose, Runnable whenSlow) {
     this.purpose = purpose;
@@ -133,8 +134,9 @@ public final class Budget {
    * The same. {@code whenSlow} runs once the work has taken a while, and may end it by throwing.
    */
   public static <T> T run(For purpose, Runnable whenSlow, Supplier<T> work) {
-    // Work that has a turn may need a stored definition, which must not wait for another.
-    boolean takesTurns = !purpose.isNeeded();
+    // Work that has a turn may need a stored definition or a listing, and must not wait for
+    // another.
+    boolean takesTurns = !purpose.isNeeded() && !(CURRENT.isBound() && CURRENT.get().hasTurn);
     var first = new Budget(purpose, whenSlow);
     first.bytesWithoutTurn = takesTurns ? SMALL_BYTES : Long.MAX_VALUE;
     try {
@@ -147,7 +149,9 @@ public final class Budget {
     }
     LARGE_TURNS.acquireUninterruptibly();
     try {
-      return runDeep(new Budget(purpose, whenSlow), work);
+      var second = new Budget(purpose, whenSlow);
+      second.hasTurn = true;
+      return runDeep(second, work);
     } finally {
       LARGE_TURNS.release();
     }

@@ -11,7 +11,6 @@ import java.util.regex.Pattern;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.cjk.CJKBigramFilter;
-import org.apache.lucene.analysis.compound.DictionaryCompoundWordTokenFilter;
 import org.apache.lucene.analysis.miscellaneous.WordDelimiterFilter;
 import org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter;
 import org.apache.lucene.analysis.miscellaneous.WordDelimiterIterator;
@@ -151,7 +150,6 @@ final class Regrouping {
     return kinds;
   }
 
-  @SuppressWarnings("deprecation") // Only this constructor has OpenSearch's "only_longest_match".
   static UnaryOperator<TokenStream> decompounded(Options options) {
     options.require("word_list");
     var words = new CharArraySet(options.texts("word_list"), options.flag("word_list_case", false));
@@ -159,14 +157,13 @@ final class Regrouping {
     int min = options.integer("min_subword_size", 2, 1, LONGEST_SUBWORD);
     int max = options.integer("max_subword_size", 15, 1, LONGEST_SUBWORD);
     boolean longest = options.flag("only_longest_match", false);
-    // It tries every stretch of a word, and holds all that it finds before it gives the first.
+    // It tries every stretch of a word.
     MeteredTokens.Charge charge =
         (budget, term) -> {
           long longestPart = Math.min(max, term.length());
           budget.step(term.length() * longestPart * (1 + longestPart / 8));
         };
     return in ->
-        new DictionaryCompoundWordTokenFilter(
-            new MeteredTokens(in, charge), words, shortestWord, min, max, longest, false);
+        new Decompounder(new MeteredTokens(in, charge), words, shortestWord, min, max, longest);
   }
 }

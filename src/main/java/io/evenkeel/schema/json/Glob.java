@@ -10,9 +10,16 @@ public record Glob(String pattern, boolean isLiteral) {
     if (isLiteral) {
       return pattern.equals(name);
     }
+    int at = lastStarIn(name);
+    String tail = tail();
+    return at >= 0 && name.length() - tail.length() >= at && name.endsWith(tail);
+  }
+
+  /** The first place in a name at which the last star can begin, or -1. */
+  private int lastStarIn(String name) {
     int star = pattern.indexOf('*');
     if (!name.regionMatches(0, pattern, 0, star)) {
-      return false;
+      return -1;
     }
     int at = star;
     for (int next = pattern.indexOf('*', star + 1);
@@ -20,13 +27,16 @@ public record Glob(String pattern, boolean isLiteral) {
         next = pattern.indexOf('*', star + 1)) {
       int found = name.indexOf(pattern.substring(star + 1, next), at);
       if (found < 0) {
-        return false;
+        return -1;
       }
       at = found + next - star - 1;
       star = next;
     }
-    String tail = pattern.substring(star + 1);
-    return name.length() - tail.length() >= at && name.endsWith(tail);
+    return at;
+  }
+
+  private String tail() {
+    return pattern.substring(pattern.lastIndexOf('*') + 1);
   }
 
   /** Whether some name matches both. */
@@ -35,8 +45,8 @@ public record Glob(String pattern, boolean isLiteral) {
       return isLiteral ? other.matches(pattern) : matches(other.pattern);
     }
     int head = Math.min(pattern.indexOf('*'), other.pattern.indexOf('*'));
-    String tail = pattern.substring(pattern.lastIndexOf('*') + 1);
-    String otherTail = other.pattern.substring(other.pattern.lastIndexOf('*') + 1);
+    String tail = tail();
+    String otherTail = other.tail();
     return pattern.regionMatches(0, other.pattern, 0, head)
         && (tail.endsWith(otherTail) || otherTail.endsWith(tail));
   }
@@ -55,11 +65,7 @@ public record Glob(String pattern, boolean isLiteral) {
       return (path.length() == end || (path.length() > end && path.charAt(end) == '.'))
           && path.startsWith(pattern);
     }
-    for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
-      if (matches(path.substring(0, dot))) {
-        return true;
-      }
-    }
-    return matches(path);
+    int at = lastStarIn(path);
+    return at >= 0 && (path + ".").indexOf(tail() + ".", at) >= 0;
   }
 }

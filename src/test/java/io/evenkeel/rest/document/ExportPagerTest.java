@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,22 @@ class ExportPagerTest {
       all.subList(from, from + 600).forEach(l -> byGroup[Ranges.equal(36).groupOf(l.hash())]++);
       // In order of hash, one group would have all 600. An even share is 17.
       assertThat(IntStream.of(byGroup).max().orElseThrow()).isLessThan(60);
+    }
+  }
+
+  @Test
+  void aPageAmongTombstonesEndsAfterSomeScans() {
+    store(30_000);
+    var scans = new AtomicInteger();
+    ExportPager.Source allDeleted =
+        (from, last, limit) -> {
+          scans.incrementAndGet();
+          return scan(from, last, limit).thenApply(found -> new ScanPage(List.of(), found.next()));
+        };
+
+    for (Cursor cursor = Cursor.START; cursor != null; scans.set(0)) {
+      cursor = ExportPager.page(allDeleted, 9, cursor, 1).next();
+      assertThat(scans).hasValueLessThan(5_000);
     }
   }
 
