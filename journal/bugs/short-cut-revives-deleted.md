@@ -25,6 +25,6 @@ A probe of the client's socket cannot tell a closed one from an idle one without
 **Cost.** A write or bulk item that is held up for over 0.25 s gets a 429 if somebody else writes its id meanwhile. So do writes to existing ids from a request older than 2 minutes, or than the leader's process.
 About 10 bytes a write on the wire, and up to 2 MB of heap for each group. No stored format changes.
 
-**Limit.** A client that gives up within 0.25 s, or on an update with `retry_on_conflict`, is guarded only by its close.
+**Limit.** A client that gives up within 0.25 s, or on an update with `retry_on_conflict`, was guarded only by its close, until [a later fix](k4-given-up-write-undoes-a-later-one.md).
 
 **Test.** `HeldUpWritesTest`, six of whose eight cases fail without the rule, and `TwoRoutersIT.aWriteThatWasHeldUpDoesNotUndoADelete`. `ContactTest.afterAShorterCutARequestWaitsAsLongAgainForItsClientsClose` shows the first fix.

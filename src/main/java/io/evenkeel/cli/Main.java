@@ -9,6 +9,7 @@ import io.evenkeel.tools.verify.VerifyCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.security.Security;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -58,6 +59,10 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // A node that restarts may get another IP address. Java would keep the old one for 30 s.
+    Security.setProperty("networkaddress.cache.ttl", "2");
+    Security.setProperty("networkaddress.cache.negative.ttl", "2");
+    Security.setProperty("networkaddress.cache.stale.ttl", "30");
     System.exit(commandLine(args).execute(args));
   }
 

@@ -30,7 +30,7 @@ final class GroupPlanner {
     this.cluster = cluster;
     this.grace = grace;
     this.random = random;
-    laggards = new Laggards(grace);
+    laggards = new Laggards(grace, cluster.groupSize());
     disks = new DiskLevels(grace);
   }
 
@@ -74,7 +74,7 @@ final class GroupPlanner {
       return commands;
     }
     disks.observe(census, nowNanos);
-    laggards.observe(census, disks::isFull, nowNanos);
+    laggards.observe(census, disks::isFull, downFor(grace, nowNanos), nowNanos);
     var plan =
         new MemberPlan(
             setAside(map), cut, id -> disks.of(id, nowNanos), cluster.groupSize(), random);

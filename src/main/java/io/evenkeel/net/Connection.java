@@ -127,7 +127,8 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (lane != null) {
-      ByteWriter hello = new Hello(network.clusterId(), network.self(), lane.kind()).encode();
+      ByteWriter hello =
+          new Hello(network.clusterId(), network.self(), lane.kind()).encode(lane.peer());
       context.write(Unpooled.copyInt(hello.size()));
       context.write(Unpooled.wrappedBuffer(hello.view()));
     }
@@ -151,7 +152,7 @@ final class Connection extends ByteToMessageDecoder {
       in.skipBytes(Integer.BYTES).readBytes(bytes, 0, length);
       var frame = new ByteReader(bytes, length);
       if (lane == null) {
-        Hello hello = Hello.read(frame, network.clusterId());
+        Hello hello = Hello.read(frame, network.clusterId(), network.self());
         lane = new PeerLane(hello.sender(), hello.kind());
         network.accepted(lane, this, context.channel());
       } else {

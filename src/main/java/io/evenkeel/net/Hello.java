@@ -9,23 +9,25 @@ import io.evenkeel.wire.MalformedException;
 
 /**
  * The first frame on a connection. The levels that its sender speaks come first, and its layout
- * never changes.
+ * never changes. The address that was dialled follows it, except from a release of level 15.
  */
 record Hello(String clusterId, Address sender, PeerLane.Kind kind) {
 
   private static final int MAGIC = 0x45564b4c; // "EVKL"
   private static final Codec<Hello> CODEC = Codec.of(Hello.class);
+  private static final Codec<Address> ADDRESS = Codec.of(Address.class);
 
-  ByteWriter encode() {
+  ByteWriter encode(Address receiver) {
     var out = new ByteWriter();
     out.writeInt(MAGIC);
     out.writeInt(FeatureLevel.NEWEST);
     out.writeInt(FeatureLevel.OLDEST);
     CODEC.write(out, this);
+    ADDRESS.write(out, receiver);
     return out;
   }
 
-  static Hello read(ByteReader in, String clusterId) {
+  static Hello read(ByteReader in, String clusterId, Address self) {
     if (in.readInt() != MAGIC) {
       throw new MalformedException("it is not an Evenkeel node");
     }
@@ -40,6 +42,10 @@ record Hello(String clusterId, Address sender, PeerLane.Kind kind) {
     Hello hello = CODEC.read(in);
     if (!hello.clusterId.equals(clusterId)) {
       throw new MalformedException("it belongs to another cluster");
+    }
+    Address meant = in.remaining() > 0 ? ADDRESS.read(in) : self;
+    if (!meant.equals(self)) {
+      throw new MalformedException("it meant to reach " + meant + ", and this is " + self);
     }
     return hello;
   }

@@ -75,7 +75,13 @@ public final class Timing {
   /** How long a part that was overtaken keeps its place, unless its router sends it again. */
   public static final long PLACE_KEPT = 500 * MILLI;
 
-  /** Writes to one id that reach their routers within this time may be applied in either order. */
+  /** Writes to a listing that reach their routers within this time are applied in either order. */
+  public static final long RACING = 75 * MILLI;
+
+  /** The kernel dates a request's arrival by its ticks, which are no longer than this. */
+  public static final long ARRIVAL_TICK = 10 * MILLI;
+
+  /** Writes that came further apart are never reversed, however uncertain their dates are. */
   public static final long SIMULTANEOUS = 250 * MILLI;
 
   /** How long past its expiry an attempt can still be told from a repeat, and so be declined. */

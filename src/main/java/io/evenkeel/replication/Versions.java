@@ -48,7 +48,8 @@ public final class Versions {
    */
   public static boolean isTouchedSince(Stamps start, Listing listing) {
     return listing.stamps().loggedAfter(start)
-        || listing.stamps().nanosAskedAfter(start) > Timing.SIMULTANEOUS;
+        || listing.stamps().nanosAskedAfter(start) > Timing.SIMULTANEOUS
+        || listing.stamps().askedAt() - start.writtenAt() > Timing.RACING;
   }
 
   /** Whether its last write or noop may have been acknowledged before that request came. */

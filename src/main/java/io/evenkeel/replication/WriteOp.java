@@ -32,7 +32,7 @@ public record WriteOp(
    * When a write's request reached its router, by that router's clock.
    *
    * @param yields whether it must not replace what a later request wrote
-   * @param heldNanos see {@link Arrived}
+   * @param heldNanos see {@link Arrived}. Less any time for which an update may go on racing
    */
   public record Arrival(long nanos, boolean yields, long heldNanos) {
     public Arrival(long nanos, boolean yields) {

@@ -278,6 +278,37 @@ class GroupPlannerTest {
     assertThat(map().groups()).hasSize(48);
   }
 
+  @Test
+  void aServerThatWasLongDownIsFilledWhenItReturns() {
+    start(4);
+    loseForGood(server -> server == 3);
+    loseForGood(server -> server == 2);
+    settleAfter(GRACE.multipliedBy(6));
+    bringBack(3);
+    assertThat(map().groupsOf(2)).isEmpty();
+
+    bringBack(2);
+    assertThat(map().groupsOf(2)).isNotEmpty();
+  }
+
+  @Test
+  void aServerThatIsSetAsideIsTriedAgainOnceNoOtherCanTakeALostCopy() {
+    start(4);
+    diskFull = 3;
+    settle();
+    settleAfter(GRACE.multipliedBy(5));
+    assertThat(map().groupsOf(3)).isEmpty();
+
+    diskFull = -1;
+    loseForGood(server -> server == 2);
+    assertThat(map().groups()).allMatch(group -> group.inSync().size() == 3);
+  }
+
+  private void bringBack(int server) {
+    apply(List.of(new Command.MarkServer(map().server(server).replica(), true)));
+    settle();
+  }
+
   private void start(int servers) {
     state =
         new MapState(3, MapState.Snapshot.of(FirstAssignment.example(servers, 4 * servers, 3, 1)));

@@ -269,6 +269,16 @@ class NettyNetworkTest {
         .hasMessageContaining("without certificates");
   }
 
+  @Test
+  void aNodeThatIsReachedUnderAnothersNameTakesNothing() throws IOException {
+    Address reached = start("c", ADDRESSES.next()).self();
+    var meant = new Address("localhost", reached.port());
+
+    assertThatThrownBy(
+            start("c", ADDRESSES.next()).call(meant, new Echo(new byte[1], false), PATIENT)::join)
+        .hasMessageContaining("cannot be reached");
+  }
+
   private Calls start(String cluster, Address address) throws IOException {
     return serve(NettyNetwork.open(cluster, config(address, address.host())));
   }

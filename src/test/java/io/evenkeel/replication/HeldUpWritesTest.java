@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -162,8 +163,8 @@ class HeldUpWritesTest {
   @Test
   void writesThatRaceMayComeInEitherOrder() {
     WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
-    rig.run(0.1);
-    written(write(rig.otherRouter, delete("a")));
+    rig.run(0.02);
+    written(write(rig.otherRouter, rig.op("a", "raced")));
 
     written(rig.write(edit));
   }
@@ -279,6 +280,30 @@ class HeldUpWritesTest {
     rig.kill(rig.leader());
 
     rig.await(rig.router.write(edits)).forEach(Rig::written);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.02, absent", "0.1, absent", "0.09, newer", "0.2, newer"})
+  void aWriteThatWasGivenUpQuicklyUndoesNothingEither(double patienceSeconds, String later) {
+    WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
+    rig.run(patienceSeconds);
+    written(write(rig.otherRouter, later.equals("absent") ? delete("a") : rig.op("a", later)));
+    rig.run(0.1);
+
+    assertThat(rig.write(edit)).isEqualTo(WriteErrors.LATE);
+    assertThat(rig.get("a")).isEqualTo(later);
+  }
+
+  @Test
+  @KnownBug(value = "k4-write-delayed-before-its-router", failsAt = "the deleted listing")
+  void aWriteThatAProxyHeldBackDoesNotUndoADelete() {
+    WriteOp inTheProxy = rig.op("a", "edited");
+    rig.run(1);
+    written(write(rig.otherRouter, delete("a")));
+    rig.run(1);
+    var _ = write(rig.router, inTheProxy);
+
+    assertThat(rig.get("a")).as("the deleted listing").isEqualTo("absent");
   }
 
   private void settle(List<String> ids) {

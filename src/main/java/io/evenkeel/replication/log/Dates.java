@@ -3,31 +3,54 @@ package io.evenkeel.replication.log;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp.Arrival;
+import io.evenkeel.store.Listing;
 import io.evenkeel.store.Stamps;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the requests of one attempt on their group's clock, and compares them with an id's {@link
  * Stamps}. A request is judged by the earliest time at which it can have come, and stored with the
- * latest. So whatever is unknown can only get a write refused.
+ * latest. So no doubt hides a request that came over {@link Timing#SIMULTANEOUS} later.
  *
  * @param sentAt the attempt was sent no earlier
  * @param now nor later
  * @param cameAt when this leader first tried the part, in this attempt or an earlier one
  */
 record Dates(WriteAttempt attempt, long epoch, long sentAt, long now, long cameAt) {
+  enum Verdict {
+    IN_TIME,
+    /** A new reading of the clock is to decide. */
+    VAGUE,
+    LATE
+  }
+
   /**
    * Whether the id was written for a later request. That may have come from this one's client,
    * while a cut or a proxy hides its close from the router.
+   *
+   * @param mayAskAgain whether the router can still send the write with a better date
    */
-  boolean isLate(Arrival request, Stamps stored) {
+  Verdict judge(Arrival request, Listing before, boolean mayAskAgain) {
+    Stamps stored = before.stamps();
     boolean own = stored.router() == router() && stored.routerNanos() == request.nanos();
-    return !own && stored.nanosAskedAfter(earliest(request.earliestNanos())) > Timing.SIMULTANEOUS;
+    long allowed = before.deleted() ? Timing.ARRIVAL_TICK : Timing.RACING;
+    long atWorst = stored.nanosAskedAfter(earliest(request.earliestNanos()));
+    if (own || atWorst <= allowed) {
+      return Verdict.IN_TIME;
+    }
+    if (stored.nanosAskedAfter(ifSentNow(request.earliestNanos())) > allowed) {
+      return Verdict.LATE;
+    }
+    if (mayAskAgain) {
+      return Verdict.VAGUE;
+    }
+    return atWorst > Timing.SIMULTANEOUS ? Verdict.LATE : Verdict.IN_TIME;
   }
 
-  /** The best that a new reading of the clock could make of these dates. */
-  Dates ifSentNow() {
-    return new Dates(attempt, epoch, now, now, cameAt);
+  /** The stamps of a request that came then, if the attempt took no time and the clocks agree. */
+  private Stamps ifSentNow(long routerNanos) {
+    long askedAt = now - (attempt.sentNanos() - routerNanos);
+    return new Stamps(epoch, now, askedAt, router(), routerNanos, 0);
   }
 
   /** An id's stamps once it is written for the request. Its {@code askedAt} never goes back. */

@@ -7,6 +7,7 @@ import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.log.Dates.Verdict;
 import io.evenkeel.replication.member.FullDisks;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.runtime.DiskSpace;
@@ -170,11 +171,12 @@ final class Sequencer {
       leader.barriers.raise(id, dates.cameAt());
       return Versions.conflict(before);
     }
-    if (isLate(op, before, dates)) {
-      if (part.stage() == Stage.FRESH && !isLate(op, before, dates.ifSentNow())) {
-        obstacle = Obstacle.VAGUE;
-        return null;
-      }
+    Verdict verdict = judge(op, before);
+    if (verdict == Verdict.VAGUE) {
+      obstacle = Obstacle.VAGUE;
+      return null;
+    }
+    if (verdict == Verdict.LATE) {
       refused.add(op.chain());
       return Receipt.Item.LATE;
     }
@@ -235,7 +237,7 @@ final class Sequencer {
       WriteOp next = run.following.getFirst();
       long seqNo = marks.nextSeqNo(op.indexId()) + run.rewrites;
       Listing latest = versionAfter(replaced, run.last, hash, seqNo, Owner.of(Owner.NOBODY));
-      if (refused.contains(next.chain()) || isLate(next, latest, dates)) {
+      if (refused.contains(next.chain()) || !isInTime(next, latest)) {
         break;
       }
       if (Versions.allow(next, latest)) {
@@ -261,12 +263,15 @@ final class Sequencer {
     return leader.barriers.bars(id, dates.sentAt());
   }
 
-  private static boolean isLate(WriteOp op, @Nullable Listing before, Dates by) {
+  private boolean isInTime(WriteOp op, @Nullable Listing before) {
+    return judge(op, before) == Verdict.IN_TIME;
+  }
+
+  private Verdict judge(WriteOp op, @Nullable Listing before) {
     WriteOp.Arrival arrival = op.arrival();
-    return before != null
-        && arrival != null
-        && arrival.yields()
-        && by.isLate(arrival, before.stamps());
+    return before == null || arrival == null || !arrival.yields()
+        ? Verdict.IN_TIME
+        : dates.judge(arrival, before, part.stage() == Stage.FRESH);
   }
 
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {
@@ -294,7 +299,7 @@ final class Sequencer {
         break;
       }
       bytes += before == null || before.source() == null ? 0 : before.source().length;
-      if (Versions.allow(op, before) && !isLate(op, before, dates) && !isWordless(op, before)) {
+      if (Versions.allow(op, before) && isInTime(op, before) && !isWordless(op, before)) {
         Run run = runFrom(op, hash, before, left);
         steps.add(stepOf(run.last, hash, before));
         left = run.following;

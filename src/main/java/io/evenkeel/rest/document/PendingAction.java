@@ -3,10 +3,13 @@ package io.evenkeel.rest.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Errors;
+import io.evenkeel.http.Json;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
@@ -38,7 +41,12 @@ final class PendingAction {
   private boolean refusedByMapping;
   private boolean settled;
   private boolean settledAsNoop;
-  private int retriesLeft;
+  private int lostRaces;
+
+  /** Hashes of the values that an update replaces, as it read them at first and at last. */
+  private int firstReplaced;
+
+  private int replaced;
   private @Nullable OpenIndex index;
   private WriteOp.Kind kind;
   private Condition condition;
@@ -50,7 +58,6 @@ final class PendingAction {
   PendingAction(Action action, @Nullable SourceFilter shownByDefault) {
     this.action = action;
     this.shownByDefault = shownByDefault;
-    retriesLeft = action.retries();
     condition = action.condition();
     kind =
         switch (action.type()) {
@@ -166,7 +173,10 @@ final class PendingAction {
                   action.id(), wanted.seqNo(), wanted.term(), listing.seqNo(), listing.term()));
     }
     byte[] before = Objects.requireNonNull(listing.source());
-    byte[] after = changes.applyTo(before);
+    ObjectNode tree = Json.parseObject(before);
+    replaced = changes.hashOfReplaced(tree);
+    firstReplaced = lostRaces == 0 ? replaced : firstReplaced;
+    byte[] after = changes.applyTo(tree);
     if (after == null) {
       outcome =
           new ActionResult.Done(
@@ -234,10 +244,10 @@ final class PendingAction {
   /** Ends the job, unless it is an update that lost a race and may start again. */
   void finish(WriteResult result) {
     if (isUpdate()
-        && retriesLeft > 0
+        && lostRaces < action.retries()
         && result instanceof WriteResult.Failed failed
         && failed.status() == 409) {
-      retriesLeft--;
+      lostRaces++;
     } else {
       outcome = ActionResult.of(index().name(), result, show(source));
     }
@@ -327,17 +337,18 @@ final class PendingAction {
   }
 
   /**
-   * An external version gives its own order, and an update with retries has asked to be merged into
-   * whatever listing is there. Any other write must not replace a later one.
+   * How much later than an update the writes that it is merged into may have come. On a busy id it
+   * falls behind newer requests with each race that it loses. But one conflict over its own fields
+   * is just what it would meet if its client had given up on it, and so earns nothing.
    */
-  private boolean givesWay() {
-    return !(condition instanceof Condition.External)
-        && !(action.retries() > 0 && condition instanceof Condition.IfSeqNo);
+  private long racingNanos() {
+    return (replaced == firstReplaced ? lostRaces : lostRaces - 1) * Timing.SIMULTANEOUS;
   }
 
+  /** An external version gives its own order. Any other write must not replace a later one. */
   WriteOp op(WriteOp.Arrival request) {
-    var arrival =
-        new WriteOp.Arrival(request.nanos(), request.yields() && givesWay(), request.heldNanos());
+    boolean yields = request.yields() && !(condition instanceof Condition.External);
+    var arrival = new WriteOp.Arrival(request.nanos(), yields, request.heldNanos() - racingNanos());
     return Objects.requireNonNull(checked).arrived(arrival);
   }
 

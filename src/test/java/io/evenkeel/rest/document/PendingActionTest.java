@@ -5,15 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.testing.SmallHeap;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PendingActionTest {
   @Test
@@ -29,6 +37,36 @@ class PendingActionTest {
   @Test
   void largeUpdatesTakeTurnsToParseTheirListings() throws IOException {
     SmallHeap.assertRuns(192, ManyUpdates.class);
+  }
+
+  /** The update reads each pay in turn, and loses a race after all but the last. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1 2, 0", "1 1, 250", "1 2 3 4, 500"})
+  void anUpdateWithRetriesGivesWayToLaterWritesExceptThoseThatItRaces(String pays, int millis) {
+    var left = new ArrayDeque<>(List.of(pays.split(" ", -1)));
+    var sent = new ArrayList<WriteOp.Arrival>();
+    var cluster =
+        new PlayedCluster(
+            op -> {
+              sent.add(op.arrival());
+              return left.isEmpty()
+                  ? new WriteResult.Written(WriteResult.Effect.UPDATED, 2, 2, 1, 3)
+                  : new WriteResult.Failed(409, "conflict", "it lost a race");
+            },
+            _ -> found("{\"pay\": %s}".formatted(left.remove())));
+    cluster.createIndex("jobs", "{}");
+    cluster.define("jobs", "{\"mappings\": {\"dynamic\": false}}");
+    Bytes body = Bytes.of("{\"doc\": {\"pay\": 9}}".getBytes(UTF_8));
+
+    cluster.apply(List.of(new Action(Action.Type.UPDATE, "jobs", "a", Condition.NONE, body, 5)));
+
+    assertThat(sent).allMatch(WriteOp.Arrival::yields);
+    assertThat(Duration.ofNanos(sent.getLast().earliestNanos())).hasMillis(millis);
+  }
+
+  private static ReadResult found(String source) {
+    return new ReadResult.Found(
+        new Listing(1, 0, "a", source.getBytes(UTF_8), 1, false, 1, 1, 1, Owner.of(0)));
   }
 
   static final class ManyUpdates {
@@ -49,9 +87,7 @@ class PendingActionTest {
     var job =
         new PendingAction(
             new Action(Action.Type.UPDATE, "jobs", "a", Condition.NONE, body, 0), null);
-    byte[] stored = "{\"pay\": 1}".getBytes(UTF_8);
-    job.baseOn(
-        new ReadResult.Found(new Listing(1, 0, "a", stored, 1, false, 1, 1, 1, Owner.of(0))));
+    job.baseOn(found("{\"pay\": 1}"));
     assertThat(job.isOpen()).isTrue();
     return job;
   }

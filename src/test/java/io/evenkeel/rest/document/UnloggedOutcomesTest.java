@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
@@ -128,6 +129,19 @@ class UnloggedOutcomesTest {
     assertThat(sent).isEmpty();
     assertThat(cluster.rewrites("jobs").delete(hits, _ -> true, cluster.starts()))
         .containsOnlyKeys("a");
+  }
+
+  @Test
+  void aDeleteByQueryThatWasGivenUpQuicklyKeepsTheWriteThatFollowed() {
+    var start = new Stamps(1, 21 * SECOND, 20 * SECOND, 0, 0, SECOND);
+    long later = 20 * SECOND + 100 * Timing.MILLI;
+    Listing hit = listing("a", "{}");
+    stored = new ReadResult.Found(hit.withStamps(new Stamps(1, later, later, 0, 0, 0)));
+
+    var results = cluster.rewrites("jobs").delete(List.of(hit), _ -> true, Map.of(0, start));
+
+    assertThat(sent).isEmpty();
+    assertThat(results.get("a").error().status()).isEqualTo(409);
   }
 
   /** The times are seconds. The request came at 20 to 22, and its start saw the log up to 30. */
