@@ -40,11 +40,11 @@ feed: with one row gone, every later row had a new position and was stored again
 | Content alone, with a counter for equal rows | A row is edited. Kept for files with no id field. |
 | A field named like an id, if it is unique in the file | It is unique today and not tomorrow, so the rule flips and everything doubles. |
 | That field always, last row wins | It repeats: the 2026 file would lose 1,011 of 2,108 rows to a guess. |
-| That field always, with `~2` on repeats (chosen) | Another feed uses the same numbers. So `load` reads the index's listings for its first 20 ids, and stops if most are unlike the rows. |
+| That field always, with `~2` on repeats (chosen) | Another feed uses the same numbers. So `load` [stops if any id has a different listing](bugs/k6-load-guesses-wrongly.md). |
 
 With `--id-field`, ids repeat: 1,117 of the 2,558 rows of 2015 repeat a `job_id`. For the last row to
-win under parallel requests, an id always takes the same lane, and a retried row takes the later
-rows with its id along.
+win under parallel requests, an id always takes the same lane, and its rows go in separate bulks,
+one after another.
 
 On an overloaded machine, the first summary said that 572 rows had "replaced a listing" in an empty
 index. They were resent rows meeting their own first copy, and are now counted apart.

@@ -12,7 +12,7 @@ Kind: lost data
 **Fix.** A pass of its own compares every row that has a guessed id with the index, and one stranger refuses the file. A failed read is asked again. A row that matched nothing is sent as a `create`, so a feed that arrives
 meanwhile is safe too. A row counts as resent only after an unknown outcome. Since one stranger is enough, likeness is judged by pairs of words, so that a small edit of a long text is not one.
 A tester of this fix then overwrote a feed through a sentence that every row had, so such values hardly count (`FeedsIT.aSentenceThatEveryRowHasMakesNoTwoAlike`).
-It remains a judgement: two feeds whose rows share ids, half their text and a word of each title are taken for one. `--id-field` and `--content-ids` make none.
+A third feed beat that too, and [the judgement was removed](k6-load-guesses-wrongly.md).
 
 **Test.** `FeedsIT.oneOtherListingAnywhereUnderTheFilesIdsRefusesIt`, `FaultsTest.aListingThatCannotBeReadIsNotTakenForAbsent` and `aListingThatArrivesAfterTheCheckIsNotReplaced`.
 

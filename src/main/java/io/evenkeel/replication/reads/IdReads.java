@@ -138,7 +138,7 @@ final class IdReads {
 
   private ReadResult resultOf(@Nullable Listing listing) {
     if (listing == null || listing.deleted()) {
-      return ReadResult.ABSENT;
+      return listing == null ? ReadResult.ABSENT : new ReadResult.Absent(listing.version());
     }
     Listing wanted = listing.cutTo(request.excerpt());
     bytes += wanted.bytes();

@@ -39,15 +39,18 @@ final class MultiGet {
 
   private final List<Wanted> wanted = new ArrayList<>();
   private final Map<String, Map<String, Integer>> positionsByIndex = new HashMap<>();
+  private final boolean showsDeletes;
 
-  private MultiGet() {}
+  private MultiGet(boolean showsDeletes) {
+    this.showsDeletes = showsDeletes;
+  }
 
   static MultiGet parse(RestRequest request) {
     ObjectNode body = request.requiredJson();
     Invalid.refuseUnknownFields("[mget]", body, Set.of("docs", "ids"));
     String index = request.params().get("index");
     SourceFilter filter = ReadEndpoints.shown(request.params());
-    var get = new MultiGet();
+    var get = new MultiGet(request.params().flag("deleted", false));
     for (Map.Entry<String, JsonNode> field : body.properties()) {
       if (!field.getValue().isArray()) {
         throw ApiException.badRequest("[" + field.getKey() + "] must be an array");
@@ -136,18 +139,25 @@ final class MultiGet {
     json.writeEndArray();
   }
 
-  private static void writeResult(
+  private void writeResult(
       JsonGenerator json, Wanted one, CompletableFuture<ReadEndpoints.Read> finished)
       throws IOException {
     Listing listing;
+    ReadResult result;
     try {
-      ReadResult result = finished.join().results().get(one.position());
+      result = finished.join().results().get(one.position());
       // An id with half a surrogate pair is never stored, and travels as another.
       listing =
           UTF_8.newEncoder().canEncode(one.id()) ? ReadEndpoints.listing(result, one.id()) : null;
     } catch (RuntimeException e) {
       Errors.writeErrorField(json, Errors.explain(e));
       return;
+    }
+    if (showsDeletes
+        && result instanceof ReadResult.Absent absent
+        && absent.version() != null
+        && absent.version() > 0) {
+      json.writeNumberField("_version", absent.version());
     }
     ReadEndpoints.writeListing(json, listing, one.filter());
   }

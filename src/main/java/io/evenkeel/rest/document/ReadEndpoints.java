@@ -60,7 +60,7 @@ public final class ReadEndpoints {
             .params("version", "version_type"),
         route("mget", request -> MultiGet.parse(request).answer(this))
             .on("GET POST", "/_mget", "/{index}/_mget")
-            .params("stored_fields")
+            .params("stored_fields", "deleted")
             .body(Limits.JSON_BODY_BYTES));
   }
 

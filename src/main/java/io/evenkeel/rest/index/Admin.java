@@ -40,7 +40,7 @@ public final class Admin {
     return List.of(
         change("create_index", this::create)
             .on("PUT", "/{index}")
-            .params("wait_for_active_shards", "restored")
+            .params("wait_for_active_shards", "restored", "dry_run")
             .body(Limits.JSON_BODY_BYTES),
         change("delete_index", this::delete)
             .on("DELETE", "/{index}")
@@ -71,10 +71,22 @@ public final class Admin {
     String name = params.require("index");
     Duration timeout = params.duration("timeout", DEFAULT_TIMEOUT);
     Health.Status wanted = wantedHealth(params);
-    indexes.create(name, request.body(), params.flag("restored", false), request.permit());
+    boolean restored = params.flag("restored", false);
+    if (params.flag("dry_run", false)) {
+      return RestResponse.ok(
+          Json.object().set(name, shown(indexes.define(name, request.body(), restored))));
+    }
+    indexes.create(name, request.body(), restored, request.permit());
     Predicate<Coordination.Checkup> enough = checkup -> checkup.health().status().atLeast(wanted);
     boolean ready = enough.test(coordination.awaitHealth(enough, timeout));
     return RestResponse.ok(acknowledged().put("shards_acknowledged", ready).put("index", name));
+  }
+
+  private static ObjectNode shown(Definition definition) {
+    ObjectNode shown = Json.object().set("aliases", definition.aliases());
+    shown.set("mappings", definition.schema().mappings());
+    shown.putObject("settings").set("index", definition.schema().settings());
+    return shown;
   }
 
   private static Health.Status wantedHealth(Params params) {

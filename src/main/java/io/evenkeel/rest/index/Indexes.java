@@ -183,12 +183,16 @@ public final class Indexes {
 
   /** Creates an index from a body of settings, mappings and aliases. Blocks. */
   void create(String name, byte[] body, boolean restored, Permit permit) {
+    Definition definition = define(name, body, restored);
+    change(permit, change -> create(change, name, definition, restored));
+  }
+
+  /** What such a body comes to, with its word lists and templates. Blocks. */
+  Definition define(String name, byte[] body, boolean restored) {
     ObjectNode request = StrictJson.body(body, "parse_exception");
     WordLists.CONFIGURED.inline(request);
     catchUp(); // With the templates. A restored index has all of its definition already.
-    Definition definition =
-        Definition.of(restored ? request : templates.under(name, request), restored);
-    change(permit, change -> create(change, name, definition, restored));
+    return Definition.of(restored ? request : templates.under(name, request), restored);
   }
 
   private void create(CatalogChange change, String name, Definition definition, boolean restored) {

@@ -88,6 +88,11 @@ public final class ClusterClient implements AutoCloseable {
     urls.endRests();
   }
 
+  /** Gives the next turn to any of the URLs that are due one. */
+  public void shuffleTurns() {
+    urls.shuffleTurns();
+  }
+
   /** Whether a failure proves that the request reached nobody. */
   public static boolean neverSent(Throwable failure) {
     return failure instanceof ConnectException

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 
 /**
@@ -61,6 +62,10 @@ final class Urls {
     if (sentAtNanos - suspectedAtNanos >= 0) {
       suspectAll();
     }
+  }
+
+  synchronized void shuffleTurns() {
+    turn += ThreadLocalRandom.current().nextInt(all.size());
   }
 
   synchronized void endRests() {

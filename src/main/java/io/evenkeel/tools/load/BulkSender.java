@@ -10,11 +10,9 @@ import io.evenkeel.tools.load.BulkItem.Guard;
 import io.evenkeel.tools.load.RowTally.Fate;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 
 /** Sends one batch until each of its items is stored or refused for good. */
 record BulkSender(TargetIndex target, Purpose purpose, RowTally tally) {
@@ -28,15 +26,31 @@ record BulkSender(TargetIndex target, Purpose purpose, RowTally tally) {
   }
 
   void send(List<BulkItem> batch) {
-    var usual = new Delivery(false);
-    usual.send(batch);
-    new Delivery(true).send(usual.misfits);
+    for (List<BulkItem> round : rounds(FormerIds.settle(batch, target))) {
+      var usual = new Delivery(false);
+      usual.send(round);
+      new Delivery(true).send(usual.misfits);
+    }
   }
 
-  /** Items on their way through one endpoint. */
+  /** The first item of each id, then the second of each, and so on. */
+  private static List<List<BulkItem>> rounds(List<BulkItem> batch) {
+    var rounds = new ArrayList<List<BulkItem>>();
+    var counts = new HashMap<String, Integer>();
+    for (BulkItem item : batch) {
+      int count = counts.merge(item.id(), 1, Integer::sum);
+      if (count > rounds.size()) {
+        rounds.add(new ArrayList<>());
+      }
+      rounds.get(count - 1).add(item);
+    }
+    return rounds;
+  }
+
+  /** Items with distinct ids, on their way through one endpoint. */
   private final class Delivery {
     private final boolean lenient;
-    private final Set<BulkItem> inDoubt = new HashSet<>();
+    private final Preconditions conditions = new Preconditions(target, tally);
     private final List<BulkItem> misfits = new ArrayList<>();
 
     Delivery(boolean lenient) {
@@ -45,13 +59,14 @@ record BulkSender(TargetIndex target, Purpose purpose, RowTally tally) {
 
     void send(List<BulkItem> batch) {
       var retry = new Retry();
-      List<BulkItem> left = batch;
-      while (!left.isEmpty()) {
-        Response response = retry.send(target.client(), request(left));
-        if (retry.isInDoubt()) {
-          inDoubt.addAll(left);
-        }
-        if (response.status() == 400 || response.status() == 413) {
+      for (List<BulkItem> left = conditions.check(batch); !left.isEmpty(); left = recheck(left)) {
+        List<BulkItem> sent = left;
+        Response response =
+            retry.attempt(
+                target.client(), request(sent), () -> sent.forEach(conditions::mayBeApplied));
+        if (response == null) {
+          continue;
+        } else if (response.status() == 400 || response.status() == 413) {
           findTheCulprits(left, response);
           return;
         } else if (response.status() == 403 && lenient) {
@@ -67,29 +82,38 @@ record BulkSender(TargetIndex target, Purpose purpose, RowTally tally) {
       }
     }
 
+    private List<BulkItem> recheck(List<BulkItem> items) {
+      List<BulkItem> due = conditions.check(items);
+      if (!due.isEmpty()) {
+        // Reads and writes alternate, so of two routers the failing one could get every write.
+        target.client().shuffleTurns();
+      }
+      return due;
+    }
+
     /** Returns the items to send again. */
     private List<BulkItem> settle(List<BulkItem> items, JsonNode results, Retry retry) {
       var again = new ArrayList<BulkItem>();
       var conflicts = new ArrayList<BulkItem>();
-      var idsAgain = new HashSet<String>();
       String trouble = "";
       for (int i = 0; i < items.size(); i++) {
         BulkItem item = items.get(i);
         JsonNode result = results.get(i).elements().next();
         int status = result.path("status").asInt();
-        // Later rows with the same id go again too, so that the file's last one still wins.
-        if (Retry.mayPass(status) || idsAgain.contains(item.id())) {
+        if (Retry.mayPass(status)) {
           again.add(item);
-          idsAgain.add(item.id());
           trouble = trouble.isEmpty() ? reason(result) : trouble;
           if (Retry.mayHaveApplied(status)) {
-            inDoubt.add(item);
+            conditions.mayBeApplied(item);
           }
         } else if (item.source() == null) {
           settleDelete(item, status, result);
-        } else if (status == 409
-            && (item.guard() == Guard.ABSENT || item.guard() == Guard.EXTERNAL)) {
+        } else if (status == 409 && item.guard() == Guard.EXTERNAL) {
           conflicts.add(item);
+        } else if (status == 409) {
+          again.add(item);
+          trouble = trouble.isEmpty() ? reason(result) : trouble;
+          conditions.conflicted(item, reason(result));
         } else {
           settleListing(item, status, result);
         }
@@ -103,8 +127,7 @@ record BulkSender(TargetIndex target, Purpose purpose, RowTally tally) {
 
     private void settleListing(BulkItem item, int status, JsonNode result) {
       if (status == 200 || status == 201) {
-        tally.add(
-            status == 201 ? Fate.CREATED : inDoubt.contains(item) ? Fate.RESENT : Fate.REPLACED);
+        tally.add(status == 201 ? Fate.CREATED : Fate.REPLACED);
         if (lenient) {
           tally.add(Fate.MISFIT);
         }
@@ -126,18 +149,10 @@ record BulkSender(TargetIndex target, Purpose purpose, RowTally tally) {
 
     /** A 409 does not say what was in the way, so this looks. */
     private void explain(List<BulkItem> conflicts) {
-      Map<String, Optional<JsonNode>> stored =
-          target.listings(conflicts.stream().map(BulkItem::id).toList());
+      Map<String, Stored> stored =
+          target.read(conflicts.stream().map(BulkItem::id).toList(), false);
       for (BulkItem item : conflicts) {
-        JsonNode found = requireNonNull(stored.get(item.id())).orElse(null);
-        if (item.guard() == Guard.ABSENT) {
-          if (JsonRows.parse(requireNonNull(item.source())).equals(found)) {
-            tally.add(inDoubt.contains(item) ? Fate.RESENT : Fate.NOT_NEWER);
-          } else {
-            tally.refuse(
-                item.line(), "another listing took the id " + Quote.of(item.id()) + " meanwhile");
-          }
-        } else if (found != null) {
+        if (requireNonNull(stored.get(item.id())).found()) {
           tally.add(Fate.NOT_NEWER);
         } else if (purpose == Purpose.FEED) {
           tally.add(Fate.DELETED_SINCE);
@@ -159,7 +174,7 @@ record BulkSender(TargetIndex target, Purpose purpose, RowTally tally) {
 
     private Request request(List<BulkItem> items) {
       var body = new ByteArrayOutputStream(items.stream().mapToInt(i -> i.bytes() + 64).sum());
-      items.forEach(item -> item.writeTo(body));
+      items.forEach(item -> item.writeTo(body, conditions.of(item)));
       return Request.ndjson(target.path() + (lenient ? "/_restore" : "/_bulk"), body.toByteArray());
     }
   }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.FieldNames;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -18,8 +19,12 @@ import org.jspecify.annotations.Nullable;
  * Respells text in number, date and boolean fields as the cluster expects it. A value that it
  * cannot read is left alone, for the cluster to accept or refuse, unless the cluster would misread
  * it.
+ *
+ * <p>Ids from content depend on the result, so a change here needs one in {@link FormerIds}.
+ *
+ * @param isFormer whether it respells as release ed300521 did
  */
-record Converter(Map<String, Field> fields, DateOrder dateOrder) {
+record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isFormer) {
   static final Set<String> WHOLE_NUMBERS = Set.of("long", "integer", "short", "byte");
   private static final Set<String> FRACTIONS =
       Set.of("double", "float", "half_float", "scaled_float");
@@ -48,6 +53,16 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
     return WHOLE_NUMBERS.contains(type) || FRACTIONS.contains(type);
   }
 
+  Converter former() {
+    var former = new HashMap<String, Field>();
+    fields.forEach(
+        (path, field) -> {
+          String type = field.type().equals(FieldSurvey.UNINDEXED) ? "object" : field.type();
+          former.put(path, new Field(type, field.mark(), field.format(), false));
+        });
+    return new Converter(former, dateOrder, true);
+  }
+
   void convert(ObjectNode listing) throws Misread {
     if (!fields.isEmpty()) {
       convertFields("", listing);
@@ -56,7 +71,8 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
 
   private void convertFields(String prefix, ObjectNode object) throws Misread {
     for (Map.Entry<String, JsonNode> field : object.properties()) {
-      field.setValue(convert(prefix + FieldNames.of(field.getKey()), field.getValue()));
+      String name = isFormer ? field.getKey() : FieldNames.of(field.getKey());
+      field.setValue(convert(prefix + name, field.getValue()));
     }
   }
 
@@ -64,7 +80,7 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
     Field field = fields.get(path);
     String type = field == null ? "" : field.type();
     if (value instanceof ObjectNode object) {
-      if (object.isEmpty() && !TAKE_OBJECTS.contains(type)) {
+      if (object.isEmpty() && !TAKE_OBJECTS.contains(type) && !isFormer) {
         return NullNode.instance;
       }
       convertFields(path + ".", object);

@@ -33,17 +33,19 @@ final class CsvRows {
   private record Line(long number, List<String> cells) {}
 
   private final Shape shape;
+  private final char separator;
   private final Consumer<FileRow> sink;
   private final List<Line> sample = new ArrayList<>();
   private List<String> names;
 
-  CsvRows(Shape shape, Consumer<FileRow> sink) {
+  CsvRows(Shape shape, char separator, Consumer<FileRow> sink) {
     this.shape = shape;
+    this.separator = separator;
     this.sink = sink;
     names = Headings.fieldNames(shape.columns(), shape.mapped());
   }
 
-  void read(Reader text, char separator, long skipped) throws IOException {
+  void read(Reader text, long skipped) throws IOException {
     CSVFormat format =
         CSVFormat.RFC4180
             .builder()
@@ -53,7 +55,7 @@ final class CsvRows {
                 Boolean.FALSE.equals(shape.quotes()) ? null : CSVFormat.RFC4180.getQuoteCharacter())
             .get();
     var quoting = new Quoting(separator, names.size());
-    sink.accept(new FileRow.Columns(shape.columns(), names));
+    sink.accept(new FileRow.Columns(shape.columns(), names, separator));
     long line = skipped + 1;
     try (CSVParser parser = format.parse(text)) {
       for (CSVRecord record : parser) {
@@ -96,7 +98,7 @@ final class CsvRows {
       Headings.require(first.number(), first.cells(), sample.stream().map(Line::cells).toList());
     }
     names = Headings.fieldNames(first.cells(), shape.mapped());
-    sink.accept(new FileRow.Columns(first.cells(), names));
+    sink.accept(new FileRow.Columns(first.cells(), names, separator));
     sample.forEach(this::take);
     sample.clear();
   }

@@ -7,8 +7,10 @@ import io.evenkeel.tools.client.CommandException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Tells whether a JSON file's objects are listings, or wrap them as an API's reply does: {@code
@@ -30,7 +32,6 @@ final class Envelope {
               + " meta metadata links status success ok errors took timed shards scroll schema"
               + " version type crs context");
   private static final int BOTH_SIGNS = 2;
-  private static final int DEEPEST = 4;
   private static final int PREAMBLE_CHARS = 4096;
 
   /**
@@ -53,8 +54,17 @@ final class Envelope {
   private final List<Candidate> candidates = new ArrayList<>();
   private final List<String> names = new ArrayList<>();
 
-  /** The most text in an object whose members are all collections, or in an array of arrays. */
+  /** The paths of the inner objects that have a title. */
+  private final Set<List<String>> withTitles = new HashSet<>();
+
+  /**
+   * The most text in an array of arrays, or in an object whose members are all collections or
+   * include objects that start with the same key.
+   */
   private long tableChars;
+
+  /** The most text in an object of which several such members have titles. */
+  private long keyedChars;
 
   /** Whether the object has an id or a title of its own, as a listing does. */
   private boolean identified;
@@ -90,6 +100,7 @@ final class Envelope {
         // A run of replies may start with an error.
         while (envelope.candidates.isEmpty()
             && !envelope.identified
+            && envelope.keyedChars == 0
             && !envelope.isFromCluster()
             && envelope.offset() < PREAMBLE_CHARS
             && parser.nextToken() == JsonToken.START_OBJECT) {
@@ -149,22 +160,30 @@ final class Envelope {
       boolean paged =
           others.stream().allMatch(name -> NameWords.of(name).anyMatch(PAGING_WORDS::contains));
       if (paged && best.namedLikeList()) {
+        if (!best.titled() && liesUnderATitle(best.path())) {
+          throw ambiguous(paths(), NONE);
+        }
         if (best.inner().isEmpty()) {
           return path;
         }
         throw ambiguous(
             best.inner().stream().map(inner -> path + "." + inner).toList(), Quote.of(path));
       }
-      if (mayWrap(alone) || (paged && !others.isEmpty())) {
+      if (mayWrap(alone) || (alone && !identified) || (paged && !others.isEmpty())) {
         throw ambiguous(paths(), NONE);
       }
     }
-    if (alone && 2 * tableChars > offset()) {
+    if (alone ? 2 * tableChars > offset() : !identified && 2 * keyedChars > chars) {
       throw new CommandException(
           "The file looks like a table by column or by key; save it with one object for each "
               + "listing (in pandas, orient=\"records\"), or pass --rows . if it is one listing.");
     }
     return NONE;
+  }
+
+  private boolean liesUnderATitle(List<String> path) {
+    return IntStream.range(1, path.size())
+        .anyMatch(end -> withTitles.contains(path.subList(0, end)));
   }
 
   /** A hit, or the first line of an export. */
@@ -207,10 +226,15 @@ final class Envelope {
             .formatted(Quote.all(lists), choice, otherwise));
   }
 
-  private void readObject(List<String> path) throws IOException {
+  /** Returns its first key, which is empty if it has none. */
+  private String readObject(List<String> path) throws IOException {
     long from = offset();
     int members = 0;
     int collections = 0;
+    String firstKey = "";
+    var starts = new HashSet<String>();
+    boolean keyed = false;
+    boolean keyedListings = false;
     try {
       while (parser.nextToken() == JsonToken.FIELD_NAME) {
         var inner = new ArrayList<>(path);
@@ -219,31 +243,45 @@ final class Envelope {
           names.add(parser.currentName());
         }
         JsonToken value = parser.nextToken();
-        if (path.isEmpty() && value.isScalarValue()) {
-          titled |= NameWords.last(inner.getLast()).endsWith("title");
-          identified |= titled || Ids.isUsualName(inner.getLast());
+        if (value.isScalarValue()) {
+          noteKey(path, inner.getLast());
         }
-        members++;
+        firstKey = members++ == 0 ? inner.getLast() : firstKey;
         collections += value.isStructStart() ? 1 : 0;
         if (value == JsonToken.START_ARRAY) {
           readArray(inner);
-        } else if (value == JsonToken.START_OBJECT && inner.size() < DEEPEST) {
-          readObject(inner);
-        } else {
-          parser.skipChildren();
+        } else if (value == JsonToken.START_OBJECT && !starts.add(readObject(inner))) {
+          keyed = true;
+          keyedListings |= withTitles.contains(inner);
         }
       }
     } finally {
       chars = offset() - from; // The outermost object ends last.
-      if (members > 1 && collections == members) {
-        tableChars = Math.max(tableChars, offset() - from);
+      if ((members > 1 && collections == members) || keyedListings || (keyed && !identified)) {
+        tableChars = Math.max(tableChars, chars);
       }
+      keyedChars = Math.max(keyedChars, keyedListings ? chars : 0);
+    }
+    return firstKey;
+  }
+
+  private void noteKey(List<String> path, String key) {
+    boolean title = NameWords.last(key).endsWith("title");
+    if (path.isEmpty()) {
+      titled |= title;
+      identified |= title || Ids.isUsualName(key);
+    } else if (title) {
+      withTitles.add(path);
     }
   }
 
   private void readArray(List<String> path) throws IOException {
     long from = offset();
     JsonToken first = parser.nextToken();
+    boolean empty = first == JsonToken.END_ARRAY;
+    while (first.isScalarValue()) {
+      first = parser.nextToken();
+    }
     var element = new Envelope(parser);
     List<String> later = List.of();
     try {
@@ -261,8 +299,7 @@ final class Envelope {
       var candidate = new Candidate(path, offset() - from, element.titled, inner);
       if (first == JsonToken.START_ARRAY) {
         tableChars = Math.max(tableChars, candidate.chars());
-      } else if (first == JsonToken.START_OBJECT
-          || (first == JsonToken.END_ARRAY && candidate.namedLikeList())) {
+      } else if (first == JsonToken.START_OBJECT || (empty && candidate.namedLikeList())) {
         candidates.add(candidate);
       }
     }

@@ -11,7 +11,6 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,7 +25,7 @@ final class FieldPlan {
       Map<String, String> types, @Nullable DateOrder dateOrder, @Nullable DecimalMark mark) {}
 
   /** One value may decide how this many others are read. Any fewer could be slips of the pen. */
-  private static final int DECIDED_BY_ONE = 20;
+  static final int DECIDED_BY_ONE = 20;
 
   /** The names that a cluster keeps for itself. */
   private static final Pattern METADATA =
@@ -38,6 +37,7 @@ final class FieldPlan {
   private final Map<String, String> types = new LinkedHashMap<>();
   private final Map<String, @Nullable MixedFormat> formats = new HashMap<>();
   private final Map<String, String> additions = new LinkedHashMap<>();
+  private final Map<String, DecimalMark> marks = new HashMap<>();
   private final List<String> unmapped = new ArrayList<>();
 
   /** Takes the mappings that the index has, or is going to be created with. */
@@ -62,6 +62,9 @@ final class FieldPlan {
         unmapped.add(path);
       }
     }
+    if (choices.mark() == null) {
+      decideMarks();
+    }
   }
 
   /** The fields that the index lacks, with their types. */
@@ -82,7 +85,7 @@ final class FieldPlan {
                         mark(path),
                         formats.get(path),
                         field(path).digitsAreCodes())));
-    return new Converter(fields, dateOrder());
+    return new Converter(fields, dateOrder(), false);
   }
 
   void show(PrintStream out) {
@@ -125,7 +128,7 @@ final class FieldPlan {
   }
 
   private void add(String path) {
-    String type = asked(path).orElse(field(path).type(choices.mark()));
+    String type = asked(path).orElse(field(path).type(mark(path)));
     Optional<FieldSurvey.Example> misread = field(path).storedNumericDate();
     if ("date".equals(type) && misread.isPresent()) {
       throw new CommandException(
@@ -153,7 +156,11 @@ final class FieldPlan {
     for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
       String parent = path.substring(0, dot);
       JsonNode mapping = mapped.get(parent);
-      boolean closed = mapping != null && (mapping.has("dynamic") || !mapping.has("properties"));
+      boolean closed =
+          mapping != null
+              && (mapping.has("dynamic")
+                  || !mapping.has("properties")
+                  || !mapping.path("enabled").asBoolean(true));
       if (closed || additions.containsKey(parent)) {
         return false;
       }
@@ -162,19 +169,27 @@ final class FieldPlan {
         && List.of(path.split("\\.", -1)).stream().noneMatch(String::isBlank);
   }
 
-  /** The mark given, or else the one that the field's other values prove, or else the point. */
-  private DecimalMark mark(String path) {
-    FieldSurvey field = field(path);
-    DecimalMark mark = field.mark(choices.mark());
-    if (choices.mark() == null
-        && mark == DecimalMark.COMMA
-        && Converter.isNumber(typeToRespellAs(path))
-        && field.ambiguousNumbers() > DECIDED_BY_ONE * field.decidingNumbers()) {
-      throw new CommandException(
-          "%s can be read in two ways, and only a few values, such as %s, have a decimal comma; pass --decimal-mark point or comma."
-              .formatted(field.ambiguousNumber().orElseThrow(), field.commaNumber().orElseThrow()));
+  private void decideMarks() {
+    List<String> numbers =
+        surveyed.keySet().stream()
+            .filter(path -> Converter.isNumber(typeToRespellAs(path)))
+            .toList();
+    List<String> stated = numbers.stream().filter(path -> !isInferred(path)).toList();
+    var decided = new DecimalMarks(survey, numbers, stated);
+    for (String path : numbers) {
+      marks.put(path, decided.of(path));
+      if (isInferred(path)) {
+        add(path); // The mark decides whether it has fractions.
+      }
     }
-    return mark;
+  }
+
+  private boolean isInferred(String path) {
+    return additions.containsKey(path) && asked(path).isEmpty();
+  }
+
+  private DecimalMark mark(String path) {
+    return marks.getOrDefault(path, field(path).mark(choices.mark()));
   }
 
   /** The order given, or else the one that the file's other dates prove. */
@@ -204,7 +219,7 @@ final class FieldPlan {
   private List<String> notes(String path, String type) {
     FieldSurvey field = field(path);
     var notes = new ArrayList<String>();
-    if (Converter.WHOLE_NUMBERS.contains(type) && field.hasFractions(choices.mark())) {
+    if (Converter.WHOLE_NUMBERS.contains(type) && field.hasFractions(mark(path))) {
       notes.add(" is of type " + type + ", so searches will ignore its fractions.");
     }
     if (Converter.isNumber(type)) {
@@ -233,12 +248,12 @@ final class FieldPlan {
     field.numericDate().flatMap(value -> numericDateNote(type, value)).ifPresent(notes::add);
     if (Converter.converts(type)) {
       field.placeholder().ifPresent(value -> notes.add(" has " + value + ", read as no value."));
-      if (Converter.isNumber(type)) {
-        markNote(field).ifPresent(notes::add);
+      if (marks.containsKey(path)) {
+        DecimalMarks.note(field.marks(), mark(path)).ifPresent(notes::add);
       } else if (type.equals("date")) {
         orderNote(field).ifPresent(notes::add);
       }
-    } else if (additions.containsKey(path) && asked(path).isEmpty()) {
+    } else if (isInferred(path)) {
       field
           .notNumber()
           .ifPresent(value -> notes.add(" is not a number, because of " + value + "."));
@@ -252,28 +267,6 @@ final class FieldPlan {
                           .formatted(value, path)));
     }
     return notes;
-  }
-
-  /** There is none if most of the values that have a mark can only have a decimal point. */
-  private Optional<String> markNote(FieldSurvey field) {
-    DecimalMark mark = field.mark(null);
-    DecimalMark other = mark == DecimalMark.POINT ? DecimalMark.COMMA : DecimalMark.POINT;
-    boolean plain = mark == DecimalMark.POINT && field.decidingNumbers() > field.ambiguousNumbers();
-    return field
-        .ambiguousNumber()
-        .filter(_ -> choices.mark() == null && !plain)
-        .map(
-            value ->
-                " has %s, read as %s, not %s. If that is wrong, pass --decimal-mark %s."
-                    .formatted(
-                        value,
-                        reading(mark, value),
-                        reading(other, value),
-                        other.name().toLowerCase(Locale.ROOT)));
-  }
-
-  private static String reading(DecimalMark mark, FieldSurvey.Example value) {
-    return Objects.requireNonNull(mark.parse(value.text())).stripTrailingZeros().toPlainString();
   }
 
   private Optional<String> orderNote(FieldSurvey field) {

@@ -23,7 +23,7 @@ final class FieldSurvey {
 
   private static final Pattern CODE_NAME =
       Pattern.compile(
-          "(.*[._ -])?(?i:id|uuid|code|no|zip|zipcode|postcode|phone|sku|url)|.*[a-z](Id|ID|Code)");
+          "(.*[._ -])?(?i:(id|uuid|code|no|zip|zipcode|postcode|phone|sku|url)s?)|.*[a-z](Id|ID|Code)s?");
   private static final Pattern MONEY_NAME =
       Pattern.compile("salar|pay(?!load)|wage|rate|price|amount|earning|income|compensation|bonus");
   private static final Pattern LEADING_ZERO = Pattern.compile("0\\d+(\\.\\d+)?");
@@ -68,14 +68,12 @@ final class FieldSurvey {
   private final Fit pointNumbers = new Fit();
   private final Fit commaNumbers = new Fit();
   private final Set<DateOrder> onlyInOrder = EnumSet.noneOf(DateOrder.class);
+  private final MarkEvidence marks = new MarkEvidence();
   private final ShiftHours shiftHours = new ShiftHours();
   private @Nullable Example ambiguousDate;
-  private @Nullable Example ambiguousNumber;
-  private @Nullable Example commaNumber;
   private @Nullable Example storedNumericDate;
   private long ambiguousDates;
   private long decidingDates;
-  private long ambiguousNumbers;
   private @Nullable Example placeholder;
   private boolean serials;
   private @Nullable Example numericDate;
@@ -151,7 +149,10 @@ final class FieldSurvey {
         leadingZero = example;
       }
       digitsAreCodes = digitsAreCodes || namedLikeCode || leadingZero != null;
-      addNumber(DecimalMark.POINT.parse(text), DecimalMark.COMMA.parse(text), example);
+      BigDecimal byPoint = DecimalMark.POINT.parse(text);
+      BigDecimal byComma = DecimalMark.COMMA.parse(text);
+      addNumber(byPoint, byComma, example);
+      marks.add(byPoint, byComma, example);
     } else {
       addNumber(null, null, example);
     }
@@ -199,23 +200,12 @@ final class FieldSurvey {
     return commaNumbers.count > pointNumbers.count ? DecimalMark.COMMA : DecimalMark.POINT;
   }
 
-  /** The first value that the two decimal marks read differently. */
-  Optional<Example> ambiguousNumber() {
-    return Optional.ofNullable(ambiguousNumber);
+  MarkEvidence marks() {
+    return marks;
   }
 
-  long ambiguousNumbers() {
-    return ambiguousNumbers;
-  }
-
-  /** How many more values fit the one decimal mark than the other. */
-  long decidingNumbers() {
-    return Math.abs(pointNumbers.count - commaNumbers.count);
-  }
-
-  /** The first value that only the decimal comma can read. */
-  Optional<Example> commaNumber() {
-    return Optional.ofNullable(commaNumber);
+  boolean isNamedLikeMoney() {
+    return namedLikeMoney;
   }
 
   long ambiguousDates() {
@@ -338,11 +328,6 @@ final class FieldSurvey {
     // A double would round such a number to another one.
     digitsAreCodes =
         digitsAreCodes || (byPoint != null && byPoint.scale() == 0 && !fitsLong(byPoint));
-    if (byComma != null && byPoint == null) {
-      commaNumber = commaNumber == null ? value : commaNumber;
-    } else if (byComma != null && byComma.compareTo(byPoint) != 0 && ambiguousNumbers++ == 0) {
-      ambiguousNumber = value;
-    }
   }
 
   /** A number such as 1e20 is large, but claims no digits that a double lacks. */

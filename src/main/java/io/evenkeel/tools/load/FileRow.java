@@ -30,7 +30,7 @@ sealed interface FileRow {
   record Version(long number, boolean external) {}
 
   /** A table's headings as they are written, and the field that each becomes. */
-  record Columns(List<String> headings, List<String> fields) implements FileRow {}
+  record Columns(List<String> headings, List<String> fields, char separator) implements FileRow {}
 
   /** Something that the reader decided, and the user should know. */
   record Note(String text) implements FileRow {}

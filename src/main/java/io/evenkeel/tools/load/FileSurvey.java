@@ -18,7 +18,7 @@ final class FileSurvey implements Consumer<FileRow> {
 
   private final Map<String, FieldSurvey> fields = new LinkedHashMap<>();
   private final List<String> notes = new ArrayList<>();
-  private FileRow.Columns columns = new FileRow.Columns(List.of(), List.of());
+  private FileRow.Columns columns = new FileRow.Columns(List.of(), List.of(), ',');
   private long listings;
   private long withIds;
   private long deleted;
@@ -96,6 +96,16 @@ final class FileSurvey implements Consumer<FileRow> {
   /** Whether any row has no {@code _id}. */
   boolean lacksIds() {
     return withIds < listings;
+  }
+
+  /** Whether the columns, if any, would have the same names in an index with these fields. */
+  boolean hasNamesFor(Map<String, JsonNode> mapped) {
+    return Headings.fieldNames(columns.headings(), mapped).equals(columns.fields());
+  }
+
+  /** Whether it is a table with semicolons, as spreadsheets write where decimals have commas. */
+  boolean hasSemicolons() {
+    return columns.separator() == ';';
   }
 
   /** Finds a field by its heading in a table, by its name, or by another spelling of that. */

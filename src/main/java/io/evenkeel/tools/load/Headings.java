@@ -4,7 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.tools.client.CommandException;
 import java.text.Normalizer;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -60,23 +61,29 @@ final class Headings {
         && !headings.contains(point);
   }
 
-  /** A distinct field name for each heading, given the fields that the index has. */
+  /**
+   * A distinct field name for each heading, given the fields that the index has. A name goes to the
+   * heading that spells it exactly, or else to the first that wants it. The others are numbered.
+   */
   static List<String> fieldNames(List<String> headings, Map<String, JsonNode> mapped) {
-    var names = new LinkedHashSet<String>();
+    var names = new ArrayList<String>();
+    var owners = new HashMap<String, Integer>();
     for (String heading : headings) {
       String wanted =
           isCoordinate(heading, headings, mapped) ? heading : fieldName(heading, mapped);
-      // A field goes to the heading that spells it exactly, wherever that stands.
-      boolean reserved =
-          !wanted.equals(heading)
-              && !wanted.equals(fieldName(heading))
-              && headings.contains(wanted);
-      wanted = reserved ? fieldName(heading) : wanted;
-      String base = wanted.isEmpty() ? "column_" + (names.size() + 1) : wanted;
-      String name = base;
-      for (int copy = 2; !names.add(name); copy++) {
-        name = base + "_" + copy;
+      if (!wanted.equals(heading) && headings.contains(wanted)) {
+        wanted = fieldName(heading);
       }
+      String name = wanted.isEmpty() ? "column_" + (names.size() + 1) : wanted;
+      owners.putIfAbsent(name, headings.contains(name) ? headings.indexOf(name) : names.size());
+      names.add(name);
+    }
+    for (int column = 0; column < names.size(); column++) {
+      String base = names.get(column);
+      for (int copy = 2; owners.getOrDefault(names.get(column), column) != column; copy++) {
+        names.set(column, base + "_" + copy);
+      }
+      owners.put(names.get(column), column);
     }
     return List.copyOf(names);
   }

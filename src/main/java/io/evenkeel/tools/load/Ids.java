@@ -1,5 +1,7 @@
 package io.evenkeel.tools.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
@@ -17,8 +19,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each row its id. No id depends on the row's place in the file, so loading the file again,
- * or tomorrow's copy of it, replaces the listings and does not double them.
+ * Gives each row its id. No id depends on the row's place in the file, so loading the file again
+ * replaces the listings and does not double them.
  */
 final class Ids {
   /** Where a row has its id apart from its fields. */
@@ -45,23 +47,34 @@ final class Ids {
           "requisitionid",
           "referencenumber");
 
+  private enum Choice {
+    NAMED,
+    GUESSED,
+    CONTENT
+  }
+
   private final @Nullable String field;
-  private final boolean named;
+  private final Choice choice;
   private final TakenIds ofContent = new TakenIds();
 
-  private Ids(@Nullable String field, boolean named) {
+  private Ids(@Nullable String field, Choice choice) {
     this.field = field;
-    this.named = named;
+    this.choice = choice;
   }
 
   /** Every row must have this field. Of rows with the same value, the last wins. */
   static Ids from(String field) {
-    return new Ids(field, true);
+    return new Ids(field, Choice.NAMED);
   }
 
   /** Every row must have an {@code _id}. */
   static Ids own() {
-    return new Ids(null, true);
+    return new Ids(null, Choice.NAMED);
+  }
+
+  /** From the content, whatever id a row has. */
+  static Ids ofContent() {
+    return new Ids(null, Choice.CONTENT);
   }
 
   /** From a field with a usual name if there is one, and otherwise from the content. */
@@ -69,11 +82,11 @@ final class Ids {
     for (String usual : USUAL_NAMES) {
       for (String field : fields) {
         if (isSpellingOf(usual, field)) {
-          return new Ids(field, false);
+          return new Ids(field, Choice.GUESSED);
         }
       }
     }
-    return new Ids(null, false);
+    return new Ids(null, Choice.GUESSED);
   }
 
   static boolean isUsualName(String field) {
@@ -85,38 +98,47 @@ final class Ids {
   }
 
   @Nullable String guessedField() {
-    return named ? null : field;
+    return choice == Choice.GUESSED ? field : null;
   }
 
   /** Where a row's id is looked for. */
   String source() {
-    return named && field != null ? field : OWN;
+    return choice == Choice.NAMED && field != null ? field : OWN;
   }
 
   /** What the row itself says, if anything. Call it before the row's values are respelled. */
-  @Nullable JsonNode stated(FileRow.Listing row) {
-    if (field == null || (!named && row.id() != null)) {
-      return row.id();
-    }
-    return find(row.fields(), field);
-  }
-
-  /** Returns null if the row should have an id, and has none. Call it in the file's order. */
-  @Nullable Id assign(FileRow.Listing row, @Nullable JsonNode stated, byte[] source) {
-    String id = stated != null && isId(stated) ? byValue(stated).asText() : null;
-    if (named ? field == null : row.id() != null) {
-      return id == null ? null : new Id(id, false);
-    }
-    if (id != null && !Values.isPlaceholder(id.strip())) {
-      Matcher whole = WHOLE_FLOAT.matcher(id);
-      return new Id(whole.matches() ? whole.group(1) : id, !named);
-    }
-    if (named) {
+  @Nullable Id stated(FileRow.Listing row) {
+    if (choice == Choice.CONTENT) {
       return null;
     }
-    byte[] content = row.stored() == null ? ClientJson.bytes(byValue(row.fields())) : source;
-    return new Id(
-        ofContent.takeFirst(Long.toHexString(Hashes.of(content, 0, content.length))), false);
+    if (field == null || (choice == Choice.GUESSED && row.id() != null)) {
+      String own = text(row.id());
+      return own == null ? null : new Id(own, false);
+    }
+    String id = text(find(row.fields(), field));
+    if (id == null || Values.isPlaceholder(id.strip())) {
+      return null;
+    }
+    Matcher whole = WHOLE_FLOAT.matcher(id);
+    return new Id(whole.matches() ? whole.group(1) : id, choice == Choice.GUESSED);
+  }
+
+  /** Whether the row is refused if it states no id. */
+  boolean mustBeStatedBy(FileRow.Listing row) {
+    return choice == Choice.NAMED || (choice == Choice.GUESSED && row.id() != null);
+  }
+
+  /** Call it in the file's order, after the row's values are respelled. */
+  String fromContent(FileRow.Listing row) {
+    byte[] content =
+        row.stored() == null
+            ? ClientJson.bytes(byValue(row.fields()))
+            : row.stored().getBytes(UTF_8);
+    return ofContent.takeFirst(Long.toHexString(Hashes.of(content, 0, content.length)));
+  }
+
+  private static @Nullable String text(@Nullable JsonNode id) {
+    return id != null && isId(id) ? byValue(id).asText() : null;
   }
 
   /** A copy with each decimal in one spelling, so that 1e3 and 1E+3 give the same id. */

@@ -100,11 +100,8 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
       text.readLine();
     }
     char found = declared ? first.charAt(4) : CsvRows.separatorOf(first);
-    new CsvRows(shape, sink)
-        .read(
-            text,
-            Objects.requireNonNullElse(shape.separator(), found),
-            skipped + (declared ? 1 : 0));
+    new CsvRows(shape, Objects.requireNonNullElse(shape.separator(), found), sink)
+        .read(text, skipped + (declared ? 1 : 0));
   }
 
   private static Format formatOf(String firstLine) {

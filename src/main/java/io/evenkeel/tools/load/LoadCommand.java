@@ -10,7 +10,6 @@ import io.evenkeel.tools.client.ClientOptions;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Request;
-import io.evenkeel.tools.client.Response;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,6 +56,13 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Option(names = "--content-ids", description = "Make ids from the rows' content, not a field.")
   private boolean contentIds;
+
+  @Option(
+      names = "--same-feed",
+      description =
+          "The file is a later copy of one that was loaded, so an edited row replaces the listing "
+              + "with its id. Rows with the same id are all kept.")
+  private boolean sameFeed;
 
   @Option(
       names = "--external-versions",
@@ -132,9 +139,11 @@ public final class LoadCommand implements Callable<Integer> {
     if (parallel < 1 || parallel > 256) {
       throw new CommandException("--parallel must be from 1 to 256.");
     }
-    if ((contentIds && idField != null) || (headings && !columns.isEmpty())) {
+    long waysToIds =
+        Stream.of(contentIds, sameFeed, idField != null).filter(given -> given).count();
+    if (waysToIds > 1 || (headings && !columns.isEmpty())) {
       throw new CommandException(
-          "Give only one of --id-field and --content-ids, and of --columns and --headings.");
+          "Give only one of --id-field, --same-feed and --content-ids, and of --columns and --headings.");
     }
     if (rows.size() > 1 && rows.contains(Envelope.NONE)) {
       throw new CommandException("--rows . cannot be given with another --rows.");
@@ -174,19 +183,30 @@ public final class LoadCommand implements Callable<Integer> {
   private void load(ClusterClient client, RowTally tally) throws IOException {
     long startNanos = System.nanoTime();
     var target = new TargetIndex(client, index);
-    Response existing = client.send(Request.get(target.path()));
-    Definitions.Found there = existing.status() == 404 ? null : Definitions.of(existing);
+    Definitions.Found there = target.find();
     JsonNode found = there == null ? null : there.definition();
     ListingFile file = file(found == null ? givenDefinition() : found);
     FileSurvey survey = survey(file);
     ObjectNode wanted = definition(survey);
+    boolean restored = definitionFile == null && survey.exported() != null;
+    JsonNode defined = found == null ? wanted : found;
     if (found != null) {
-      requireSame(survey, wanted, found);
+      requireSame(target, survey, wanted, found);
+    } else if (survey.exported() == null) {
+      defined = target.resolve(wanted).orElse(null);
+      if (defined
+          == null) { // With an earlier router, only the index shows what its templates give.
+        client.send(Request.put(target.path(), wanted)).orThrow();
+        found = Definitions.of(client.send(Request.get(target.path()))).definition();
+        defined = found;
+      }
+      file = file(defined);
+      survey = survey.hasNamesFor(file.shape().mapped()) ? survey : survey(file);
     }
-    FieldPlan plan = plan(survey, (found == null ? wanted : found).path("mappings"));
+    FieldPlan plan = plan(survey, defined.path("mappings"));
     Converter converter = plan.converter();
     show(survey, plan);
-    var namesakes = new Namesakes();
+    var namesakes = new Namesakes(sameFeed);
     String guessed = guessedField(survey);
     if (found != null && guessed != null) {
       var reads = new Lanes(namesakes.new Matching(target, guessed)::match, 1);
@@ -199,7 +219,6 @@ public final class LoadCommand implements Callable<Integer> {
       JsonRows.EXACT
           .withValueToUpdate(wanted)
           .readValue(ClientJson.object().<JsonNode>set("mappings", additions));
-      boolean restored = definitionFile == null && survey.exported() != null;
       client
           .send(Request.put(target.path() + (restored ? "?restored=true" : ""), wanted))
           .orThrow();
@@ -259,15 +278,30 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   /** A load into another mapping would succeed, and searches would then miss listings. */
-  private void requireSame(FileSurvey survey, JsonNode wanted, JsonNode found) {
+  private void requireSame(TargetIndex target, FileSurvey survey, JsonNode wanted, JsonNode found) {
     if (keepDefinition || (definitionFile == null && survey.exported() == null)) {
       return;
     }
     Optional<String> difference = Definitions.difference(wanted, found);
+    if (difference.isPresent() && definitionFile != null) {
+      difference = differenceOnceResolved(target, wanted, found, difference.get());
+    }
     if (difference.isPresent()) {
       throw new CommandException(
           "Nothing was loaded, since the index is not defined as %s is: %s; delete the index first, or pass --keep-definition."
               .formatted(definitionFile == null ? "the export" : definitionFile, difference.get()));
+    }
+  }
+
+  /** The index has the words of a list where the file has its name, and its templates' parts. */
+  private static Optional<String> differenceOnceResolved(
+      TargetIndex target, JsonNode wanted, JsonNode found, String asWritten) {
+    try {
+      return Definitions.difference(target.resolve(wanted).orElse(wanted), found);
+    } catch (CommandException refused) {
+      return Optional.of(
+          "%s, unless its word lists or templates explain that, which the cluster would not say (%s)"
+              .formatted(asWritten, refused.getMessage()));
     }
   }
 
@@ -288,8 +322,11 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private Ids ids(FileSurvey survey) {
+    if (contentIds && survey.exported() != null) {
+      throw new CommandException("An export keeps its ids, so --content-ids cannot apply to it.");
+    }
     if (idField == null) {
-      return Ids.guessed(contentIds ? List.of() : survey.fields().keySet());
+      return contentIds ? Ids.ofContent() : Ids.guessed(survey.fields().keySet());
     }
     return idField.equals(Ids.OWN) && survey.bringsIds()
         ? Ids.own()

@@ -3,7 +3,6 @@ package io.evenkeel.tools.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.load.BulkItem.Guard;
 import java.util.function.Consumer;
@@ -22,15 +21,17 @@ final class Loader implements Consumer<FileRow> {
 
   private final Converter converter;
   private final Ids ids;
+  private final FormerIds formerIds;
   private final Versions versions;
   private final Consumer<BulkItem> sink;
   private final RowTally tally;
   private long rows;
 
-  /** A write whose id was guessed comes with the guard {@code ABSENT}. */
+  /** A write whose id was guessed comes with the guard {@code EQUAL}. */
   Loader(Converter converter, Ids ids, Versions versions, Consumer<BulkItem> sink, RowTally tally) {
     this.converter = converter;
     this.ids = ids;
+    this.formerIds = new FormerIds(converter);
     this.versions = versions;
     this.sink = sink;
     this.tally = tally;
@@ -55,7 +56,12 @@ final class Loader implements Consumer<FileRow> {
   }
 
   private void load(FileRow.Listing row) {
-    JsonNode stated = ids.stated(row);
+    Ids.Id stated = ids.stated(row);
+    if (stated == null && ids.mustBeStatedBy(row)) {
+      tally.refuse(row.line(), "it has no id in " + Quote.of(ids.source()));
+      return;
+    }
+    String former = stated == null ? formerIds.of(row) : null;
     byte[] source;
     try {
       source = sourceOf(row);
@@ -63,17 +69,16 @@ final class Loader implements Consumer<FileRow> {
       tally.refuse(row.line(), requireNonNull(e.getMessage()));
       return;
     }
-    Ids.Id id = ids.assign(row, stated, source);
+    String id = stated == null ? ids.fromContent(row) : stated.text();
     FileRow.Version version = row.version();
-    if (id == null) {
-      tally.refuse(row.line(), "it has no id in " + Quote.of(ids.source()));
-    } else if (version != null) {
-      sink.accept(new BulkItem(row.line(), id.text(), guard(version), version.number(), source));
+    if (version != null) {
+      sink.accept(new BulkItem(row.line(), id, guard(version), version.number(), source));
     } else if (versions == Versions.EXTERNAL) {
       tally.refuse(row.line(), "it is not a hit with a _version");
     } else {
-      Guard guard = id.guessed() ? Guard.ABSENT : Guard.NONE;
-      sink.accept(new BulkItem(row.line(), id.text(), guard, 0, source));
+      Guard guard = stated != null && stated.guessed() ? Guard.EQUAL : Guard.NONE;
+      sink.accept(
+          new BulkItem(row.line(), id, guard, 0, source, id.equals(former) ? null : former));
     }
   }
 

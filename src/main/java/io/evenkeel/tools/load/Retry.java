@@ -9,6 +9,7 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Patience with a busy or recovering cluster, for one request that is safe to repeat. */
 public final class Retry {
@@ -19,7 +20,6 @@ public final class Retry {
 
   private final long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
   private long pauseMillis = FIRST_PAUSE_MILLIS;
-  private boolean inDoubt;
 
   /** Whether a write that got this status, or was not refused at all, may have been applied. */
   static boolean mayHaveApplied(int status) {
@@ -32,30 +32,41 @@ public final class Retry {
 
   /** Returns the first reply that waiting would not change. */
   public Response send(ClusterClient client, Request request) {
-    while (true) {
-      String trouble;
-      try {
-        Response response = client.send(request);
-        if (!mayPass(response.status())) {
-          return response;
-        }
-        trouble = response.reason();
-        inDoubt |= mayHaveApplied(response.status());
-      } catch (CommandException noReply) {
-        trouble = String.valueOf(noReply.getMessage());
-        inDoubt |= !ClusterClient.neverSent(noReply);
-        if (noReply.getCause() instanceof HttpTimeoutException) {
-          sleep(trouble);
-          continue;
-        }
-      }
-      pause(client, trouble);
-    }
+    Response response;
+    do {
+      response = attempt(client, request, () -> {});
+    } while (response == null);
+    return response;
   }
 
-  /** Whether a request that it sent again may have been applied the first time. */
-  boolean isInDoubt() {
-    return inDoubt;
+  /**
+   * Sends it once. If another try may do better, it waits and returns null.
+   *
+   * @param inDoubt runs if the request may have been applied all the same
+   */
+  @Nullable Response attempt(ClusterClient client, Request request, Runnable inDoubt) {
+    String trouble;
+    try {
+      Response response = client.send(request);
+      if (!mayPass(response.status())) {
+        return response;
+      }
+      trouble = response.reason();
+      if (mayHaveApplied(response.status())) {
+        inDoubt.run();
+      }
+    } catch (CommandException noReply) {
+      trouble = String.valueOf(noReply.getMessage());
+      if (!ClusterClient.neverSent(noReply)) {
+        inDoubt.run();
+      }
+      if (noReply.getCause() instanceof HttpTimeoutException) {
+        sleep(trouble);
+        return null;
+      }
+    }
+    pause(client, trouble);
+    return null;
   }
 
   /**

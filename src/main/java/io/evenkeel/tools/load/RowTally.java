@@ -12,8 +12,7 @@ final class RowTally {
   enum Fate {
     CREATED("new"),
     REPLACED("replaced a listing with the same id"),
-    /** It may have replaced only its own first copy. */
-    RESENT("were there already when sent again"),
+    CONFIRMED_LATER("found stored after a lost reply"),
     /** It is counted under one of the above too. */
     MISFIT("of them have values that the mapping cannot index"),
     NOT_NEWER("skipped because the index has that version or a later one"),
@@ -46,7 +45,7 @@ final class RowTally {
   }
 
   synchronized long loaded() {
-    return Stream.of(Fate.CREATED, Fate.REPLACED, Fate.RESENT)
+    return Stream.of(Fate.CREATED, Fate.REPLACED, Fate.CONFIRMED_LATER)
         .mapToLong(fate -> counts.getOrDefault(fate, 0L))
         .sum();
   }

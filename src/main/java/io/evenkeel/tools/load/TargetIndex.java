@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The index that a file is loaded into. A reply with a part missing is asked for again. */
 record TargetIndex(ClusterClient client, String name) {
@@ -16,15 +17,42 @@ record TargetIndex(ClusterClient client, String name) {
     return "/" + Request.escape(name);
   }
 
-  /** The listing under each id, or nothing if the index has confirmed that there is none. */
-  Map<String, Optional<JsonNode>> listings(List<String> ids) {
-    var found = new HashMap<String, Optional<JsonNode>>();
+  /** Null if there is no such index. */
+  Definitions.@Nullable Found find() {
+    Response reply = client.send(Request.get(path()));
+    return reply.status() == 404 ? null : Definitions.of(reply);
+  }
+
+  /**
+   * The definition that a new index would get from this one, with its templates and word lists. A
+   * router of 2e4dda70 cannot say.
+   */
+  Optional<JsonNode> resolve(JsonNode definition) {
+    Response reply = new Retry().send(client, Request.put(path() + "?dry_run=true", definition));
+    return lacks(reply, "dry_run")
+        ? Optional.empty()
+        : Optional.of(Definitions.of(reply).definition());
+  }
+
+  /** Whether a router of an earlier release refused the parameter. */
+  private static boolean lacks(Response reply, String parameter) {
+    return reply.status() == 400 && reply.reason().contains("[" + parameter + "]");
+  }
+
+  /** What the index has confirmed to be under each id. */
+  Map<String, Stored> read(List<String> ids, boolean sources) {
+    var found = new HashMap<String, Stored>();
     var retry = new Retry();
+    String path = path() + "/_mget?_source=" + sources;
     for (List<String> left = ids; !left.isEmpty(); ) {
-      Response reply = retry.send(client, Request.post(path() + "/_mget", Map.of("ids", left)));
+      Response reply =
+          retry.send(client, Request.post(path + "&deleted=true", Map.of("ids", left)));
+      if (lacks(reply, "deleted")) {
+        reply = retry.send(client, Request.post(path, Map.of("ids", left)));
+      }
       if (reply.status() == 413 && left.size() > 1) {
-        found.putAll(listings(left.subList(0, left.size() / 2)));
-        found.putAll(listings(left.subList(left.size() / 2, left.size())));
+        found.putAll(read(left.subList(0, left.size() / 2), sources));
+        found.putAll(read(left.subList(left.size() / 2, left.size()), sources));
         break;
       }
       JsonNode docs = JsonRows.parse(reply.orThrow().body()).path("docs");
@@ -33,7 +61,7 @@ record TargetIndex(ClusterClient client, String name) {
       }
       for (int i = 0; i < left.size(); i++) {
         if (docs.get(i).has("found")) {
-          found.put(left.get(i), docs.get(i).optional("_source"));
+          found.put(left.get(i), Stored.of(docs.get(i)));
         }
       }
       left = left.stream().filter(id -> !found.containsKey(id)).toList();

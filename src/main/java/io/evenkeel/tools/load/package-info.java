@@ -6,6 +6,8 @@
  * converts the rows and sends them down <em>lanes</em>, each a thread with one bulk request in
  * flight. A row is either loaded or reported with its line. If ids were guessed and the index
  * exists, a pass between the two <em>matches</em> each row with the listing that it may replace.
+ * Each write is conditional on what its id held just before, so that sending it again undoes
+ * nothing.
  *
  * <p>One thread parses while another works on the rows, which a {@code Handoff} passes between
  * them. Only {@code RowTally} is used by several at once.

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WriterTest {
   private final List<String> sent = Collections.synchronizedList(new ArrayList<>());
   private int firstStatus = 429;
-  private ReadResult stored = new ReadResult.Absent();
+  private ReadResult stored = ReadResult.ABSENT;
 
   @ParameterizedTest
   @CsvSource({"429, 429", "503, 503", "500, 503", "409, 200"})

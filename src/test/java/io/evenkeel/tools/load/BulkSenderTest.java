@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.testing.StubServer;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class BulkSenderTest {
   private final Map<String, String> stored = new ConcurrentHashMap<>();
+  private final Map<String, Integer> versions = new ConcurrentHashMap<>();
   private final Set<String> seen = new HashSet<>();
   private final ByteArrayOutputStream errors = new ByteArrayOutputStream();
   private final RowTally tally = new RowTally(new PrintStream(errors, true, UTF_8));
@@ -89,10 +91,15 @@ class BulkSenderTest {
   void aRouterThatTimedOutTakesOverWhenTheOtherFails(Failure failure) throws IOException {
     var thaw = new CompletableFuture<Reply>();
     try (var thawed =
-            new StubServer((path, body) -> path.endsWith("_bulk") ? bulk(body) : thaw.join());
+            new StubServer((path, body) -> path.startsWith("/jobs/_") ? bulk(body) : thaw.join());
         var failing =
             new StubServer(
-                (path, _) -> path.equals("/") ? Reply.json(200, "{}") : failure.reply());
+                (path, body) ->
+                    switch (path) {
+                      case "/" -> Reply.json(200, "{}");
+                      case "/jobs/_mget" -> read(body);
+                      default -> failure.reply();
+                    });
         var client = new ClusterClient(Endpoint.of(List.of(thawed.url(), failing.url())))) {
       try {
         Request hasty = Request.get("/jobs").withTimeout(Duration.ofSeconds(1));
@@ -126,11 +133,24 @@ class BulkSenderTest {
   }
 
   private static BulkItem item(int line, String id, String source) {
-    return new BulkItem(line, id, BulkItem.Guard.NONE, 0, source.getBytes(UTF_8));
+    return new BulkItem(line, id, BulkItem.Guard.NONE, 0, ClientJson.bytes(Map.of("text", source)));
+  }
+
+  private Reply read(String body) {
+    ObjectNode reply = ClientJson.object();
+    for (JsonNode id : ClientJson.parse(body.getBytes(UTF_8)).get("ids")) {
+      String text = stored.get(id.asText());
+      ObjectNode doc = reply.withArrayProperty("docs").addObject().put("found", text != null);
+      doc.put("_version", versions.get(id.asText())).putObject("_source").put("text", text);
+    }
+    return Reply.json(200, reply);
   }
 
   /** Refuses a busy row once, and loses every fourth reply after storing its rows. */
   private Reply bulk(String body) {
+    if (body.startsWith("{\"ids\"")) {
+      return read(body);
+    }
     if (body.contains("poison")) {
       return Reply.json(413, "{\"error\":{\"reason\":\"too large\"}}");
     }
@@ -138,14 +158,15 @@ class BulkSenderTest {
     ArrayNode items = reply.putArray("items");
     List<String> lines = body.lines().toList();
     for (int i = 0; i < lines.size(); i += 2) {
-      String id = ClientJson.parse(lines.get(i).getBytes(UTF_8)).at("/index/_id").asText();
-      String source = lines.get(i + 1);
+      String id = ClientJson.parse(lines.get(i).getBytes(UTF_8)).findValue("_id").asText();
+      String source = ClientJson.parse(lines.get(i + 1).getBytes(UTF_8)).get("text").asText();
       ObjectNode result = items.addObject().putObject("index");
       if (source.equals("bad")) {
         result.put("status", 400).putObject("error").put("reason", "bad value");
       } else if (source.startsWith("busy") && seen.add(source)) {
         result.put("status", 429);
       } else {
+        versions.merge(id, 1, Integer::sum);
         result.put("status", stored.put(id, source) == null ? 201 : 200);
       }
     }

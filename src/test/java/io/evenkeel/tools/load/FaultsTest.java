@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -80,6 +81,35 @@ class FaultsTest {
   }
 
   @Test
+  void aWordListIsComparedByItsWords() throws Exception {
+    String definition =
+        "{'mappings':{},'settings':{'index':{'analysis':{'filter':{'f':{'type':'stop',%s}}}}}}";
+    Path given = folder.resolve("definition");
+    Files.writeString(given, definition.formatted("'stopwords_path':'a.txt'").replace('\'', '"'));
+    Path file = Files.writeString(folder.resolve("feed"), "id,title\n1,Nurse\n");
+    var listed = new AtomicReference<>("the");
+    try (var server =
+        new StubServer(
+            (path, body) ->
+                switch (path) {
+                  case "/jobs" -> {
+                    String words =
+                        "'stopwords':['" + (body.isEmpty() ? "the" : listed.get()) + "']";
+                    yield json("{'jobs':" + definition.formatted(words) + "}");
+                  }
+                  case "/jobs/_mget" -> docs(body, "{'found':false}");
+                  default -> json("{'items':[{'index':{'status':201}}]}");
+                })) {
+      Object[] arguments = {file, "--url=" + server.url(), "--index=jobs", "--definition=" + given};
+
+      assertThat(InProcess.run(new LoadCommand(), arguments)).isZero();
+      listed.set("an");
+      assertThatThrownBy(() -> InProcess.run(new LoadCommand(), arguments))
+          .hasMessageContaining("analysis settings differ");
+    }
+  }
+
+  @Test
   void aRestoreMixesItsListingsAndGivesItsAliasesLast() throws Exception {
     String export =
         IntStream.range(0, 3000)
@@ -98,6 +128,9 @@ class FaultsTest {
             (path, body) -> {
               if (body.contains("live")) {
                 sentBeforeAlias.add(sent.size());
+              }
+              if (path.endsWith("/_mget")) {
+                return docs(body, "{'found':false}");
               }
               if (!path.endsWith("/_bulk")) {
                 return Reply.json(body.isEmpty() && !path.endsWith("/_refresh") ? 404 : 200, "{}");

@@ -12,6 +12,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which listing a row of a feed becomes, and which it may replace. */
 class FeedsIT {
@@ -53,7 +56,7 @@ class FeedsIT {
     String row = "id,title,text\n1,Cook,We need somebody to make lunch for %s pupils every day\n";
     load(row.formatted("forty"));
 
-    load(row.formatted("fifty"));
+    load(row.formatted("fifty"), "--same-feed");
 
     assertThat(source("1")).contains("fifty");
   }
@@ -63,12 +66,91 @@ class FeedsIT {
     String headings = "job_id,title,city,pay\n";
     load(headings + "7,Nurse,Denver,1\n7,Nurse,Boston,2\n7,Nurse,Austin,3\n");
 
-    load(headings + "7,Nurse,Austin,4\n7,Nurse,Boston,2\n");
+    load(headings + "7,Nurse,Austin,4\n7,Nurse,Boston,2\n", "--same-feed");
 
     assertThat(source("7")).contains("Denver");
     assertThat(source("7~2")).contains("Boston");
     assertThat(source("7~3")).contains("Austin", "4");
     assertThat(ids()).hasSize(3);
+  }
+
+  @Test
+  void aStandardTextMakesNoTwoEmployersListingsOne() throws Exception {
+    String feed =
+        "id,title,firm,text\n1,%s nurse,%s,You will assess patients and plan their care on a busy ward\n";
+    load(feed.formatted("Staff", "St Mary"));
+
+    assertThatThrownBy(() -> load(feed.formatted("Night", "Infirmary")))
+        .hasMessageContainingAll("other listings", "--same-feed");
+
+    assertThat(source("1")).contains("St Mary");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'_id':1,'title':'%s'}", "{'_id':1,'_source':{'title':'%s'}}"})
+  void contentIdsOutrankARowsOwn(String row) throws Exception {
+    load(row.replace('\'', '"').formatted("Nurse"));
+
+    load(row.replace('\'', '"').formatted("Cook"), "--content-ids");
+
+    assertThat(source("1")).contains("Nurse");
+    assertThat(ids()).hasSize(2);
+  }
+
+  /** The first id of each row is the one that ed300521 gave it, and the second 2e4dda70's. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'title':'Nurse','pay':[{},1]} | 724ab3cb4374fd4a | 2da6e87a358dc7af
+          {'title':'Nurse','raw':'n/a'} | f35465bb54097574 | 89453a725a83c54
+          {'title':'Nurse','Publ.':'31.01.2024'} | c42659d641e9a5c5 | cde61e252f4a9425
+          {'title':'Nurse','pay':'007'} | 4bdb132c730ebdfe | 7692dcdcf18d4ede
+          {'title':'Nurse','pay':'12','open':'true','seen':'31.01.2024'} | afa52b2748abd733 | afa52b2748abd733
+          """)
+  void aRowKeepsTheIdThatAnEarlierReleaseMadeOfIt(String row, String former, String present)
+      throws Exception {
+    String mappings =
+        "{'mappings':{'properties':{'pay':{'type':'long','ignore_malformed':true},'raw':{'type':'object','enabled':false}}}}";
+    cluster.send("PUT", "/jobs", mappings.replace('\'', '"')).orThrow();
+    cluster.send("PUT", "/jobs/_doc/" + former, "{}").orThrow();
+
+    load(row.replace('\'', '"'));
+    assertThat(ids()).containsExactly(former);
+
+    cluster.send("DELETE", "/jobs/_doc/" + former, "").orThrow();
+    load(row.replace('\'', '"'));
+    assertThat(ids()).containsExactly(present);
+  }
+
+  @Test
+  void aNewIndexTakesItsTemplatesFields() throws Exception {
+    String template =
+        """
+        {"index_patterns": ["jobs"], "template": {
+          "settings": {"analysis": {"analyzer": {"own": {"type": "english"}}}},
+          "mappings": {"properties": {"grade": {"type": "keyword"}, "jobType": {"type": "keyword"},
+            "at": {"type": "geo_point"}}}}}""";
+    String feed = "id,grade,jobType,at.lat,at.lon,posted\n1,1.100,Full Time,59.9,10.7,%s\n";
+    String definition = "--definition=" + Files.writeString(folder.resolve("definition"), "{}");
+    cluster.send("PUT", "/_index_template/feeds", template).orThrow();
+    try {
+      assertThatThrownBy(() -> load(feed.formatted("1/2/2026")))
+          .hasMessageContaining("--date-order");
+      assertThat(cluster.send("GET", "/jobs", "").status()).isEqualTo(404);
+
+      load(feed.formatted("31/1/2026"), definition);
+      assertThat(source("1").replace('"', '\''))
+          .contains("'grade':'1.100','jobType':'Full Time','at':{'lat':59.9,'lon':10.7}");
+      load(feed.formatted("31/1/2026"), definition);
+    } finally {
+      cluster.send("DELETE", "/_index_template/feeds", "").orThrow();
+    }
+
+    assertThat(cluster.send("GET", "/jobs/_mapping", "").json().findValuesAsText("type"))
+        .containsExactlyInAnyOrder("keyword", "keyword", "keyword", "geo_point", "date");
   }
 
   @Test
@@ -138,6 +220,7 @@ class FeedsIT {
         {"Ref No.":"A7","Sal.":"10,5","Publ.":"15.02.2024","Dept.":{"Tel.":"2"}}
         """,
         "--id-field=Ref No",
+        "--decimal-mark=comma",
         "--type=Dept.Tel.=keyword");
 
     assertThat(source("A7").replace('"', '\''))

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.tools.client.ClientJson;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -29,15 +28,18 @@ class IdsTest {
 
   private static List<String> ids(List<String> fields, String... rows) {
     Ids ids = Ids.guessed(fields);
-    var namesakes = new Namesakes();
+    var namesakes = new Namesakes(false);
     return Stream.of(rows)
         .map(json -> json.replace('\'', '"').getBytes(UTF_8))
         .map(
             source -> {
               var row = new FileRow.Listing(1, (ObjectNode) ClientJson.parse(source), null);
-              Ids.Id id = Objects.requireNonNull(ids.assign(row, ids.stated(row), source));
-              BulkItem.Guard guard = id.guessed() ? BulkItem.Guard.ABSENT : BulkItem.Guard.NONE;
-              return namesakes.place(new BulkItem(1, id.text(), guard, 0, source)).id();
+              Ids.Id id = ids.stated(row);
+              return id == null
+                  ? ids.fromContent(row)
+                  : namesakes
+                      .place(new BulkItem(1, id.text(), BulkItem.Guard.EQUAL, 0, source))
+                      .id();
             })
         .toList();
   }

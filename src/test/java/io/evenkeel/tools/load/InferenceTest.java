@@ -145,13 +145,12 @@ class InferenceTest {
   }
 
   @Test
-  void theDecimalMarkIsProvenByOtherValuesOrTheGuessIsShown() throws IOException {
+  void theDecimalMarkIsProvenByOtherValuesOrAskedFor() throws IOException {
     assertThat(Sample.read(folder, "pay;x\n1.234;a\n12,5;b\n").rows().getFirst())
         .contains(":1234,");
 
-    var guessed = Sample.read(folder, "pay;x\n55,000;a\n");
-    assertThat(guessed.rows().getFirst()).contains(":55000,");
-    assertThat(guessed.shown()).contains("'55,000' on line 2, read as 55000", "--decimal-mark");
+    assertThatThrownBy(() -> Sample.read(folder, "pay;x\n55,000;a\n"))
+        .hasMessageContainingAll("'55,000' on line 2", "55000 or 55", "--decimal-mark");
   }
 
   @ParameterizedTest
@@ -241,8 +240,8 @@ class InferenceTest {
 
   @Test
   void aValueWithTwoReadingsIsAlwaysShownWithBoth() throws IOException {
-    assertThat(Sample.read(folder, "id;gehalt\n1;45.000\n").shown())
-        .contains("read as 45, not 45000");
+    assertThat(Sample.read(folder, "id;gehalt;stunden\n1;45.000;38,5\n").shown())
+        .contains("read as 45000, not 45");
     assertThat(Sample.read(folder, "id;pay\n1;40,500\n2;45,00\n").shown())
         .contains("read as 40.5, not 40500", "--decimal-mark point");
     assertThat(Sample.read(folder, "date\n01/02/2024\n13/02/2024\n").shown())
@@ -379,8 +378,8 @@ class InferenceTest {
     byte[] usual = "{\"k\":[1E-7]}".getBytes(UTF_8);
     var row = new FileRow.Listing(1, JsonRows.object(source), null);
 
-    assertThat(Ids.guessed(List.of()).assign(row, null, source))
-        .isEqualTo(new Ids.Id(Long.toHexString(Hashes.of(usual, 0, usual.length)), false));
+    assertThat(Ids.ofContent().fromContent(row))
+        .isEqualTo(Long.toHexString(Hashes.of(usual, 0, usual.length)));
   }
 
   private List<String> asDates(String cells) throws IOException {

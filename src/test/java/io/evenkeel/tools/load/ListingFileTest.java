@@ -201,7 +201,7 @@ class ListingFileTest {
     var sample = Sample.read(folder, "# Of Posts,Hours/Shift,,Name,name,Straße\na,b,c,d,e,f\n");
 
     assertThat(sample.types().keySet())
-        .containsExactly("number_of_posts", "hours_shift", "column_3", "name", "name_2", "straße");
+        .containsExactly("number_of_posts", "hours_shift", "column_3", "name_2", "name", "straße");
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,7 +55,8 @@ class LoadAndExportIT {
     String rest = "2,Night porter,20\n2,Day porter,21\n,Pastry cook,30\n";
     assertThat(load(headings + "1,Staff nurse,10\n" + rest).out()).contains("4 new", "'job_id'");
 
-    assertThat(load(headings + rest.replace("20", "25")).out()).contains("0 new, 3 replaced");
+    assertThat(load(headings + rest.replace("20", "25"), "--same-feed").out())
+        .contains("0 new, 3 replaced");
     var other = load(headings + "1,Welder,7\n2,Driver,8\n");
 
     assertThat(other.exit()).isOne();
@@ -122,9 +124,10 @@ class LoadAndExportIT {
         .contains("\"status\":201");
   }
 
-  private Launcher.Outcome load(String text) throws IOException {
-    return Launcher.run(
-        "load", Files.writeString(folder.resolve("feed"), text), url, "--index=jobs");
+  private Launcher.Outcome load(String text, String... options) throws IOException {
+    Stream<Object> usual =
+        Stream.of("load", Files.writeString(folder.resolve("feed"), text), url, "--index=jobs");
+    return Launcher.run(Stream.concat(usual, Stream.of(options)).toArray());
   }
 
   @Test

@@ -56,6 +56,8 @@ class RestoreIT {
   void theStepsForMovingChangeNothingAndBringBackNothing() throws Exception {
     putOddListings(EXTERNAL + 1234567890123456789L);
     send("PUT", "/jobs/_doc/gone" + EXTERNAL + 1234567890123456791L, "{}");
+    send("PUT", "/jobs/_alias/near", "{\"filter\": {\"term\": {\"zip\": 2134}}}");
+    send("PUT", "/jobs/_settings", "{\"max_result_window\": 20000}");
     JsonNode mapping = send("GET", "/jobs/_mapping", "");
     List<String> steps =
         Pattern.compile("(?s)```sh\n(.*?)```")
@@ -71,6 +73,9 @@ class RestoreIT {
     shell(steps.get(2));
 
     assertOddListingsAreIn("jobs");
+    assertThat(send("GET", "/near/_count", "").get("count").asInt()).isOne();
+    assertThat(send("GET", "/jobs/_settings", "").findValuesAsText("max_result_window"))
+        .containsExactly("20000");
     assertThat(send("GET", "/jobs/_mapping", "")).isEqualTo(mapping);
     assertThat(cluster.send("GET", "/jobs/_doc/gone", "").status()).isEqualTo(404);
   }

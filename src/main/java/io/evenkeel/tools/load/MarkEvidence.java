@@ -1,0 +1,67 @@
+package io.evenkeel.tools.load;
+
+import io.evenkeel.tools.load.FieldSurvey.Example;
+import java.math.BigDecimal;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What one field's text says of the decimal mark. JSON's own numbers say nothing. */
+final class MarkEvidence {
+  private static final Pattern PAIR = Pattern.compile("[1-9]\\d*,[1-9]\\d*");
+
+  private long points;
+  private long commas;
+  private long either;
+  private long pairs;
+  private @Nullable Example firstEither;
+  private @Nullable Example firstComma;
+
+  /** Takes a value as each mark reads it. */
+  void add(@Nullable BigDecimal byPoint, @Nullable BigDecimal byComma, Example value) {
+    if (byComma == null) {
+      points += byPoint == null ? 0 : 1;
+    } else if (byPoint == null) {
+      firstComma = commas++ == 0 ? value : firstComma;
+      pairs += PAIR.matcher(value.text()).matches() ? 1 : 0;
+    } else if (byComma.compareTo(byPoint) != 0 && either++ == 0) {
+      firstEither = value;
+    }
+  }
+
+  /** The first value that the two marks read differently, such as 1,234. */
+  Optional<Example> ambiguous() {
+    return Optional.ofNullable(firstEither);
+  }
+
+  /** The first value that only the decimal comma can read. */
+  Optional<Example> withComma() {
+    return Optional.ofNullable(firstComma);
+  }
+
+  /** The first value with a decimal comma, if each could be two whole numbers, as 4,10 could. */
+  Optional<Example> possibleList() {
+    return Optional.ofNullable(pairs == commas ? firstComma : null);
+  }
+
+  /** Whether some value can be read with this mark only. */
+  boolean needs(DecimalMark mark) {
+    return (mark == DecimalMark.POINT ? points : commas) > 0;
+  }
+
+  boolean mostlyNeedsThePoint() {
+    return points > either;
+  }
+
+  /** The mark of this field's ambiguous values, if enough witnesses have it and none the other. */
+  Optional<DecimalMark> decidedBy(Collection<MarkEvidence> witnesses) {
+    long forPoint = witnesses.stream().mapToLong(field -> field.points).sum();
+    long forComma = witnesses.stream().mapToLong(field -> field.commas).sum();
+    if ((forPoint > 0 && forComma > 0)
+        || either > FieldPlan.DECIDED_BY_ONE * (forPoint + forComma)) {
+      return Optional.empty();
+    }
+    return Optional.of(forComma > 0 ? DecimalMark.COMMA : DecimalMark.POINT);
+  }
+}

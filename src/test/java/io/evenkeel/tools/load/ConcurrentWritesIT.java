@@ -1,0 +1,154 @@
+package io.evenkeel.tools.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.client.Response;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A load beside an application's writes, which a proxy places around its first bulk. */
+class ConcurrentWritesIT {
+  private static final String FEED = "id,title\n1,Nurse\n2,Cook\n3,Porter\n";
+  private static final String WELDER = "{\"title\":\"Welder\"}";
+  private static final Response LOST = new Response(502, new byte[] {'{', '}'});
+
+  private interface Interference {
+    Response around(Supplier<Response> bulk);
+  }
+
+  private final TestCluster cluster = TestCluster.shared();
+  private final AtomicReference<Interference> next = new AtomicReference<>(Supplier::get);
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void writeFeed() throws IOException {
+    Files.writeString(folder.resolve("feed"), FEED);
+  }
+
+  @Test
+  void aListingThatChangesAfterItWasComparedIsNotReplaced() throws Exception {
+    load();
+    next.set(
+        bulk -> {
+          put("1");
+          return bulk.get();
+        });
+
+    assertThatThrownBy(this::load).hasMessageContaining("not loaded: 1;");
+
+    assertThat(source("1").text()).isEqualTo(WELDER);
+  }
+
+  @Test
+  void underANamedIdItIsReplaced() throws Exception {
+    load();
+    next.set(
+        bulk -> {
+          put("1");
+          delete("2");
+          return bulk.get();
+        });
+
+    load("--id-field=id");
+
+    assertThat(source("1").text()).contains("Nurse");
+    assertThat(source("2").text()).contains("Cook");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new", "loaded", "deleted", "exported"})
+  void aBulkWhoseReplyIsLostUndoesNoLaterWrite(String state) throws Exception {
+    if (!state.equals("new")) {
+      load();
+    }
+    if (state.equals("deleted")) {
+      Stream.of("1", "2", "3").forEach(this::delete);
+    } else if (state.equals("exported")) {
+      String url = "--url=" + cluster.url();
+      InProcess.run(
+          new ExportCommand(), folder.resolve("feed"), url, "--index=jobs", "--overwrite");
+    }
+    next.set(
+        bulk -> {
+          bulk.get().orThrow();
+          put("1");
+          delete("2");
+          return LOST;
+        });
+
+    assertThatThrownBy(this::load).hasMessageContaining("not loaded: 2;");
+
+    assertThat(source("1").text()).isEqualTo(WELDER);
+    assertThat(source("2").status()).isEqualTo(404);
+    assertThat(source("3").text()).contains("Porter");
+  }
+
+  @Test
+  void aBulkThatNeverArrivedIsSentAgainOverEarlierWrites() throws Exception {
+    load();
+    put("1");
+    delete("2");
+    next.set(_ -> LOST);
+
+    load("--id-field=id");
+
+    assertThat(source("1").text()).contains("Nurse");
+    assertThat(source("2").text()).contains("Cook");
+  }
+
+  private void load(String... options) throws Exception {
+    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext("/", this::relay);
+    proxy.start();
+    try {
+      String url = "--url=http://127.0.0.1:" + proxy.getAddress().getPort();
+      Stream<Object> usual = Stream.of(folder.resolve("feed"), url, "--index=jobs", "--parallel=1");
+      InProcess.run(new LoadCommand(), Stream.concat(usual, Stream.of(options)).toArray());
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  private void relay(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String path = exchange.getRequestURI().toString();
+      byte[] body = exchange.getRequestBody().readAllBytes();
+      Response reply =
+          path.endsWith("/_bulk")
+              ? next.getAndSet(Supplier::get)
+                  .around(() -> cluster.client().send(Request.ndjson(path, body)))
+              : cluster.client().send(Request.of(exchange.getRequestMethod(), path, body));
+      exchange.sendResponseHeaders(reply.status(), 0);
+      exchange.getResponseBody().write(reply.body());
+    }
+  }
+
+  private void put(String id) {
+    cluster.send("PUT", "/jobs/_doc/" + id, WELDER).orThrow();
+  }
+
+  private void delete(String id) {
+    cluster.send("DELETE", "/jobs/_doc/" + id, "").orThrow();
+  }
+
+  private Response source(String id) {
+    return cluster.send("GET", "/jobs/_source/" + id, "");
+  }
+}
