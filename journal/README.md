@@ -67,6 +67,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Vectors: a scan, not a graph](vectors.md)
 - [Job boards' features, and preliminary searches](job-boards.md)
 - [Collapsing, and hits inside aggregations](collapsing-and-inner-hits.md)
+- [One view for a search of several steps](one-view.md)
 - [What a search costs a server outside the kernel](a-server-outside-the-kernel.md)
 - [A router under stress](router-under-stress.md), and [its one budget for memory](one-memory-budget.md)
 - [Plans and answers as bytes](packed-answers.md)

@@ -61,7 +61,10 @@ final class Ask {
     peers.get(server).asked++;
     boolean regular = gather.isStarting() && shares.stream().anyMatch(it -> it.owner() == server);
     exchange.send(
-        gather.frame, regular, (frame, known) -> new AskShares(frame, known, shares), this::ended);
+        gather.frame,
+        regular,
+        (frame, known) -> new AskShares(frame, known, shares, gather.hold),
+        this::ended);
   }
 
   /** Whether its outcome is undecided, and can still count. */
@@ -110,7 +113,7 @@ final class Ask {
     boolean stuck = attempt.parent() == null && gather.isStuck(haste * ageNanos);
 
     if (second == null
-        && (stuck || !gather.frame.isDrill())
+        && (stuck || (!gather.frame.isDrill() && gather.hold.isNone()))
         && isAffordable(weight, stuck, allowancesTaken)) {
       HEDGED.inc();
       peers.times.count(Event.HEDGED, 1);

@@ -196,11 +196,15 @@ final class Attempt {
   /**
    * The owner first. If the group reaches outside the range, other relays ask its members too, and
    * they draw lots by how busy they are. Among equals, neighbours in one zone need the fewest
-   * covers between them.
+   * covers between them. A {@link Hold} needs the same choice every time.
    */
   private Comparator<Integer> quickest(Share share, Set<Integer> asked, Set<Integer> covering) {
+    Comparator<Integer> ownerFirst = comparing(server -> server != share.owner());
+    if (!gather.hold.isNone()) {
+      return ownerFirst;
+    }
     boolean inRange = peers.map().group(share.group()).members().stream().allMatch(gather.cut::has);
-    return comparing((Integer server) -> server != share.owner())
+    return ownerFirst
         .thenComparingDouble(server -> inRange ? 0 : gather.relief.draw(server))
         .thenComparingInt(
             server ->

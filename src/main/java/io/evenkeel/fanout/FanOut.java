@@ -3,6 +3,7 @@ package io.evenkeel.fanout;
 import io.evenkeel.fanout.JobQueue.Merged;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.ApiException;
@@ -10,6 +11,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -112,52 +114,85 @@ public final class FanOut {
    */
   public CompletableFuture<Answer> search(
       Job job, long indexId, ClusterMap asOf, Scope scope, long deadlineNanos) {
-    return search(job, indexId, asOf, scope, deadlineNanos, _ -> {});
+    return search(List.of(job), indexId, asOf, scope, deadlineNanos, _ -> {})
+        .thenApply(List::getFirst);
   }
 
   /**
-   * The same. {@code pay} hears what a large plan takes, and then a large answer, and may refuse.
+   * The same for jobs that must see the same version of every listing. They travel in one frame.
+   * {@code pay} hears what large plans take, and then large answers, and may refuse.
    */
-  public CompletableFuture<Answer> search(
-      Job job, long indexId, ClusterMap asOf, Scope scope, long deadlineNanos, LongConsumer pay) {
-    PackedJob packed = PackedJob.of(job);
-    if (packed.heapBytes() > LARGE_BYTES) {
-      pay.accept(packed.heapBytes());
+  public CompletableFuture<List<Answer>> search(
+      List<Job> jobs,
+      long indexId,
+      ClusterMap asOf,
+      Scope scope,
+      long deadlineNanos,
+      LongConsumer pay) {
+    List<PackedJob> packed = new ArrayList<>(jobs.size());
+    long bytes = 0;
+    for (Job job : jobs) {
+      packed.add(jobs.size() == 1 ? PackedJob.of(job) : PackedJob.unshared(job));
+      bytes += packed.getLast().heapBytes();
+      if (bytes > LARGE_BYTES) {
+        PlanCodec.checkSize(bytes);
+        pay.accept(bytes);
+      }
     }
-    var answer = new CompletableFuture<Answer>();
+    var answers = new CompletableFuture<List<Answer>>();
     submit(
         new JobQueue.Kind(scope, indexId, 0, List.of()),
         new JobQueue.Ticket(
-            List.of(packed),
+            packed,
             null,
             asOf,
             new Deadline(loop.nowNanos(), deadlineNanos),
-            (merged, places) -> unpack(job, merged, places[0], pay, answer),
-            () -> answer.complete(unanswered(owners(asOf, scope)))));
-    return answer;
+            (merged, places) -> unpack(jobs, merged, places, pay, answers),
+            () ->
+                answers.complete(
+                    Collections.nCopies(jobs.size(), unanswered(owners(asOf, scope))))));
+    return answers;
   }
 
   private static void unpack(
-      Job job, Merged merged, int place, LongConsumer pay, CompletableFuture<Answer> answer) {
+      List<Job> jobs,
+      Merged merged,
+      int[] places,
+      LongConsumer pay,
+      CompletableFuture<List<Answer>> answers) {
+    List<Answer> all = new ArrayList<>(jobs.size());
+    var paid = new AtomicLong();
+    try {
+      for (Job job : jobs) {
+        long forEarlier = paid.get();
+        all.add(
+            unpack(
+                job,
+                merged,
+                places[all.size()],
+                own -> pay.accept(paid.updateAndGet(_ -> forEarlier + own))));
+      }
+      answers.complete(all);
+    } catch (ApiException failure) {
+      answers.completeExceptionally(failure);
+    }
+  }
+
+  private static Answer unpack(Job job, Merged merged, int place, LongConsumer pay) {
     PackedAnswers packed = merged.answers();
     int offset = merged.offsets()[place];
     long bytes = merged.offsets()[place + 1] - offset + packed.glossary().excessBytes();
     long packedBytes = Math.max(0, bytes - LARGE_BYTES);
     var objectBytes = new AtomicLong();
-    try {
-      if (packedBytes > 0) {
-        pay.accept(2 * packedBytes);
-      }
-      Partial partial =
-          packed.read(
-              offset,
-              job.plan(),
-              more -> pay.accept(packedBytes + Math.max(packedBytes, objectBytes.addAndGet(more))));
-      answer.complete(
-          new Answer(partial, packed.hasMore(offset), merged.owners(), merged.coverage()));
-    } catch (ApiException failure) {
-      answer.completeExceptionally(failure);
+    if (packedBytes > 0) {
+      pay.accept(2 * packedBytes);
     }
+    Partial partial =
+        packed.read(
+            offset,
+            job.plan(),
+            more -> pay.accept(packedBytes + Math.max(packedBytes, objectBytes.addAndGet(more))));
+    return new Answer(partial, packed.hasMore(offset), merged.owners(), merged.coverage());
   }
 
   private static Answer unanswered(List<Integer> owners) {

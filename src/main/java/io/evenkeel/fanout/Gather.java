@@ -41,6 +41,7 @@ final class Gather {
   final Peers peers;
   final Frame frame;
   final ScopeCutter.Cut cut;
+  final Hold hold;
   final Relief relief;
   final Set<Address> relieved;
   final List<Exchange> sent = new ArrayList<>();
@@ -109,7 +110,8 @@ final class Gather {
     leftAtNanos = peers.loop.nowNanos();
     weight = weightOf(batch.searches / peers.credit.load().capacity(), lane);
     relief = new Relief(this, batch.isRelayed());
-    relieved = relief.toRelieve(cut, weight);
+    hold = batch.kind.scope().hold();
+    relieved = hold.isNone() ? relief.toRelieve(cut, weight) : Set.of();
     root = new Attempt(this, null);
     ranges = cut.ranges().stream().map(range -> new RangeAsk(this, range)).toList();
   }

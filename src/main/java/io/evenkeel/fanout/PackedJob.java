@@ -3,6 +3,7 @@ package io.evenkeel.fanout;
 import com.carrotsearch.hppc.LongArrayList;
 import io.evenkeel.query.plan.Likeness;
 import io.evenkeel.query.plan.PlanCodec;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Hashes;
@@ -32,9 +33,17 @@ final class PackedJob {
   }
 
   static PackedJob of(Job job) {
+    return of(job, Likeness.of(job.plan()));
+  }
+
+  /** One that equals no other, so that it keeps its {@linkplain Frame#jobIds id} all the way. */
+  static PackedJob unshared(Job job) {
+    return of(job, Platform.random().nextInt(Integer.MAX_VALUE));
+  }
+
+  private static PackedJob of(Job job, int likeness) {
     ByteWriter out = PlanCodec.written(job.plan().withTopN(job.hitsPerOwner()));
-    return new PackedJob(
-        Likeness.of(job.plan()), job.plan().topN(), out.view().array(), 0, out.size());
+    return new PackedJob(likeness, job.plan().topN(), out.view().array(), 0, out.size());
   }
 
   /** The next job in a frame's bytes, which the reader is over. */
@@ -82,6 +91,7 @@ final class PackedJob {
   @Override
   public boolean equals(Object other) {
     return other instanceof PackedJob job
+        && job.likeness == likeness
         && job.mostHits == mostHits
         && Arrays.equals(bytes, start, end, job.bytes, job.start, job.end);
   }

@@ -3,8 +3,10 @@ package io.evenkeel.fanout;
 import io.evenkeel.index.Share;
 import io.evenkeel.query.result.Glossary;
 import io.evenkeel.runtime.NodeRequest;
+import io.evenkeel.wire.Since;
 import io.evenkeel.wire.Tag;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of a fan-out. Costly frames and their replies keep off the urgent connection. */
@@ -21,9 +23,17 @@ final class Protocol {
   }
 
   /** Asks a server for one answer over all the shares, whether it owns them or covers them. */
-  record AskShares(Frame frame, Glossary.Known known, List<Share> shares) implements AskFrame {
+  record AskShares(Frame frame, Glossary.Known known, List<Share> shares, @Since(16) Hold hold)
+      implements AskFrame {
     /** About what covering costs, against a search of the server's own shares. */
     private static final double COVER_WORK = 0.5;
+
+    AskShares(Frame frame, Glossary.Known known, List<Share> shares, Hold hold) {
+      this.frame = frame;
+      this.known = known;
+      this.shares = shares;
+      this.hold = Objects.requireNonNullElse(hold, Hold.NONE);
+    }
 
     /** What each of its searches costs that server, against one of its own shares alone. */
     double workFor(int server) {

@@ -108,7 +108,7 @@ public final class Relay {
     var reply = new CompletableFuture<Reply>();
     fanOut.submit(
         new JobQueue.Kind(
-            new Scope(ask.first(), ask.last(), null, Set.of()),
+            new Scope(ask.first(), ask.last(), null, Set.of(), Hold.NONE),
             ask.frame().indexId(),
             asOf.version(),
             ask.covers()),

@@ -16,6 +16,7 @@ import java.util.function.IntFunction;
 /** Cuts a scope into what must each be answered once. A cut lasts until owners or duties change. */
 final class ScopeCutter {
   private static final int CUTS_KEPT = 8;
+  private static final Hold ANY_HOLD = new Hold(1, false);
 
   /**
    * A run of owners, which one router answers for.
@@ -111,7 +112,7 @@ final class ScopeCutter {
     lastChanges = ownership.changes();
     lastDuties = duties;
     return cuts.computeIfAbsent(
-        scope,
+        scope.hold().isNone() ? scope : scope.with(ANY_HOLD),
         _ -> {
           var owners = new TreeMap<>(all.subMap(scope.first(), true, scope.last(), true));
           if (scope.only() != null) {

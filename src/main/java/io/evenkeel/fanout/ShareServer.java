@@ -89,6 +89,7 @@ public final class ShareServer {
 
   private final int self;
   private final ShareIndex index;
+  private final HeldViews views;
   private final ShareGuard guard;
   private final MapWait mapWait;
   private final AnswerRoom room = AnswerRoom.ofHeap();
@@ -102,6 +103,7 @@ public final class ShareServer {
     this.index = index;
     this.guard = guard;
     this.mapWait = mapWait;
+    views = new HeldViews(mapWait.loop(), index);
     slowFrames = new SlowFrames(mapWait.loop(), LOG::info);
     cheap = new Desk(mapWait.loop(), Lane.CHEAP, threads.cheap, threads.each);
     costly = new Desk(mapWait.loop(), Lane.COSTLY, threads.costly, threads.each);
@@ -218,9 +220,9 @@ public final class ShareServer {
     List<Share> shares = allowed(confirmed, indexId, asOf);
     while (!shares.isEmpty()) {
       Glossary glossary = visit.desk.glossary.updateAndGet(Glossary::orFresh);
-      try (ShareIndex.Snapshot snapshot = index.open(indexId, asOf, shares);
-          var run = new FrameRun(snapshot, glossary, room, visit.desk.queue)) {
-        List<Integer> refused = snapshot.refused();
+      try (HeldViews.Loan loan = views.open(indexId, asOf, shares, visit.ask.hold());
+          var run = new FrameRun(loan.view, glossary, room, visit.desk.queue)) {
+        List<Integer> refused = loan.view.refused();
         List<Share> searched =
             refused.isEmpty()
                 ? shares
@@ -238,6 +240,7 @@ public final class ShareServer {
         shares = allowed(searched, indexId, asOf);
         if (shares.size() == searched.size()) {
           holds.putAll(uncleared);
+          loan.answered();
           return new Answered(searched, answers);
         }
       }

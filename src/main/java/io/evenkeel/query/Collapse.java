@@ -97,15 +97,6 @@ public record Collapse(
     return (AggPlan.TopHits) search.aggs().reversed().get(hidden);
   }
 
-  /** The same for only the groups of these hits. */
-  public AggPlan finderAmong(Plan search, List<Hit> firsts) {
-    Plan all = finder(search).plan();
-    Node among = Nodes.anyOf(buckets(search, firsts));
-    return new AggPlan.TopHits(
-        new Plan(all.query(), among, all.sort(), all.after(), all.topN(), all.scored(), List.of()),
-        true);
-  }
-
   /** An aggregation with a bucket for the group of each of these hits, which has its inner hits. */
   public AggPlan expansion(Plan search, List<Hit> firsts) {
     return new AggPlan.Filters(

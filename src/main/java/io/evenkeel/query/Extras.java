@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param bestScore the number of the hidden aggregation that finds the best score of all matches,
  *     if the page may not have it
  * @param preliminary the search to run before this one is parsed again, if there is one
+ * @param premises what it takes from the preliminary searches that have run
  */
 public record Extras(
     Schema schema,
@@ -29,4 +30,5 @@ public record Extras(
     boolean needsPreview,
     @Nullable Integer bestScore,
     @Nullable Suggestions suggestions,
-    Preliminaries.@Nullable Wanted preliminary) {}
+    Preliminaries.@Nullable Wanted preliminary,
+    List<Preliminaries.Premise> premises) {}

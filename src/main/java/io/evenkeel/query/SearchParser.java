@@ -8,6 +8,7 @@ import io.evenkeel.query.parse.Circumstances;
 import io.evenkeel.query.parse.Expansions;
 import io.evenkeel.query.parse.Nesting;
 import io.evenkeel.query.parse.ParseContext;
+import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.parse.SortField;
 import io.evenkeel.query.parse.SortParser;
 import io.evenkeel.query.plan.AggPlan;
@@ -223,6 +224,7 @@ public record SearchParser(
         options.get("suggest") == null
             ? null
             : Suggestions.parse(context, options.object("suggest"), source);
+    List<Preliminaries.Premise> premises = context.preliminaries().premises();
     return new SearchRequest(
         new Plan(plan.query(), postFilter, plan.sort(), after, plan.topN(), plan.scored(), aggs),
         page.from(),
@@ -241,6 +243,7 @@ public record SearchParser(
                 || page.shown().details() != null
                 || !nestedHits.isEmpty()
                 || suggestions != null
+                || !premises.isEmpty()
                 || context.preliminaries().next() != null
             ? new Extras(
                 schema,
@@ -251,7 +254,8 @@ public record SearchParser(
                 preview,
                 best,
                 suggestions,
-                context.preliminaries().next())
+                context.preliminaries().next(),
+                premises)
             : null,
         asked.basis());
   }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * {@code rescore}, and its {@code post_filter}. Its alias's filter becomes the context's scope.
  */
 record SearchQuery(Node query, @Nullable Node postFilter, ScoreBasis basis) {
-  /** So many of each part's hits score in a hybrid query, unless the page needs more. */
+  /** So many of each part's hits score in a hybrid query, unless its page is larger. */
   private static final int HYBRID_DEPTH = 100;
 
   static SearchQuery parse(
@@ -95,15 +95,8 @@ record SearchQuery(Node query, @Nullable Node postFilter, ScoreBasis basis) {
         throw ApiException.badRequest(
             "[hybrid] does not support [search_after] by [_score], since writes move its scores");
       }
-      long window =
-          (long) search.integer("from", 0, 0, Integer.MAX_VALUE)
-              + search.integer("size", 0, 0, Integer.MAX_VALUE);
-      query =
-          fusion.hybrid(
-              context,
-              search.object("query").object("hybrid"),
-              postFilter,
-              Math.clamp(window, HYBRID_DEPTH, Integer.MAX_VALUE));
+      Options options = search.object("query").object("hybrid");
+      query = fusion.hybrid(context, options, postFilter, defaultDepth(context, search, options));
     } else {
       query = new QueryParser(context).parse(json, 1);
     }
@@ -118,6 +111,21 @@ record SearchQuery(Node query, @Nullable Node postFilter, ScoreBasis basis) {
         query,
         postFilterJson == null ? null : postFilter,
         new ScoreBasis(context.newestField(), context.weighsTerms(), period.get()));
+  }
+
+  /** The depth decides every score, so it must be the same for all pages. */
+  private static int defaultDepth(ParseContext context, Options search, Options hybrid) {
+    int size = search.integer("size", 10, 0, Integer.MAX_VALUE);
+    int depth = Math.max(size, HYBRID_DEPTH);
+    if (search.integer("from", 0, 0, Integer.MAX_VALUE) > depth - size
+        && !hybrid.has("pagination_depth")
+        && (sort(context, search).findAny().isEmpty()
+            || sort(context, search).anyMatch(SortKey.Score.class::isInstance))) {
+      throw ApiException.badRequest(
+          "[hybrid] needs a [pagination_depth], the same on every page, to page past %d hits"
+              .formatted(depth));
+    }
+    return depth;
   }
 
   private static Stream<SortKey> sort(ParseContext context, Options search) {

@@ -85,6 +85,11 @@ public record SearchRequest(
     return extras != null && extras.preliminary() != null;
   }
 
+  /** What must hold in the view that answers it. */
+  public List<Preliminaries.Premise> premises() {
+    return extras == null ? List.of() : extras.premises();
+  }
+
   /** Whether that other search is for the terms that its words stand for. */
   public boolean awaitsExpansions() {
     return extras != null && extras.preliminary() != null && extras.preliminary().expands();
@@ -111,7 +116,16 @@ public record SearchRequest(
         Aggregations.NONE,
         timeout,
         new Extras(
-            extras.schema(), List.of(), null, Map.of(), List.of(), false, null, null, wanted),
+            extras.schema(),
+            List.of(),
+            null,
+            Map.of(),
+            List.of(),
+            false,
+            null,
+            null,
+            wanted,
+            List.of()),
         basis);
   }
 

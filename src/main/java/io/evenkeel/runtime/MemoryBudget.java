@@ -49,7 +49,7 @@ public final class MemoryBudget {
   }
 
   /** The part of the budget that one request holds. */
-  public final class Claim {
+  public sealed class Claim {
     private long heldBytes;
     private boolean released;
     private @Nullable ApiException refusal;
@@ -76,6 +76,11 @@ public final class MemoryBudget {
     /** A new claim on the same budget, for work that outlives this one or may be tried again. */
     public Claim another() {
       return new Claim();
+    }
+
+    /** A claim that counts towards this one, and whose bytes can be released sooner. */
+    public Claim part() {
+      return new Part(this);
     }
 
     /** How many bytes must be given back before this can take that many more. */
@@ -114,6 +119,50 @@ public final class MemoryBudget {
       if (released || used > roomFor(held)) {
         throw full();
       }
+    }
+  }
+
+  private final class Part extends Claim {
+    private final Claim whole;
+    private long ownBytes;
+    private boolean ended;
+
+    Part(Claim whole) {
+      this.whole = whole;
+    }
+
+    @Override
+    public synchronized void add(long bytes) {
+      if (!ended) {
+        whole.add(bytes);
+        ownBytes += bytes;
+      } else if (bytes > 0) {
+        throw full();
+      }
+    }
+
+    @Override
+    public synchronized void addRegardless(long bytes) {
+      if (!ended) {
+        whole.addRegardless(bytes);
+        ownBytes += bytes;
+      }
+    }
+
+    @Override
+    public synchronized long shortfall(long bytes) {
+      return whole.shortfall(bytes);
+    }
+
+    @Override
+    public synchronized void expect(long bytes) {
+      whole.expect(bytes);
+    }
+
+    @Override
+    public synchronized void release() {
+      addRegardless(-ownBytes);
+      ended = true;
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.fanout.Answer;
 import io.evenkeel.fanout.FanOut;
+import io.evenkeel.fanout.Hold;
 import io.evenkeel.fanout.Job;
 import io.evenkeel.fanout.Scope;
 import io.evenkeel.map.ClusterMap;
@@ -19,7 +20,10 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.runtime.Platform;
+import io.evenkeel.statistics.Statistics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -35,11 +39,15 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>the servers no longer had the map that it named;
  *   <li>asking each owner for few hits left the page short;
- *   <li>the groups of a page with {@link InnerHits} changed under it;
+ *   <li>the groups of a page with {@link InnerHits} changed under it. The next round is on a {@link
+ *       HeldView};
  *   <li>a version was replaced, and is no longer kept. The member that says so has first seen to it
  *       that no search finds that version again;
  *   <li>aggregations have counted a hit that cannot be fetched. Its owner is then left out.
  * </ul>
+ *
+ * <p>The request's premises are searched in the same frame as its plan, and so in the same view. If
+ * one does not hold, it fails with {@link HeldView.Needed}.
  *
  * <p>It passes from thread to thread, and is on one at a time.
  */
@@ -47,7 +55,6 @@ final class RunningSearch {
   /** After so many rounds, servers are named where another round might have done without that. */
   private static final int HOPEFUL_ROUNDS = 4;
 
-  private static final int MOST_ROUNDS = 20;
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(4);
 
@@ -64,6 +71,8 @@ final class RunningSearch {
   /** The owners that are named, and no longer asked. */
   private final Set<Integer> omitted = new TreeSet<>();
 
+  private @Nullable HeldView view;
+  private @Nullable Statistics statistics;
   private long deadlineNanos;
   private int rounds;
   private long paidBytes;
@@ -91,8 +100,14 @@ final class RunningSearch {
   }
 
   /** Searches. All rounds share one deadline, which counts from that start. */
-  CompletableFuture<SearchResult> start(long startNanos) {
-    ClusterMap asOf = parts.settled().having(index);
+  CompletableFuture<SearchResult> start(
+      long startNanos, @Nullable HeldView held, @Nullable Statistics used) {
+    statistics = used;
+    view = held;
+    if (held != null) {
+      omitted.addAll(held.omitted());
+    }
+    ClusterMap asOf = held == null ? parts.settled().having(index) : held.asOf();
     Duration timeout = request.timeout();
     deadlineNanos = startNanos + requireNonNullElse(timeout, FanOut.LONGEST_WAIT).toNanos();
     if (timeout != null) {
@@ -150,8 +165,21 @@ final class RunningSearch {
     return rounds < HOPEFUL_ROUNDS && leftNanos() > 0;
   }
 
-  private CompletableFuture<SearchResult> again() {
-    return hasTimedOut() ? result : round(parts.settled().having(index));
+  /** Tries again on a newer view, which is held if the last was or if that is asked for. */
+  private CompletableFuture<SearchResult> again(boolean held) {
+    if (hasTimedOut()) {
+      return result;
+    }
+    view = held || view != null ? newView() : null;
+    return round(view == null ? parts.settled().having(index) : view.asOf());
+  }
+
+  private HeldView newView() {
+    return new HeldView(
+        Platform.random().nextLong(),
+        parts.settled().having(index),
+        Set.copyOf(omitted),
+        statistics);
   }
 
   private CompletableFuture<SearchResult> round(ClusterMap asOf) {
@@ -161,20 +189,16 @@ final class RunningSearch {
           : ApiException.blocked("the index has just been redefined");
     } else if (!asOf.laidOut()) {
       throw ApiException.blocked("the cluster is waiting for its first servers");
-    } else if (rounds++ == MOST_ROUNDS) {
-      throw new ApiException(
-          503,
-          "search_phase_execution_exception",
-          "in each of %d tries, the hits changed or could not be read. Try again, or ask for fewer hits"
-              .formatted(MOST_ROUNDS));
+    } else if (rounds++ == HeldView.MOST_TRIES) {
+      throw HeldView.neverSteady();
     }
     InnerHits inner = innerHits;
-    CompletableFuture<Answer> found =
+    CompletableFuture<List<Answer>> found =
         inner == null
-            ? fanOut(request.plan().withTopN(neededHits()), asOf)
-            : fanOut(inner.scout(), asOf)
-                .thenCompose(scout -> fanOut(inner.expansion(scout), asOf));
-    return found.thenCompose(answer -> answered(asOf, answer));
+            ? withPremises(request.plan().withTopN(neededHits()), asOf)
+            : fanOut(List.of(job(inner.scout())), asOf, false)
+                .thenCompose(scout -> withPremises(inner.expansion(scout.getFirst()), asOf));
+    return found.thenCompose(answers -> answered(asOf, answers));
   }
 
   /** A collapsed page comes from an aggregation. */
@@ -182,16 +206,28 @@ final class RunningSearch {
     return request.size() == 0 || collapse != null ? 0 : request.plan().topN();
   }
 
-  private CompletableFuture<Answer> fanOut(Plan marked, ClusterMap asOf) {
+  /** The plan's answer, and then one for each premise. */
+  private CompletableFuture<List<Answer>> withPremises(Plan plan, ClusterMap asOf) {
+    List<Job> jobs = new ArrayList<>(1 + request.premises().size());
+    jobs.add(job(plan));
+    request.premises().forEach(premise -> jobs.add(job(premise.plan())));
+    return fanOut(jobs, asOf, !request.awaitsPreliminary());
+  }
+
+  /** A held view is gone after its last frame, so that must not fall short. */
+  private Job job(Plan marked) {
     Plan plan = Cursors.unmarked(marked);
-    Job job =
-        rounds == 1 && plan.topN() > 0
-            ? Job.sparing(plan, plan.topN(), asked(parts.fanOut().lastOwners()))
-            : Job.inFull(plan);
+    return rounds == 1 && view == null && plan.topN() > 0
+        ? Job.sparing(plan, plan.topN(), asked(parts.fanOut().lastOwners()))
+        : Job.inFull(plan);
+  }
+
+  private CompletableFuture<List<Answer>> fanOut(List<Job> jobs, ClusterMap asOf, boolean last) {
+    Scope asked = view == null ? scope : scope.with(new Hold(view.holdId(), last));
     long untilNanos = parts.loop().nowNanos() + atMost(FanOut.LONGEST_WAIT).toNanos();
     return parts
         .fanOut()
-        .search(job, index.id(), asOf, scope.without(omitted), untilNanos, this::payForAnswer);
+        .search(jobs, index.id(), asOf, asked.without(omitted), untilNanos, this::payForAnswer);
   }
 
   /** Each answer takes the place of the one before. */
@@ -220,25 +256,29 @@ final class RunningSearch {
     return map;
   }
 
-  private CompletableFuture<SearchResult> answered(ClusterMap asOf, Answer answer) {
+  private CompletableFuture<SearchResult> answered(ClusterMap asOf, List<Answer> answers) {
+    Answer answer = answers.getFirst();
     ClusterMap newest = parts.maps().current();
     long redefinedBy = answer.coverage().redefinedBy();
     if (hasTimedOut()) {
       return result;
     } else if (redefinedBy > newest.version()) {
-      return catchUp(redefinedBy).thenComposeAsync(_ -> answered(asOf, answer), parts.loop());
+      return catchUp(redefinedBy).thenComposeAsync(_ -> answered(asOf, answers), parts.loop());
     }
     // Owners that are missing for any other reason would be missing again, at twice the cost.
     boolean outdated =
         !answer.coverage().missing().isEmpty()
             && newest.version() > asOf.version()
             && (answer.coverage().outdated() || !SettledMap.has(newest, index));
-    if (outdated ? rounds < MOST_ROUNDS && leftNanos() > 0 : isShort(answer) && isHopeful()) {
+    if (outdated
+        ? rounds < HeldView.MOST_TRIES && leftNanos() > 0
+        : anyIsShort(answers) && isHopeful()) {
       return round(outdated ? newest : asOf);
     }
+    checkPremises(answers);
     Found found = read(answer);
     if (found == null) {
-      return again();
+      return again(true);
     }
     // Once one fetch has waited in vain, no other waits as long.
     Duration patience = omitted.isEmpty() ? FETCH_TIMEOUT : FETCH_TIMEOUT.dividedBy(20);
@@ -248,9 +288,26 @@ final class RunningSearch {
     return fetch.run(request, found, worker).thenCompose(_ -> fetched(answer, found, fetch));
   }
 
-  private boolean isShort(Answer answer) {
+  private void checkPremises(List<Answer> answers) {
+    for (int i = 1; i < answers.size(); i++) {
+      if (!request.premises().get(i - 1).holds().test(answers.get(i).partial())) {
+        throw new HeldView.Needed(newView());
+      }
+    }
+  }
+
+  private boolean anyIsShort(List<Answer> answers) {
+    for (int i = 1; i < answers.size(); i++) {
+      if (isShort(answers.get(i), request.premises().get(i - 1).plan().topN())) {
+        return true;
+      }
+    }
+    return isShort(answers.getFirst(), neededHits());
+  }
+
+  private static boolean isShort(Answer answer, int needed) {
     int hits = answer.partial().hits().size();
-    return answer.more() && hits > 0 && hits < neededHits();
+    return answer.more() && hits > 0 && hits < needed;
   }
 
   private @Nullable Found read(Answer answer) {
@@ -265,10 +322,10 @@ final class RunningSearch {
   private CompletableFuture<SearchResult> fetched(Answer answer, Found found, VersionFetch fetch) {
     if (!fetch.lacking.isEmpty()) {
       if (hasTimedOut() || (!fetch.unanswered && isHopeful())) {
-        return again();
+        return again(false);
       } else if (!request.plan().aggs().isEmpty()) {
         omitted.addAll(fetch.lacking);
-        return again();
+        return again(false);
       }
     }
     return completedFuture(result(answer, found, fetch));
@@ -279,7 +336,7 @@ final class RunningSearch {
     missing.addAll(omitted);
     missing.addAll(fetch.lacking);
     Partial merged = found.merged();
-    if (isShort(answer)) {
+    if (isShort(answer, neededHits())) {
       missing.add(merged.hits().getLast().server());
     }
     Plan plan = request.plan();

@@ -107,6 +107,7 @@ public final class SearchService {
    * @param parse makes the request, usually once and on the calling thread
    * @param fixed the statistics to weigh terms by, or null for the cursor's or else the newest
    * @param onlyServers the servers whose listings to search, or null for all
+   * @param view the one that an earlier try found to be {@linkplain HeldView.Needed needed}, if any
    * @param startNanos when its first try began, by {@link #nowNanos}. Its timeout counts from then
    * @param caller where to complete. A search counts as waiting until then, so a backlog there
    *     sheds too
@@ -116,6 +117,7 @@ public final class SearchService {
       Function<TermStatistics, SearchRequest> parse,
       @Nullable Statistics fixed,
       @Nullable Set<Integer> onlyServers,
+      @Nullable HeldView view,
       long startNanos,
       Executor caller,
       MemoryBudget.@Nullable Claim payer) {
@@ -123,7 +125,7 @@ public final class SearchService {
       return CompletableFuture.failedFuture(SHED);
     }
     return Futures.attempt(
-        () -> admit(index, parse, fixed, onlyServers, startNanos, caller, payer));
+        () -> admit(index, parse, fixed, onlyServers, view, startNanos, caller, payer));
   }
 
   /** The same for a search that begins now. */
@@ -134,7 +136,7 @@ public final class SearchService {
       @Nullable Set<Integer> onlyServers,
       Executor caller,
       MemoryBudget.@Nullable Claim payer) {
-    return search(index, parse, fixed, onlyServers, nowNanos(), caller, payer);
+    return search(index, parse, fixed, onlyServers, null, nowNanos(), caller, payer);
   }
 
   private CompletableFuture<SearchResult> admit(
@@ -142,10 +144,12 @@ public final class SearchService {
       Function<TermStatistics, SearchRequest> parse,
       @Nullable Statistics fixed,
       @Nullable Set<Integer> onlyServers,
+      @Nullable HeldView view,
       long startNanos,
       Executor caller,
       MemoryBudget.@Nullable Claim payer) {
-    Statistics newest = fixed != null ? fixed : statistics.of(Edition.searched(index)).newest();
+    Statistics given = fixed != null || view == null ? fixed : view.statistics();
+    Statistics newest = given != null ? given : statistics.of(Edition.searched(index)).newest();
     var none = new NoStatistics();
     boolean known = fixed != null || newest.version() != 0;
     SearchRequest request = parse.apply(known ? newest : none);
@@ -159,7 +163,7 @@ public final class SearchService {
         (parsed, used) -> {
           int mark = markOf(index, parsed, used, fixed != null || parsed.basis().weighsTerms());
           return new RunningSearch(parts, index, parsed, mark, onlyServers, caller)
-              .start(startNanos);
+              .start(startNanos, view, used.version() == 0 ? null : used);
         };
     return Futures.attempt(
             () -> {

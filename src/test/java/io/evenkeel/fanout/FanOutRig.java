@@ -63,6 +63,7 @@ final class FanOutRig {
   /** By what part the routers' shared clock runs fast. Their timers then fire late by it. */
   double clockGain;
 
+  int viewsOpened;
   int plansRun;
   int framesQueued;
   private final Map<Integer, Long> busyUntilNanos = new HashMap<>();
@@ -217,6 +218,7 @@ final class FanOutRig {
   }
 
   private ShareIndex.Snapshot open(int self, List<Share> shares) {
+    viewsOpened++;
     covers += shares.stream().allMatch(share -> share.owner() == self) ? 0 : 1;
     secondPasses += shares.stream().anyMatch(share -> share.owner() == self) ? 0 : 1;
     return new ShareIndex.Snapshot() {

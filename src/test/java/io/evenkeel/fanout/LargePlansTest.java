@@ -3,6 +3,7 @@ package io.evenkeel.fanout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.runtime.Address;
@@ -82,8 +83,10 @@ class LargePlansTest {
 
   private CompletableFuture<Answer> begin(Job job, MemoryBudget budget) {
     long deadlineNanos = rig.router.nowNanos() + FanOut.LONGEST_WAIT.toNanos();
-    return rig.cheap.search(
-        job, rig.indexId, rig.map, Scope.ALL, deadlineNanos, budget.new Claim()::add);
+    return rig.cheap
+        .search(
+            List.of(job), rig.indexId, rig.map, Scope.ALL, deadlineNanos, budget.new Claim()::add)
+        .thenApply(List::getFirst);
   }
 
   private Job jobOf(int bytes) {

@@ -56,7 +56,7 @@ class CollapsedPagesTest extends LopsidedCluster {
 
     expansion = inner.expansion(answer(inner.scout(), 1));
     stored.put("0", best);
-    assertThat(inner.read(answer(expansion, 1)).page()).as("while it is named").hasSize(10);
+    assertThat(inner.read(answer(expansion, 1))).as("while it is named").isNull();
     assertThat(inner.read(answer(expansion))).isNull();
 
     Found found = inner.read(answer(inner.expansion(answer(inner.scout()))));

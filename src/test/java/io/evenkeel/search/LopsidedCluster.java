@@ -53,6 +53,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -81,8 +82,12 @@ abstract class LopsidedCluster {
   final Map<Long, Listing> kept = new TreeMap<>();
 
   Partial look(Plan plan) {
+    return look(stored.values(), plan);
+  }
+
+  private static Partial look(Collection<Listing> view, Plan plan) {
     var listings = new ListingsIndex(Schema.parse(INDEX.definition()));
-    stored.values().forEach(listings::add);
+    view.forEach(listings::add);
     return listings.search(plan);
   }
 
@@ -102,11 +107,14 @@ abstract class LopsidedCluster {
   /** Searches real listings, which are written to after each look at them. */
   CompletableFuture<SearchResult> searchStored(
       String body, Runnable write, Predicate<String> vouched) {
-    BiConsumer<Plan, AnswerWriter> index =
-        (plan, answer) -> {
+    Supplier<BiConsumer<Plan, AnswerWriter>> views =
+        () -> {
           beforeLook.run();
-          answer.write(look(plan));
-          write.run();
+          List<Listing> view = List.copyOf(stored.values());
+          return (plan, answer) -> {
+            answer.write(look(view, plan));
+            write.run();
+          };
         };
     Function<Wanted, ReadResult> find =
         wanted -> {
@@ -114,7 +122,7 @@ abstract class LopsidedCluster {
           ReadResult found = listing == null ? ReadResult.ABSENT : new ReadResult.Found(listing);
           return vouched.test(wanted.id()) ? found : ReadResult.UNCONFIRMED;
         };
-    return search(body, Duration.ofMillis(500), index, new Records(find, () -> fetches++));
+    return searchViews(body, Duration.ofMillis(500), views, new Records(find, () -> fetches++));
   }
 
   private static SearchService.Parts parts(
@@ -134,6 +142,14 @@ abstract class LopsidedCluster {
 
   CompletableFuture<SearchResult> search(
       String body, Duration frameTime, BiConsumer<Plan, AnswerWriter> index, Records records) {
+    return searchViews(body, frameTime, () -> index, records);
+  }
+
+  private CompletableFuture<SearchResult> searchViews(
+      String body,
+      Duration frameTime,
+      Supplier<BiConsumer<Plan, AnswerWriter>> views,
+      Records records) {
     ClusterMap laidOut = FirstAssignment.example(12, 48, 3, 1);
     var map =
         new ClusterMap(
@@ -149,7 +165,8 @@ abstract class LopsidedCluster {
           maps,
           (_, _, shares) -> {
             plansRunOnServerOne += server.id() == 1 && shares.size() > 3 ? 1 : 0;
-            return new Matches(shares.getFirst().owner() == 0 ? index : LopsidedCluster::noMatches);
+            return new Matches(
+                shares.getFirst().owner() == 0 ? views.get() : LopsidedCluster::noMatches);
           },
           (group, indexId, version) -> guard.canAnswer(group, indexId, version),
           new ShareServer.Threads(searching, searching));
@@ -163,7 +180,8 @@ abstract class LopsidedCluster {
     assertThat(world.runUntil(first::isDone, FanOut.LONGEST_WAIT)).isTrue();
     var parts = parts(router, maps, fanOut, records);
     var result =
-        new RunningSearch(parts, INDEX, parse(body), 1, null, router).start(router.nowNanos());
+        new RunningSearch(parts, INDEX, parse(body), 1, null, router)
+            .start(router.nowNanos(), null, null);
     afterStart.accept(maps);
     assertThat(world.runUntil(result::isDone, Duration.ofSeconds(60))).isTrue();
     return result;

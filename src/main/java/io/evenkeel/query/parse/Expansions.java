@@ -6,6 +6,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.AggPartial.Expanded.Choice;
 import io.evenkeel.query.result.Partial;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,11 +23,16 @@ public final class Expansions {
 
   private final Schema schema;
   private final List<Known> known;
-  private final List<AggPlan> unknown = new ArrayList<>(0);
+  private final List<AggPlan.Expand> unknown = new ArrayList<>(0);
+  private final List<Known> used = new ArrayList<>(0);
 
-  Expansions(Schema schema, List<Known> known) {
+  /** Whether they stay as they were at a first page. */
+  private final boolean fixed;
+
+  Expansions(Schema schema, Circumstances circumstances) {
     this.schema = schema;
-    this.known = known;
+    known = circumstances.expansions();
+    fixed = circumstances.purpose() != Circumstances.Purpose.SEARCH;
   }
 
   /** Null if the word stands for every term that fits, as it does until its terms are known. */
@@ -37,22 +43,35 @@ public final class Expansions {
     var asked = new AggPlan.Expand(field, word, most);
     for (Known each : known) {
       if (each.asked.equals(asked)) {
+        used.add(each);
         return each.terms.stream().limit(most).toList(); // They may come from a scroll id.
       }
     }
-    List<String> paths = schema.nestedAbove(field);
-    unknown.add(paths.isEmpty() ? asked : new AggPlan.Nested(paths, List.of(asked)));
+    unknown.add(asked);
     return null;
+  }
+
+  private Plan search(List<AggPlan.Expand> words) {
+    List<AggPlan> aggs = new ArrayList<>();
+    for (AggPlan.Expand word : words) {
+      List<String> paths = schema.nestedAbove(word.field());
+      aggs.add(paths.isEmpty() ? word : new AggPlan.Nested(paths, List.of(word)));
+    }
+    return new Plan(Node.ALL, null, List.of(), List.of(), 0, false, aggs);
+  }
+
+  /** That the words still stand for the same terms, or null if nothing rests on that. */
+  Preliminaries.@Nullable Premise premise() {
+    if (fixed || used.isEmpty()) {
+      return null;
+    }
+    Plan plan = search(Lists.map(used, Known::asked));
+    return new Preliminaries.Premise(plan, again -> foundBy(plan, again).equals(used));
   }
 
   /** The search for those that are not known. As in OpenSearch, no alias's filter narrows it. */
   Preliminaries.@Nullable Wanted wanted() {
-    return unknown.isEmpty()
-        ? null
-        : new Preliminaries.Wanted(
-            new Plan(Node.ALL, null, List.of(), List.of(), 0, false, List.copyOf(unknown)),
-            false,
-            true);
+    return unknown.isEmpty() ? null : new Preliminaries.Wanted(search(unknown), false, true);
   }
 
   /** What that search found. */

@@ -3,7 +3,6 @@ package io.evenkeel.query.parse;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
-import io.evenkeel.query.result.Hit;
 import io.evenkeel.schema.json.Options;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -114,12 +113,12 @@ public record Fusion(Technique technique, List<Double> weights, int rankConstant
     return Nodes.bool(List.of(), scores, List.of(Nodes.anyOf(parts), common), List.of(), 0);
   }
 
-  private Node normalized(List<Hit> hits, double weight) {
+  private Node normalized(List<Preliminaries.Scored> hits, double weight) {
     double length =
         Math.sqrt(hits.stream().mapToDouble(hit -> (double) hit.score() * hit.score()).sum());
     Map<String, Float> scores = new TreeMap<>();
     for (int rank = 1; rank <= hits.size(); rank++) {
-      Hit hit = hits.get(rank - 1);
+      Preliminaries.Scored hit = hits.get(rank - 1);
       double above = (double) hit.score() - hits.getLast().score();
       double range = (double) hits.getFirst().score() - hits.getLast().score();
       double score =

@@ -47,14 +47,13 @@ final class KnnQuery {
     if (k > 0) {
       Node ranking =
           measuresDistances(context) ? new Node.Within(near, Double.POSITIVE_INFINITY, true) : near;
-      chosen =
-          Preliminaries.idsOf(context.preliminaries().best(Nodes.filtered(ranking, allowed), k));
+      chosen = context.preliminaries().amongBest(Nodes.filtered(ranking, allowed), k);
     } else if (options.has("max_distance")) {
       chosen = within(context, near, maxDistance);
     } else {
       chosen = new Node.MinScore(near, (float) minScore);
     }
-    // The nearest are scored and filtered again, since they may have changed in between.
+
     Node scored =
         boost == 0 ? Nodes.unscored(near) : new Node.Near(path, near.vector(), near.space(), boost);
     return Nodes.filtered(Nodes.filtered(scored, allowed), chosen);

@@ -60,7 +60,7 @@ public final class ParseContext {
       List<Schema> beside,
       Iterable<String> aliases,
       Circumstances circumstances) {
-    var expansions = new Expansions(schema, circumstances.expansions());
+    var expansions = new Expansions(schema, circumstances);
     this.preliminaries = new Preliminaries(circumstances.findings(), expansions);
     this.circumstances = circumstances;
     this.aliases = aliases;

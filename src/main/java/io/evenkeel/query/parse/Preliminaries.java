@@ -8,13 +8,22 @@ import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The searches that must be run before another can be planned, such as that for the {@code k}
  * nearest listings of the whole index. The request is parsed again after each, and asks for them in
  * the same order every time.
+ *
+ * <p>Listings change between them. So whatever a plan takes from one becomes a {@link Premise},
+ * which the last search checks in its own view.
  */
 public final class Preliminaries {
   /** What one found. {@code listings} are those of its hits, if they were asked for. */
@@ -26,12 +35,16 @@ public final class Preliminaries {
   /** The next one to run. {@code expands} says that it is the one for {@link Expansions}. */
   public record Wanted(Plan plan, boolean fetches, boolean expands) {}
 
+  /** What a search was planned by: that the plan's answer passes the test. */
+  public record Premise(Plan plan, Predicate<Partial> holds) {}
+
   private static final int MOST = 128;
   private static final int MOST_HITS = 100_000;
   private static final Finding NOTHING = new Finding(Partial.EMPTY, List.of());
 
   private final List<Finding> known;
   private final Expansions expansions;
+  private final List<Premise> premises = new ArrayList<>(0);
   private Node scope = Node.ALL;
   private int asked;
   private long hits;
@@ -58,24 +71,59 @@ public final class Preliminaries {
     return first != null ? first : next;
   }
 
-  /** What a plan finds, or nothing if it has yet to run. */
-  public Finding run(Plan plan, boolean fetches) {
-    return run(plan, scope, fetches);
+  /** Those of the search that has been parsed. */
+  public List<Premise> premises() {
+    Premise words = expansions.premise();
+    return words == null ? premises : Stream.concat(Stream.of(words), premises.stream()).toList();
+  }
+
+  /**
+   * A reading of what a plan finds, or of nothing if it has yet to run. Readings are compared, so
+   * one should hold only what the caller uses.
+   */
+  public <T> T run(Plan plan, Function<Partial, T> reading) {
+    return reading.apply(premised(narrowed(plan), false, reading).merged());
   }
 
   /** The listings with those ids. As with any read by id, they need not be in the scope. */
-  List<Source> read(List<String> ids) {
-    return run(Plan.of(Nodes.ids(ids), ids.size()), Node.ALL, true).listings();
+  public List<Source> read(Collection<String> ids) {
+    record Version(String id, long term, long seqNo) {}
+    return premised(
+            Plan.of(Nodes.ids(ids), ids.size()),
+            true,
+            found -> Lists.map(found.hits(), hit -> new Version(hit.id(), hit.term(), hit.seqNo())))
+        .listings();
   }
 
-  /** The results over the whole index, whatever the scope. There are none until it has run. */
+  /**
+   * Statistics of the whole index, whatever the scope. There are none until it has run. Like the
+   * terms' weights, they need not be of the last search's view.
+   */
   List<AggPartial> aggregate(List<AggPlan> aggs) {
-    return run(new Plan(Node.ALL, null, List.of(), List.of(), 0, false, aggs), Node.ALL, false)
+    return find(new Plan(Node.ALL, null, List.of(), List.of(), 0, false, aggs), false)
         .merged()
         .aggs();
   }
 
-  private Finding run(Plan plan, Node within, boolean fetches) {
+  private Plan narrowed(Plan plan) {
+    return new Plan(
+        Nodes.filtered(plan.query(), scope),
+        null,
+        plan.sort(),
+        List.of(),
+        plan.topN(),
+        plan.scored(),
+        plan.aggs());
+  }
+
+  private Finding premised(Plan plan, boolean fetches, Function<Partial, ?> reading) {
+    Finding finding = find(plan, fetches);
+    premises.add(
+        new Premise(plan, again -> reading.apply(again).equals(reading.apply(finding.merged()))));
+    return finding;
+  }
+
+  private Finding find(Plan plan, boolean fetches) {
     hits += plan.topN();
     if (asked == MOST || hits > MOST_HITS) {
       throw ApiException.badRequest(
@@ -86,27 +134,21 @@ public final class Preliminaries {
       return known.get(asked - 1);
     }
     if (next == null) {
-      next =
-          new Wanted(
-              new Plan(
-                  Nodes.filtered(plan.query(), within),
-                  null,
-                  plan.sort(),
-                  List.of(),
-                  plan.topN(),
-                  plan.scored(),
-                  plan.aggs()),
-              fetches,
-              false);
+      next = new Wanted(plan, fetches, false);
     }
     return NOTHING;
   }
 
-  List<Hit> best(Node query, int count) {
-    return run(Plan.of(query, count), false).merged().hits();
+  record Scored(String id, float score) {}
+
+  List<Scored> best(Node query, int count) {
+    return run(
+        Plan.of(query, count),
+        found -> Lists.map(found.hits(), hit -> new Scored(hit.id(), hit.score())));
   }
 
-  static Node idsOf(List<Hit> hits) {
-    return Nodes.ids(hits.stream().map(Hit::id).toList());
+  /** A filter for the same listings. Their order and scores may change. */
+  Node amongBest(Node query, int count) {
+    return run(Plan.of(query, count), found -> Nodes.ids(Lists.map(found.hits(), Hit::id)));
   }
 }

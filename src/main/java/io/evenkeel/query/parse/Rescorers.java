@@ -32,9 +32,7 @@ public final class Rescorers {
       rescorer.finish();
       Node second = new QueryParser(context).parse(options.require("rescore_query"), 1);
       Mode mode = options.choice("score_mode", Mode.TOTAL);
-      Node window =
-          Preliminaries.idsOf(
-              context.preliminaries().best(Nodes.filtered(rescored, postFilter), size));
+      Node window = context.preliminaries().amongBest(Nodes.filtered(rescored, postFilter), size);
       rescored =
           new Node.Blend(
               rescored,

@@ -61,10 +61,21 @@ public final class PlanCodec {
       write(out, plan);
       return out;
     } catch (BufferOverflowException _) {
-      throw ApiException.badRequest(
-          "a search is limited to %d MiB as it is sent to the servers. That counts the ids that its preliminary searches found, its query again for each [top_hits] or [inner_hits], and its [post_filter] for each collapsed hit"
-              .formatted(MOST_MIB));
+      throw tooLarge();
     }
+  }
+
+  /** Throws a 400 if plans of that many bytes are too large to send together. */
+  public static void checkSize(long bytes) {
+    if (bytes > MOST_MIB << 20) {
+      throw tooLarge();
+    }
+  }
+
+  private static ApiException tooLarge() {
+    return ApiException.badRequest(
+        "a search is limited to %d MiB as it is sent to the servers. That counts its preliminary searches and the ids that they found, its query again for each [top_hits] or [inner_hits], and its [post_filter] for each collapsed hit"
+            .formatted(MOST_MIB));
   }
 
   private static ByteWriter newWriter(int capacity) {

@@ -22,6 +22,7 @@ import io.evenkeel.schema.Suggestion;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,11 +41,14 @@ final class CompletionSuggester {
   /** One way to be in a wanted context: by a field of the listing, or by the input's own. */
   private record Context(String name, String value, Node ofListing, Node ofInput) {}
 
-  private record Option(String rank, Hit hit, Context context) {
+  private record Option(String rank, String id, Context context) {
     Suggestion suggestion() {
       return Suggestion.ofRank(rank);
     }
   }
+
+  /** What one preliminary search adds, and whether another is needed. */
+  private record Choice(List<Option> options, boolean more) {}
 
   private static final int MOST_OPTIONS = 100;
   private static final int MOST_CONTEXTS = 100;
@@ -111,28 +115,15 @@ final class CompletionSuggester {
             Suggestion.spellings(type, type.searchAnalyzer(), prefix).stream()
                 .map(spelling -> search.startingWith(Suggestion.SPELLING, spelling))
                 .toList());
-    for (boolean more = true; more && chosen.size() < size; ) {
+    for (boolean more = true; more; ) {
       more = chooseAmong(Nodes.filtered(fits, Nodes.not(Nodes.termSet(Suggestion.TEXT, texts))));
     }
 
-    // A listing that has changed since is shown only if it still has its suggestion.
-    Node listings =
-        Nodes.anyOf(
-            chosen.values().stream()
-                .map(
-                    option ->
-                        Nodes.filtered(
-                            Nodes.ids(List.of(option.hit.id())),
-                            holders(
-                                Nodes.termSet(Suggestion.RANK, List.of(option.rank)),
-                                option.context)))
-                .toList());
     Map<String, byte[]> sources = new HashMap<>();
     if (!chosen.isEmpty()) {
       search
           .preliminaries()
-          .run(Plan.of(listings, size), true)
-          .listings()
+          .read(chosen.keySet())
           .forEach(listing -> sources.put(listing.id(), listing.json()));
     }
     ArrayNode options = Suggestions.entry(entries, prefix, 0, prefix.length());
@@ -151,7 +142,7 @@ final class CompletionSuggester {
         context.ofListing);
   }
 
-  /** Takes the first of some inputs, one for each listing. Returns whether there may be others. */
+  /** Takes the first of some inputs, one for each listing. Returns whether to look for others. */
   private boolean chooseAmong(Node inputs) {
     var plan =
         new Plan(
@@ -162,7 +153,37 @@ final class CompletionSuggester {
             0,
             false,
             contexts.stream().map(context -> firstRanks(inputs, context)).toList());
-    List<AggPartial> results = search.preliminaries().run(plan, false).merged().aggs();
+    // The reading is also made later, of another answer, so it works on copies.
+    Set<String> textsBefore = Set.copyOf(texts);
+    int room = size - chosen.size();
+    Choice choice =
+        search
+            .preliminaries()
+            .run(plan, found -> choose(byRank(found.aggs()), room, new HashSet<>(textsBefore)));
+    for (Option option : choice.options) {
+      chosen.put(option.id, option);
+      if (distinct) {
+        texts.add(option.suggestion().text());
+      }
+    }
+    return choice.more;
+  }
+
+  private Choice choose(Collection<List<Option>> byRank, int room, Set<String> usedTexts) {
+    Map<String, Option> options = new LinkedHashMap<>();
+    // Only the first ranks are sure to be among every server's first.
+    for (Option option : byRank.stream().limit(size).flatMap(List::stream).toList()) {
+      if (options.size() < room
+          && !options.containsKey(option.id)
+          && (!distinct || usedTexts.add(option.suggestion().text()))) {
+        options.put(option.id, option);
+      }
+    }
+    return new Choice(
+        List.copyOf(options.values()), options.size() < room && byRank.size() >= size);
+  }
+
+  private Collection<List<Option>> byRank(List<AggPartial> results) {
     var byRank = new TreeMap<String, List<Option>>(SortValue::compareText);
     for (int i = 0; i < results.size(); i++) {
       if (within(results.get(i)) instanceof AggPartial.Terms ranks) {
@@ -172,24 +193,12 @@ final class CompletionSuggester {
               ((AggPartial.TopHits) within(ranks.subs().get(bucket).getFirst())).hits()) {
             byRank
                 .computeIfAbsent(rank, _ -> new ArrayList<>())
-                .add(new Option(rank, hit, contexts.get(i)));
+                .add(new Option(rank, hit.id(), contexts.get(i)));
           }
         }
       }
     }
-    // Only the first ranks are sure to be among every server's first.
-    byRank.values().stream()
-        .limit(size)
-        .flatMap(List::stream)
-        .forEach(
-            option -> {
-              if (chosen.size() < size
-                  && !chosen.containsKey(option.hit.id())
-                  && (!distinct || texts.add(option.suggestion().text()))) {
-                chosen.put(option.hit.id(), option);
-              }
-            });
-    return byRank.size() >= size;
+    return byRank.values();
   }
 
   private AggPlan firstRanks(Node inputs, Context context) {
@@ -217,7 +226,7 @@ final class CompletionSuggester {
   private void write(Option option, byte[] source, ObjectNode json) {
     json.put("text", option.suggestion().text())
         .put("_index", search.constantOf("_index"))
-        .put("_id", option.hit.id())
+        .put("_id", option.id)
         .put("_score", (float) option.suggestion().weight());
     if (shown.enabled()) {
       json.putRawValue("_source", new RawValue(new String(shown.apply(source), UTF_8)));

@@ -13,7 +13,9 @@ import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Platform;
+import io.evenkeel.store.Entry;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,7 +26,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,7 +39,9 @@ final class MultiSearch {
   /** Starts one search. */
   interface Runner {
     CompletableFuture<SearchResponse> run(
-        SearchLog.Entry entry, Function<SearchParser, SearchRequest> parse);
+        MemoryBudget.Claim payer,
+        SearchLog.Entry entry,
+        Function<SearchParser, SearchRequest> parse);
   }
 
   /** The {@code params} are the URL's, overridden by the header line's. */
@@ -49,7 +52,7 @@ final class MultiSearch {
       SearchLog.Entry entry,
       CompletableFuture<SearchResponse> answer,
       int hits,
-      AtomicLong bytes) {}
+      MemoryBudget.Claim charge) {}
 
   /** So that one {@code _msearch} does not look like an overload. */
   private static final int SEARCHES_AT_ONCE = 64;
@@ -97,21 +100,22 @@ final class MultiSearch {
   }
 
   private void start(Item item) {
-    var bytes = new AtomicLong((long) SearchEndpoints.PARSED_BYTES_PER_BYTE * item.body().length());
-    request.memory().add(bytes.get());
+    MemoryBudget.Claim charge = request.memory().part();
+    charge.add((long) SearchEndpoints.PARSED_BYTES_PER_BYTE * item.body().length());
+    var reservation = new Reservation(charge);
     byte[] body = item.body().toArray();
     var entry = log.new Entry(Platform.nanoTime(), item.params(), body);
     var size = new AtomicInteger();
     CompletableFuture<SearchResponse> answer =
         runner.run(
+            charge,
             entry,
             parser -> {
               SearchRequest search = parser.search(body, Map.of());
               size.set(search.size());
-              bytes.addAndGet(SearchEndpoints.runningBytes(search));
-              return SearchEndpoints.reserved(request, search);
+              return reservation.cover(parser.index(), search);
             });
-    var started = new Running(entry, answer, size.get(), bytes);
+    var started = new Running(entry, answer, size.get(), charge);
     running.add(started);
     runningHits += started.hits();
   }
@@ -125,7 +129,7 @@ final class MultiSearch {
     } catch (CompletionException failure) {
       Errors.write(json, Errors.explain(failure));
     }
-    request.memory().add(-oldest.bytes().get());
+    oldest.charge().release();
     json.flush(); // This is where the response's limits are checked.
   }
 

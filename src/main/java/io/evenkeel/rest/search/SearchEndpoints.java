@@ -12,6 +12,8 @@ import io.evenkeel.query.aggs.AggregationParser;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.store.Entry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -80,10 +82,13 @@ public final class SearchEndpoints {
           () -> new Scrolls(searcher).first(request), request.workers());
     }
     var entry = log.new Entry(request.startNanos(), params, request.body());
+    var reservation = new Reservation(request.memory());
     return run(
             request,
+            request.memory(),
             entry,
-            parser -> reserved(request, parser.search(request.body(), params.values())))
+            parser ->
+                reservation.cover(parser.index(), parser.search(request.body(), params.values())))
         .thenApply(
             answer -> {
               request.memory().add(answer.sourceBytes());
@@ -110,7 +115,11 @@ public final class SearchEndpoints {
     Params params = request.params();
     request.memory().add((long) PARSED_BYTES_PER_BYTE * request.body().length);
     var entry = log.new Entry(request.startNanos(), params, request.body());
-    return run(request, entry, parser -> parser.count(request.body(), params.values()))
+    return run(
+            request,
+            request.memory(),
+            entry,
+            parser -> parser.count(request.body(), params.values()))
         .thenApply(
             answer ->
                 RestResponse.object(
@@ -119,18 +128,22 @@ public final class SearchEndpoints {
 
   /** The searches run as the response is written, so they stop when it runs out of room or time. */
   private RestResponse multiSearch(RestRequest request) {
-    var searches = new MultiSearch(request, log, (entry, parse) -> run(request, entry, parse));
+    var searches =
+        new MultiSearch(request, log, (payer, entry, parse) -> run(request, payer, entry, parse));
     return RestResponse.object(200, searches::runAndWrite);
   }
 
   private CompletableFuture<SearchResponse> run(
-      RestRequest request, SearchLog.Entry entry, Function<SearchParser, SearchRequest> parse) {
+      RestRequest request,
+      MemoryBudget.Claim payer,
+      SearchLog.Entry entry,
+      Function<SearchParser, SearchRequest> parse) {
     Runnable pause =
         Thread.currentThread().isVirtual() ? SearchEndpoints::giveWay : SlowToParse::raise;
     return Futures.attempt(
             () ->
                 searcher
-                    .paidBy(request)
+                    .paidBy(payer)
                     .search(
                         entry.params(),
                         parser -> entry.parsed(parse.apply(parser.beforeEachAutomaton(pause))),
@@ -143,7 +156,7 @@ public final class SearchEndpoints {
               }
               entry.slowToParse();
               return CompletableFuture.supplyAsync(
-                      () -> run(request, entry, parse), request.workers())
+                      () -> run(request, payer, entry, parse), request.workers())
                   .thenCompose(Function.identity());
             });
   }

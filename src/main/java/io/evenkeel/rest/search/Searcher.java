@@ -9,7 +9,6 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.parse.Circumstances;
-import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.rest.Coordination;
@@ -20,7 +19,6 @@ import io.evenkeel.rest.index.Replanning;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
-import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.search.CursorWeights;
 import io.evenkeel.search.SearchResult;
@@ -58,7 +56,11 @@ public record Searcher(
           .toList();
 
   Searcher paidBy(RestRequest request) {
-    return new Searcher(indexes, service, coordination, clock, request.memory());
+    return paidBy(request.memory());
+  }
+
+  Searcher paidBy(MemoryBudget.Claim claim) {
+    return new Searcher(indexes, service, coordination, clock, claim);
   }
 
   CompletableFuture<SearchResponse> search(
@@ -176,51 +178,28 @@ public record Searcher(
       Function<SearchParser, SearchRequest> parse,
       long startNanos,
       Executor caller) {
-    Function<SearchParser, SearchRequest> next = parse.andThen(SearchRequest::nextToRun);
-    var newer =
-        new NewerListings(
-            indexes,
-            coordination,
-            index,
-            mapped -> on(mapped, nowMillis, next).apply(new NoStatistics()).plan());
-    return service
-        .search(index.info(), on(index, nowMillis, next), fixed, only, startNanos, caller, payer)
-        .thenCompose(
-            result -> {
-              CompletableFuture<SearchResult> checked = newer.check(result, caller);
-              if (!result.request().awaitsPreliminary()) {
-                return checked;
-              }
-              // A client's own timeout covers every step. Otherwise each may wait the usual time.
-              long nextNanos = result.request().timeout() == null ? service.nowNanos() : startNanos;
-              return checked
-                  .thenComposeAsync(
-                      _ ->
-                          search(
-                              index,
-                              nowMillis,
-                              fixed,
-                              only,
-                              knowing(result, parse),
-                              nextNanos,
-                              caller),
-                      Platform.threads(Thread::startVirtualThread))
-                  .thenApply(last -> last.after(result));
-            });
-  }
-
-  /** The same parsing with one more finding. The latest is given to the parser first. */
-  private Function<SearchParser, SearchRequest> knowing(
-      SearchResult preliminary, Function<SearchParser, SearchRequest> parse) {
-    if (preliminary.request().awaitsExpansions()) {
-      var found = preliminary.expansions();
-      return parser -> parse.apply(parser.withExpansions(found));
-    }
-    Preliminaries.Finding finding = preliminary.finding();
-    if (payer != null) {
-      payer.add((long) SearchEndpoints.BYTES_PER_SKIPPED_HIT * finding.merged().hits().size());
-    }
-    return parser -> parse.apply(parser.under(parser.circumstances().withEarlier(finding)));
+    Steps.Runner step =
+        (knowing, view, charge) -> {
+          Function<SearchParser, SearchRequest> next = knowing.andThen(SearchRequest::nextToRun);
+          var newer =
+              new NewerListings(
+                  indexes,
+                  coordination,
+                  index,
+                  mapped -> on(mapped, nowMillis, next).apply(new NoStatistics()).plan());
+          return service
+              .search(
+                  index.info(),
+                  on(index, nowMillis, next),
+                  fixed,
+                  only,
+                  view,
+                  startNanos,
+                  caller,
+                  charge)
+              .thenCompose(result -> newer.check(result, caller));
+        };
+    return new Steps(step, parse, payer).run();
   }
 
   private Function<TermStatistics, SearchRequest> on(
