@@ -1,12 +1,14 @@
-# Deleting the index that filled the disks frees no room
+# Deleting the index that filled the disks freed no room
 
-Status: open
+Status: fixed
 Kind: crash or hang
 
 **Found by** a tester of power cuts and disks. A cluster with a `log_interval` filled disks of 3 GB to 95%. Its index was deleted, and writes were still refused half an hour later.
 
-**Cause, by reading.** `RocksJanitor` compacts only if there is room to rewrite the table files of both column families. Those include the entries that are kept for the log.
+**Cause.** `RocksJanitor` compacted only if there was room to rewrite the table files of both column families. Those include the entries that are kept for the log, and the deleted rows themselves.
 
-**Fix to try.** Drop the files that lie wholly in a deleted range, and compact one family at a time. No attempt has been made.
+**Fix.** Each family is compacted by itself. If its files would not fit, its live rows are measured, since a compaction writes only those. Dropping whole files was not chosen: that is not ordered with the write-ahead log, and a group's range is used again.
 
-**Test.** None in the project yet.
+**Test.** `FullStoreTest.aDroppedRangeGivesItsRoomBackThoughTheTablesCouldNotBeRewritten`.
+
+**Cost.** On a full disk, a read of the live rows in the background.

@@ -84,6 +84,18 @@ final class Draft {
     }
   }
 
+  /** To be called once all of a batch's commands are in. */
+  void settleHolds() {
+    registry = Hold.settled(registry, base, deletedIndexes());
+  }
+
+  private List<Long> deletedIndexes() {
+    return base.indexes().stream()
+        .map(IndexInfo::id)
+        .filter(id -> indexes.stream().noneMatch(index -> index.id() == id))
+        .toList();
+  }
+
   void setEntry(Command.SetEntry command) {
     String found = registry.get(command.key());
     Rejection.unless(
@@ -99,9 +111,10 @@ final class Draft {
   /** Jobs have room of their own, and one that is listed can always save its progress. */
   private boolean hasRoom(Command.SetEntry command, Map<String, String> next) {
     var counted = new TreeMap<>(next);
+    counted.keySet().removeIf(key -> key.startsWith(Hold.KEYS));
     if (base.featureLevel() >= JOBS_APART_LEVEL) {
       boolean job = command.key().startsWith(JOBS);
-      if (job && registry.containsKey(command.key())) {
+      if (command.value() == null || (job && registry.containsKey(command.key()))) {
         return true;
       }
       counted.keySet().removeIf(key -> key.startsWith(JOBS) != job);
@@ -158,10 +171,7 @@ final class Draft {
         changed,
         advanced.toByteArray(),
         indexes.stream().filter(index -> !index.equals(base.index(index.id()))).toList(),
-        base.indexes().stream()
-            .map(IndexInfo::id)
-            .filter(id -> indexes.stream().noneMatch(index -> index.id() == id))
-            .toList(),
+        deletedIndexes(),
         pinsChanged ? pinnedWords : null,
         pinnedAt,
         founding,

@@ -107,6 +107,7 @@ public final class MapState {
         .boxed()
         .sorted(Comparator.comparingInt(i -> rank(batch.get(i))))
         .forEachOrdered(i -> rejections[i] = attempt(draft, batch.get(i)));
+    draft.settleHolds();
     MapDelta delta = draft.delta();
     if (delta != null && delta.registry() != null) {
       var _ = attempt(draft, draft.whole().datingRegistry());

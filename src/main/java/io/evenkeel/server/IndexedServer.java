@@ -56,6 +56,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
         .replication()
         .history()
         .start(host.loop(), () -> Shipper.isNeededBy(host.maps().current()) ? time.millis() : 0);
+    wiring.replication().history().keepAfter(() -> Shipper.shippedMillis(host.maps().current()));
     wiring.findTroublesWith(() -> new Troubles(index.unsearchable(), disks.get()));
     Redefiner.start(
         new Redefiner.Parts(

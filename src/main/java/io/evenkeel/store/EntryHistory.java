@@ -1,6 +1,7 @@
 package io.evenkeel.store;
 
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -23,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * confined to the replication loop.
  */
 public final class EntryHistory {
-  /** Entries are kept for this period and the next. One ends early if it has that many bytes. */
+  /**
+   * Entries are kept for this period and the next. One ends early if it has that many bytes, and
+   * late while a log is behind and the disk has ample room.
+   */
   static final Duration PERIOD = Duration.ofMinutes(15);
 
   private static final long PERIOD_BYTES = 1L << 30;
@@ -39,6 +43,7 @@ public final class EntryHistory {
 
   private final RecordStore store;
   private LongSupplier clock = () -> 0;
+  private LongSupplier shippedMillis = () -> Long.MAX_VALUE;
   private volatile long period = 1;
   private long lastUsedPeriod = -1;
   private long periodBytes;
@@ -63,6 +68,11 @@ public final class EntryHistory {
       }
     }
     endPeriodLater(loop);
+  }
+
+  /** Says how to find a time up to which no log needs any entry. */
+  public void keepAfter(LongSupplier millis) {
+    shippedMillis = millis;
   }
 
   /** What a leader gives a new entry as its time. */
@@ -101,11 +111,16 @@ public final class EntryHistory {
     loop.schedule(
         PERIOD,
         () -> {
-          if (period == begun) {
+          if (period == begun && !isAwaited()) {
             endPeriod();
           }
           endPeriodLater(loop);
         });
+  }
+
+  private boolean isAwaited() {
+    return shippedMillis.getAsLong() < nowMillis() - PERIOD.toMillis()
+        && store.space() == DiskSpace.Level.AMPLE;
   }
 
   private void endPeriod() {

@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.wire.Since;
 import java.util.List;
 import java.util.Map;
@@ -65,9 +66,14 @@ public record GroupState(
     return List.copyOf(owners);
   }
 
-  /** Whether the server owns a listing or a tombstone of any index. */
-  public boolean hasShare(int server) {
-    return shares.values().stream().anyMatch(owners -> owners.containsKey(server));
+  /** Whether the server owns a listing or a tombstone of any index that the map has not deleted. */
+  public boolean hasShare(int server, ClusterMap map) {
+    return shares.entrySet().stream()
+        .anyMatch(
+            index ->
+                (map.index(index.getKey()) != null
+                        || !map.lineage().explainsAbsence(index.getKey()))
+                    && index.getValue().containsKey(server));
   }
 
   /** How many tombstones have no owner. */

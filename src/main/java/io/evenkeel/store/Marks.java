@@ -1,6 +1,7 @@
 package io.evenkeel.store;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Hold;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.wire.Since;
 import java.util.ArrayList;
@@ -12,8 +13,8 @@ import java.util.stream.Stream;
  * A group's running totals as of one entry. Each entry carries them whole.
  *
  * @param mapVersion the leader's map, which a member must have before it applies the entry
- * @param counters one for each index that is not deleted, in order of id. An entry that lacks an
- *     index discards its listings
+ * @param counters one for each index that is not deleted or is under a {@link Hold}, in order of
+ *     id. An entry that lacks an index discards its listings
  * @param generation the placement generation of the last batch of moves
  * @param oldestMapVersion the listings no longer tell who owned them before this version
  * @param clockNanos the group's clock, which rises with every entry. Each leader runs it on from
@@ -48,7 +49,7 @@ public record Marks(
                     map.indexes().stream().map(IndexInfo::id),
                     counters.stream()
                         .map(Counter::indexId)
-                        .filter(id -> !map.lineage().explainsAbsence(id)))
+                        .filter(id -> !map.lineage().explainsAbsence(id) || Hold.isOn(id, map)))
                 .distinct()
                 .sorted()
                 .map(id -> new Counter(id, nextSeqNo(id)))
@@ -56,9 +57,11 @@ public record Marks(
     return new Marks(map.version(), kept, generation, oldestMapVersion, clockNanos);
   }
 
-  /** Whether there is a counter for each of the map's indexes, and for none that it has deleted. */
+  /** Whether they have the map's counters, and follow every write to an index that it holds. */
   public boolean hasIndexesOf(ClusterMap map) {
-    return listsTheSameAs(map) || under(map).counters.equals(counters);
+    return listsTheSameAs(map)
+        || (under(map).counters.equals(counters)
+            && Hold.in(map).stream().allMatch(hold -> hold.version() <= mapVersion));
   }
 
   private boolean listsTheSameAs(ClusterMap map) {

@@ -56,6 +56,7 @@ final class RocksJanitor implements AutoCloseable {
   private final RocksTables tables;
   private final ColumnFamilyHandle records;
   private final FileRounds rounds;
+  private final LiveRows liveRows;
   private final AtomicLong droppedBytes = new AtomicLong();
   private final AtomicBoolean flushWanted = new AtomicBoolean();
 
@@ -84,6 +85,7 @@ final class RocksJanitor implements AutoCloseable {
       Consumer<Exception> onFailure,
       Consumer<Exception> onFailedRead) {
     this.db = db;
+    liveRows = new LiveRows(db, tables);
     this.reserves = reserves;
     this.room = room;
     this.folder = folder.path();
@@ -163,16 +165,8 @@ final class RocksJanitor implements AutoCloseable {
     // What is written to a full disk is deletes, which are meant to make room.
     boolean deleted =
         DiskSpace.of(folder).level().isFull() && db.getLatestSequenceNumber() != compactedSequence;
-    if ((deleted || droppedBytes.get() >= WORTHWHILE_BYTES) && hasRoomToRewrite(0)) {
-      compactedSequence = db.getLatestSequenceNumber();
-      droppedBytes.set(0);
-      Runnable end = room.beginRewrite(rewrittenWith(0));
-      // Only a compaction finds out which blobs the deleted range held.
-      for (ColumnFamilyHandle table : tables.handles()) {
-        db.compactRange(table);
-      }
-      end.run();
-      toleratedOneIn = DROPPED_ONE_IN;
+    if (deleted || droppedBytes.get() >= WORTHWHILE_BYTES) {
+      compactWhatFits();
     }
     long garbage = db.getLongProperty(records, "rocksdb.live-blob-file-garbage-size");
     if (garbage > Math.max(WORTHWHILE_BYTES, blobBytes() / toleratedOneIn)) {
@@ -183,12 +177,40 @@ final class RocksJanitor implements AutoCloseable {
     }
   }
 
+  /** Only a compaction frees deleted rows, and finds out which blobs they held. */
+  private void compactWhatFits() throws RocksDBException {
+    long sequence = db.getLatestSequenceNumber();
+    long dropped = droppedBytes.get();
+    // The log's table is first, since it is mostly entries that have died.
+    compactIfItFits(tables.of(Disk.Table.LOG));
+    if (compactIfItFits(records)) {
+      compactedSequence = sequence;
+      droppedBytes.addAndGet(-dropped);
+      toleratedOneIn = DROPPED_ONE_IN;
+    }
+  }
+
+  private boolean compactIfItFits(ColumnFamilyHandle table) throws RocksDBException {
+    long bytes = tableBytes(table);
+    long limit = roomToRewrite() - bufferedBytes(table);
+    if (!hasRoomToRewrite(bytes) && limit >= 0) {
+      bytes = bufferedBytes(table) + liveRows.bytes(table, limit);
+    }
+    if (!hasRoomToRewrite(bytes)) {
+      return false;
+    }
+    Runnable end = room.beginRewrite(bytes);
+    db.compactRange(table);
+    end.run();
+    return true;
+  }
+
   private void rewriteWhatFits(long liveBytes) throws RocksDBException {
     long[] sums = blobSums();
     for (int files = quarterOf(sums); files > 0; files--) {
-      long bytes = Math.min(sums[files - 1], liveBytes);
+      long bytes = Math.min(sums[files - 1], liveBytes) + tableBytes(records);
       if (hasRoomToRewrite(bytes)) {
-        Runnable end = room.beginRewrite(rewrittenWith(bytes));
+        Runnable end = room.beginRewrite(bytes);
         rewriteOldestBlobs(files, sums.length);
         end.run();
         return;
@@ -221,17 +243,28 @@ final class RocksJanitor implements AutoCloseable {
    * else is filling it and would take the reserve too. A disk that is short of room first waits to
    * get back what the last rewrite took.
    */
-  private boolean hasRoomToRewrite(long blobBytes) throws RocksDBException {
-    long borrowed = reserves.forWrites.heldBytes();
+  private long roomToRewrite() throws RocksDBException {
     DiskSpace space = DiskSpace.of(folder);
-    return (space.level() == DiskSpace.Level.AMPLE || room.pinnedBytes() < WORTHWHILE_BYTES)
-        && space.has(Math.max(WORTHWHILE_BYTES, 2 * (rewrittenWith(blobBytes) - borrowed)));
+    boolean waits =
+        space.level() != DiskSpace.Level.AMPLE && room.pinnedBytes() >= WORTHWHILE_BYTES;
+    if (waits || !space.has(WORTHWHILE_BYTES)) {
+      return -1;
+    }
+    return space.sizeBytes() == 0
+        ? Long.MAX_VALUE
+        : space.freeBytes() / 2 + reserves.forWrites.heldBytes();
   }
 
-  private long rewrittenWith(long blobBytes) throws RocksDBException {
-    return blobBytes
-        + db.getAggregatedLongProperty("rocksdb.live-sst-files-size")
-        + db.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables");
+  private boolean hasRoomToRewrite(long bytes) throws RocksDBException {
+    return bytes <= roomToRewrite();
+  }
+
+  private long tableBytes(ColumnFamilyHandle table) throws RocksDBException {
+    return db.getLongProperty(table, "rocksdb.live-sst-files-size") + bufferedBytes(table);
+  }
+
+  private long bufferedBytes(ColumnFamilyHandle table) throws RocksDBException {
+    return db.getLongProperty(table, "rocksdb.cur-size-all-mem-tables");
   }
 
   /** The size of the oldest blob file, of the oldest two, and so on. */

@@ -33,6 +33,7 @@ public final class RocksSettings implements AutoCloseable {
   private static final long MIB = 1 << 20;
   static final long WRITE_BUFFER_BYTES = 16 * MIB;
   static final long MOST_LOG_BYTES = 64 * MIB;
+  static final int LEAST_BLOB_BYTES = 256;
   private static boolean loaded;
   static final CompressionType BLOB_COMPRESSION = CompressionType.LZ4_COMPRESSION;
 
@@ -139,7 +140,7 @@ public final class RocksSettings implements AutoCloseable {
   private ColumnFamilyOptions records() {
     return table()
         .setEnableBlobFiles(true)
-        .setMinBlobSize(256)
+        .setMinBlobSize(LEAST_BLOB_BYTES)
         .setBlobCompressionType(BLOB_COMPRESSION)
 
         // Spares nearly every read a walk through the write buffer.

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class EntryHistoryTest {
@@ -41,6 +42,19 @@ class EntryHistoryTest {
     add(at(1, 1), at(1, 2), 20);
     assertThat(times(0, at(1, 2))).isEmpty();
     assertThat(times(1, at(1, 2))).contains(List.of(20L));
+  }
+
+  @Test
+  void entriesStayForAsLongAsALogIsBehind() {
+    var shipped = new AtomicLong(5);
+    kept.history().keepAfter(shipped::get);
+    add(at(1, 0), at(1, 1), 10);
+    kept.pass(EntryHistory.PERIOD.multipliedBy(10));
+    assertThat(times(0, at(1, 1))).contains(List.of(10L));
+
+    shipped.set(KeptEntries.NOW_MILLIS);
+    kept.pass(EntryHistory.PERIOD.multipliedBy(2));
+    assertThat(kept.hasRows()).isFalse();
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.evenkeel.runtime.DiskSpace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -140,6 +141,38 @@ class FullStoreTest {
     private static DiskSpace.Level freshLevel(RocksDisk disk) throws InterruptedException {
       Thread.sleep(20);
       return disk.space();
+    }
+  }
+
+  @Test
+  void aDroppedRangeGivesItsRoomBackThoughTheTablesCouldNotBeRewritten(@TempDir Path dir)
+      throws Exception {
+    passesOnASmallDisk(LargeTables.class, dir);
+  }
+
+  /** Small listings, and entries that are kept for a repository, are all in table files. */
+  static final class LargeTables {
+    private LargeTables() {}
+
+    public static void main(String[] args) throws Exception {
+      Path dir = Path.of(args[0]);
+      try (RocksDisk disk = RocksDisk.open(dir.resolve("records"))) {
+        for (int batch = 0; batch < 300; batch++) {
+          var steps = new ArrayList<Disk.Step>();
+          for (int row = 1000 * batch; row < 1000 * (batch + 1); row++) {
+            steps.add(RecordStore.put(Keys.slot(row), new byte[200]));
+          }
+          steps.add(new Disk.Step.Put(Disk.Table.LOG, Keys.history(batch), new byte[200_000]));
+          RecordStore.writeNow(disk, steps);
+        }
+        disk.purge();
+        leave(10 << 20, dir);
+        RecordStore.writeNow(disk, List.of(RecordStore.delete(Keys.slot(1), Keys.slot(300_000))));
+        disk.tidy();
+        assertThat(DiskSpace.of(dir).freeBytes()).isGreaterThan(60L << 20);
+        assertThat(disk.get(Disk.Table.RECORDS, Keys.slot(0))).hasSize(200);
+        assertThat(disk.get(Disk.Table.LOG, Keys.history(0))).hasSize(200_000);
+      }
     }
   }
 

@@ -7,6 +7,8 @@ import java.time.Duration;
 
 /** A real {@link EntryHistory} on a simulated disk, without any group's log. */
 public final class KeptEntries {
+  static final long NOW_MILLIS = 1_800_000_000_000L;
+
   private final SimWorld world = new SimWorld(1);
   private final MemoryDisk disk = new MemoryDisk();
   private SimNode node;
@@ -21,7 +23,7 @@ public final class KeptEntries {
     node = world.boot(new Address("server", 1));
     store = new RecordStore(disk.mount(node), "cluster");
     history = new EntryHistory(store);
-    history.start(node, () -> 0);
+    history.start(node, () -> NOW_MILLIS);
   }
 
   void restartAfter(Duration outage) {

@@ -75,11 +75,9 @@ public final class Moves {
 
   /** The marks for an entry that gives the server a listing, which older maps may not look for. */
   public Marks giving(Marks marks, int server) {
-    // A share of an index that is about to be discarded does not count.
-    boolean hasShare =
-        member.log().state().shares().entrySet().stream()
-            .anyMatch(index -> marks.has(index.getKey()) && index.getValue().containsKey(server));
-    return hasShare ? marks : marks.notBefore(member.settling.ownerSince(server));
+    return member.log().state().hasShare(server, member.host.map)
+        ? marks
+        : marks.notBefore(member.settling.ownerSince(server));
   }
 
   /** The step of a write that puts a listing in place of that listing or tombstone. */

@@ -94,7 +94,8 @@ public final class Upkeep {
       return;
     }
     for (int owner : leaving) {
-      if (!log.state().hasShare(owner) && log.applied() >= requireNonNull(leavingAt.get(owner))) {
+      if (!log.state().hasShare(owner, host.map)
+          && log.applied() >= requireNonNull(leavingAt.get(owner))) {
         proposer.submit(
             new Command.DropOwner(
                 group.id(), group.epoch(), group.generation(), owner, host.map.version()));

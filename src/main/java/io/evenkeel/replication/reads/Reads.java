@@ -3,6 +3,7 @@ package io.evenkeel.replication.reads;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Hold;
 import io.evenkeel.replication.ClientMessage;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
@@ -154,10 +155,18 @@ public final class Reads implements ShareGuard {
 
   /** Gives a page that has every write shown before the call. Call it on the loop. */
   public CompletableFuture<ScanPage> scan(ScanGroup request) {
+    if (host.map.hasDeleted(request.indexId())) {
+      throw WriteErrors.unreadable(request.group());
+    }
+    return scanEvenIfHeld(request);
+  }
+
+  /** The same, but also of a deleted index that is under a {@link Hold}. */
+  public CompletableFuture<ScanPage> scanEvenIfHeld(ScanGroup request) {
     Standing before = standing(request.group());
     if (before == null
         || !before.leased(host.now())
-        || host.map.hasDeleted(request.indexId())
+        || (host.map.hasDeleted(request.indexId()) && !Hold.isOn(request.indexId(), host.map))
         || !has(before, request.fromHash())
         || !has(before, request.lastHash())) {
       throw WriteErrors.unreadable(request.group());

@@ -128,7 +128,7 @@ public final class Replication implements ShareGuard, Mover {
 
   /** Reads a page for this server itself. Call it on the loop. */
   public CompletableFuture<ScanPage> scan(ScanGroup request) {
-    return reads.scan(request);
+    return reads.scanEvenIfHeld(request);
   }
 
   /** A group's state with every acknowledged write, or else a 503. Call it on the loop. */

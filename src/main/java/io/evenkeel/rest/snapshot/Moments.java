@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Hold;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.index.RestoredIndexes;
@@ -95,9 +96,23 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
 
   private long latest(List<Manifest.Index> indexes, Archive archive, Permit client) {
     var replays = new Replays(indexes, Long.MAX_VALUE);
+    ClusterMap map = parts.coordination().latest().join();
+    List<Long> held = Lists.map(Hold.of(job.repository().name(), map), Hold::indexId);
+    // A deleted index's last writes may be on their way.
+    BooleanSupplier fallsShort =
+        () ->
+            replays.areCutShort()
+                || replays.all().stream()
+                    .filter(each -> each.throughMillis() < Long.MAX_VALUE)
+                    .map(each -> each.base().id())
+                    .anyMatch(index -> index.isOf(map) && held.contains(index.number()));
     awaitLog(
-        replays, archive, true, () -> !replays.areCutShort() && !replays.areWithinScan(), client);
-    if (replays.areCutShort()) {
+        replays,
+        archive,
+        true,
+        () -> !fallsShort.getAsBoolean() && !replays.areWithinScan(),
+        client);
+    if (fallsShort.getAsBoolean()) {
       throw replays.shortfall();
     }
     return replays.latestMillis();

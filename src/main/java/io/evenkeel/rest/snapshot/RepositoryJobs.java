@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.http.Errors;
+import io.evenkeel.map.Hold;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Registry;
 import io.evenkeel.runtime.Address;
@@ -93,6 +94,15 @@ final class RepositoryJobs {
   /** The jobs in a repository, as of now. */
   List<RepositoryJob> in(String repository) {
     return all().stream().filter(job -> job.repository().name().equals(repository)).toList();
+  }
+
+  /** As far as this router knows. */
+  boolean isTakingSnapshot(String repository) {
+    return registry.known().values().stream()
+        .anyMatch(
+            job ->
+                job.kind() == RepositoryJob.Kind.SNAPSHOT
+                    && job.repository().name().equals(repository));
   }
 
   Collection<RepositoryJob> all() {
@@ -197,10 +207,20 @@ final class RepositoryJobs {
       lateLogs.put(
           job.key(),
           "Writes are not being shipped to the repository [%s]: %s"
-              .formatted(job.repository().name(), progress.trouble()));
+                  .formatted(job.repository().name(), progress.trouble())
+              + heldRoom(job.repository().name()));
     } else {
       lateLogs.remove(job.key());
     }
+  }
+
+  private String heldRoom(String repository) {
+    List<String> names =
+        Hold.of(repository, coordination.map()).stream().map(Hold::indexName).distinct().toList();
+    return names.isEmpty()
+        ? ""
+        : ". The listings of the deleted %s keep their room meanwhile. To free it and give up their last writes, unregister the repository or remove its log_interval."
+            .formatted(names);
   }
 
   /** A log stays listed whatever befalls its turn, and so is taken over. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.evenkeel.http.Errors;
 import io.evenkeel.http.Params;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Hold;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.ApiException;
@@ -46,6 +47,8 @@ final class Shipping {
   private static final Duration RETRY = Duration.ofSeconds(5);
   private static final Duration OVERDUE = Duration.ofSeconds(15);
 
+  private static final Duration SAVE_EVERY = Duration.ofMinutes(5);
+
   /** How far a range has been shipped. */
   private record Shipped(HashRange range, Mark mark) {}
 
@@ -60,6 +63,7 @@ final class Shipping {
   private Set<String> recordFiles = Set.of();
   private List<Archive.Snapshot> snapshots = List.of();
   private boolean resumed;
+  private long savedMillis;
 
   /** The snapshots that the log is known to reach back to. */
   private final Set<SnapshotId> followed = new HashSet<>();
@@ -92,10 +96,13 @@ final class Shipping {
       ClusterMap map = parts.coordination().map();
       map.indexes().forEach(index -> definitions.put(IndexId.of(index), index.definition()));
       boolean urgent =
-          map.version() > seenVersion && atLastRound.laidOut() && hasRenewedGroup(map, atLastRound);
+          map.version() > seenVersion
+              && atLastRound.laidOut()
+              && (hasRenewedGroup(map, atLastRound) || !holds(atLastRound).containsAll(holds(map)));
       seenVersion = map.version();
       if (urgent || Platform.nanoTime() - dueNanos >= 0) {
         atLastRound = map;
+        long begunMillis = parts.time().millis();
         dueNanos = Platform.nanoTime() + periodNanos;
         try {
           if (!round(parts.archive(repository)).endsExactly()) {
@@ -106,11 +113,32 @@ final class Shipping {
           }
           lastRoundNanos = Platform.nanoTime();
           turn.report(0, 0);
+          tellMap(map, begunMillis);
         } catch (RuntimeException e) {
           turn.note(Errors.explain(e));
           dueNanos = Platform.nanoTime() + Math.min(periodNanos, RETRY.toNanos());
         }
       }
+    }
+  }
+
+  private List<Hold> holds(ClusterMap map) {
+    return Hold.of(repository.name(), map);
+  }
+
+  /** Lets the servers discard what a round has shipped that began with that map, at that time. */
+  private void tellMap(ClusterMap map, long millis) {
+    if (!parts.coordination().isCoordinated()) {
+      return;
+    }
+    for (Hold hold : holds(map)) {
+      if (definitions.keySet().stream().noneMatch(index -> index.number() == hold.indexId())) {
+        var _ = parts.coordination().submit(hold.release(), turn);
+      }
+    }
+    if (Math.abs(millis - savedMillis) >= SAVE_EVERY.toMillis()) {
+      turn.saveIfPossible(millis);
+      savedMillis = millis;
     }
   }
 
@@ -166,6 +194,8 @@ final class Shipping {
   private Log.Round round(Archive archive) {
     long startNanos = Platform.nanoTime();
     var log = new Log(archive.blobs());
+    // A snapshot that is about to end may begin the log of an index that is deleted by then.
+    boolean taking = parts.jobs().isTakingSnapshot(repository.name());
     listSnapshots(archive);
     if (!resumed) {
       resume(archive, log);
@@ -202,7 +232,9 @@ final class Shipping {
     }
     earlier.forgetBefore(startNanos);
     round.forEach(this::note);
-    deleted.forEach(definitions::remove);
+    deleted.stream()
+        .filter(index -> !taking || shipped.containsKey(index))
+        .forEach(definitions::remove);
     deleted.forEach(shipped::remove);
     return new Log.Round(round);
   }
@@ -237,7 +269,7 @@ final class Shipping {
       // These may have been deleted before their first round. Older ones have had their last.
       unfound.forEach(
           (index, snapshot) -> {
-            if (!followed.contains(snapshot.id())) {
+            if (!followed.contains(snapshot.id()) || Hold.isOn(index.number(), map)) {
               definitions.computeIfAbsent(
                   index,
                   _ -> archive.manifest(snapshot.id()).index(index).orElseThrow().definition());

@@ -57,6 +57,14 @@ final class Turn implements Permit {
     job = next;
   }
 
+  /** Tries once, for a job that must go on without the coordinators. */
+  void saveIfPossible(Object state) {
+    RepositoryJob listed = listed();
+    if (listed != null) {
+      var _ = registry.set(job.key(), listed, listed.saving(state), this);
+    }
+  }
+
   /** Takes the job off the map, unless it is another's by now. */
   void end() {
     replace(null);

@@ -3,6 +3,7 @@ package io.evenkeel.snapshot.work;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Hold;
 import io.evenkeel.replication.ClientMessage;
 import io.evenkeel.replication.ScanPage;
 import io.evenkeel.runtime.ApiException;
@@ -93,6 +94,9 @@ public record LocalCopies(
           Platform.threadCpuNanos() - startNanos + Math.min(readNanos, LONGEST_READ_NANOS);
       Platform.parkNanos(Headroom.restNanos(workedNanos, share));
     }
+    if (hasDiscarded(indexId)) {
+      throw ApiException.unanswered("the index has been deleted");
+    }
     return mark;
   }
 
@@ -105,12 +109,18 @@ public record LocalCopies(
       try {
         return completedFuture(request).thenComposeAsync(source.scan, loop).join();
       } catch (CompletionException e) {
-        if (tries == PAGE_TRIES || maps.get().hasDeleted(indexId)) {
+        if (tries == PAGE_TRIES || hasDiscarded(indexId)) {
           throw e;
         }
         Platform.parkNanos(PAUSE.toNanos());
       }
     }
+  }
+
+  /** Whether the index's listings may be gone. */
+  boolean hasDiscarded(long indexId) {
+    ClusterMap map = maps.get();
+    return map.hasDeleted(indexId) && !Hold.isOn(indexId, map);
   }
 
   private int groupOf(HashRange range) {

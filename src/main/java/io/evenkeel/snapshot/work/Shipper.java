@@ -2,10 +2,12 @@ package io.evenkeel.snapshot.work;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.Hold;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.snapshot.Item;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.Stretch;
@@ -33,16 +35,22 @@ public record Shipper(LocalCopies copies, EntryHistory history, Members members,
     Work.Shipped ask(int server, Work.Recall recall, Permit permit);
   }
 
-  /** How the keys start under which the map's registry lists the jobs that ship a log. */
-  private static final String LOG_JOBS = "job/LOG/";
-
   /** Follows every write, since a deleted index takes no more. */
   private static final Mark END = new Mark(Long.MAX_VALUE, 0);
 
   /** Whether some repository takes a log. */
   public static boolean isNeededBy(ClusterMap map) {
     return !map.registry().isEmpty()
-        && map.registry().keySet().stream().anyMatch(key -> key.startsWith(LOG_JOBS));
+        && map.registry().keySet().stream().anyMatch(key -> key.startsWith(Hold.LOG_JOBS));
+  }
+
+  /** A time that every log has been shipped to. Each log's job saves its own now and then. */
+  public static long shippedMillis(ClusterMap map) {
+    return map.registry().entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(Hold.LOG_JOBS))
+        .mapToLong(entry -> StrictJson.stored(entry.getValue()).path("saved").asLong(0))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   @Override
@@ -55,17 +63,21 @@ public record Shipper(LocalCopies copies, EntryHistory history, Members members,
   }
 
   private Stretch ship(Work.Ship round, Work.Tail tail, Stretch.Writer out, Permit permit) {
-    boolean deleted = copies.maps().get().hasDeleted(tail.indexId());
+    ClusterMap map = copies.maps().get();
+    boolean deleted = map.hasDeleted(tail.indexId());
     // Read before the lease is checked. Another write may yet be applied in this millisecond.
     long throughMillis = deleted ? Long.MAX_VALUE : time.millis() - 1;
     var alone =
         new Work.Ship(round.repository(), round.someFile(), round.roundMillis(), List.of(tail));
     var wanted = new Work.Recall(alone, copies.stateOf(tail.range()), throughMillis);
+    if (deleted && !wanted.state().marks().hasIndexesOf(map)) {
+      throw ApiException.unanswered("a write to a deleted index may yet be applied");
+    }
     Optional<Stretch> exact =
         fromHistory(wanted, out, permit).or(() -> fromMembers(wanted, permit));
     if (exact.isPresent()) {
       return exact.get();
-    } else if (deleted) {
+    } else if (copies.hasDiscarded(tail.indexId())) {
       throw ApiException.notFound("an index was deleted before its last writes were shipped");
     }
     scan(tail, out, permit);

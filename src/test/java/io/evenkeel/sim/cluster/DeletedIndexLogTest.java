@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.http.SimHttp.Call;
+import io.evenkeel.map.Command;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.sim.HashOrder;
@@ -15,7 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -40,18 +42,70 @@ class DeletedIndexLogTest {
   }
 
   @Test
-  @KnownBug("log-outlasts-its-history")
+  @KnownBug(value = "moments-among-scanned-writes", failsAt = "does not have the times")
   void lastWritesAreShippedThoughEveryServerIsReplacedWhileNoRouterRuns() {
     new Deletion("1m", run -> run.replaceServers(run.cluster.routers)).run();
+  }
+
+  @Test
+  void latestHasLastWritesThatNoMemberHasKept() {
+    new Deletion(
+            "1m",
+            run -> {
+              run.replaceServers(run.cluster.routers);
+              return "latest";
+            })
+        .run();
+  }
+
+  @Test
+  void listingsAreHeldUntilTheyAreShippedHoweverLongThatTakes() {
+    BackupScript.play(
+        run -> {
+          run.begin("1m");
+          run.unmounted(
+              () -> {
+                run.add(2);
+                run.ok("DELETE", "/jobs", "");
+                run.pass(8);
+                assertThat(run.get("/_cluster/health")).contains("deleted [jobs]", "log_interval");
+              });
+          run.pass(8);
+          assertThat(run.cluster.map().registry().toString()).doesNotContain("held/");
+          assertThat(run.restoredUntil("latest")).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void heldListingsStopNoDrainAndGoWithTheirLog() {
+    BackupScript.play(
+        run -> {
+          run.begin("1m");
+          IntStream.range(2, 100).forEach(run::add);
+          run.unmounted(
+              () -> {
+                run.ok("DELETE", "/jobs", "");
+                run.cluster.addMachine();
+                run.pass(5);
+                run.operator.drain(run.cluster.at(run.cluster.map().server(0)), 0);
+                run.cluster.await(
+                    () -> run.cluster.map().server(0).state() == ServerInfo.State.GONE,
+                    SeededRun.RECOVERY_LIMIT,
+                    () -> "the drain has not ended");
+                assertThat(run.cluster.map().registry().toString()).contains("held/");
+                run.ok("DELETE", "/_snapshot/r", "");
+                assertThat(run.cluster.map().registry().toString()).doesNotContain("held/");
+              });
+        });
   }
 
   private static final class Deletion extends SeededRun {
     private final ApiClient client = new ApiClient(cluster);
     private final String interval;
-    private final ToLongFunction<Deletion> events;
+    private final Function<Deletion, Object> events;
 
     /** The events add a listing after the snapshot, delete the index, and give a moment between. */
-    Deletion(String interval, ToLongFunction<Deletion> events) {
+    Deletion(String interval, Function<Deletion, Object> events) {
       super(1, _ -> {}, WholeNodes::new);
       HashOrder.follow(world);
       this.interval = interval;
@@ -68,8 +122,11 @@ class DeletedIndexLogTest {
           "{'type': 'fs', 'settings': {'location': 'r', 'log_interval': '%s'}}"
               .formatted(interval));
       ok("PUT", "/_snapshot/r/s?wait_for_completion", "");
-      long moment = events.applyAsLong(this);
-      ok("POST", "/_snapshot/r/s/_restore?wait_for_completion", "{'until': %d}".formatted(moment));
+      Object moment = events.apply(this);
+      ok(
+          "POST",
+          "/_snapshot/r/s/_restore?wait_for_completion",
+          "{'until': '%s'}".formatted(moment));
       assertThat(ok("GET", "/jobs/_count", "").path("count").asInt()).isEqualTo(2);
     }
 
@@ -79,8 +136,9 @@ class DeletedIndexLogTest {
       int rounds = last == LastRound.NONE ? 0 : 1;
       cluster.await(() -> log.rounds().size() == rounds, RECOVERY_LIMIT, () -> "no round");
       long moment = addListing();
-      ok("DELETE", "/jobs", "");
       cluster.routers.forEach(RouterProcess::kill);
+      operator.order(new Command.DeleteIndex(cluster.map().indexes().getFirst().id()), _ -> {});
+      cluster.await(() -> cluster.map().indexes().isEmpty(), RECOVERY_LIMIT, () -> "no deletion");
       assertThat(log.rounds()).hasSize(rounds);
       if (last == LastRound.OF_ANOTHER_CLUSTER) {
         log.append(moment, new Log.Round(List.of()));

@@ -4,6 +4,7 @@ import static io.evenkeel.sim.cluster.BackupScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.snapshot.Log;
+import io.evenkeel.snapshot.work.Shipper;
 import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
@@ -115,6 +116,17 @@ class ShippedLogTest {
           assertThat(run.ok("GET", "/copy/_alias", "").toString())
               .as("restored aliases")
               .doesNotContain("late");
+        });
+  }
+
+  @Test
+  void theServersLearnHowFarTheLogHasGot() {
+    play(
+        run -> {
+          long before = run.cluster.whole.time.millis();
+          run.begin("1s");
+          assertThat(Shipper.shippedMillis(run.cluster.map()))
+              .isBetween(before, run.cluster.whole.time.millis());
         });
   }
 
