@@ -1,14 +1,14 @@
-# A moment in an outage got the definitions of its end
+# A moment got later definitions than its own
 
-Status: partly fixed
+Status: fixed
 Kind: wrong answer
 
-**Found by** a tester of backups. The repository took no round for 12 s. A moment in that time had a mapping from ten intervals later.
+**Found by** a tester of backups. The repository took no round for 12 s. A moment in that time had a mapping from ten intervals later. Even with no fault, it could be one interval later.
 
 **Cause.** A round stored one definition, from its end.
 
-**Fix.** The router notes the definitions at each interval, and stores a round as several where they changed. **What is left:** a router that takes over knows no earlier ones, so unshipped moments get those of the takeover. The map would have to date each change.
+**Fix.** Each server remembers the definitions that have ended, and when it first heard so. After a change, the router asks them all, takes the earliest time, and stores the round as several. A first fix had the router note the definitions at each interval, which was coarse, and died with the router. The map was not chosen, since it would have to keep every unshipped definition. So the times are still lost if all servers and that router restart before the round.
 
-**Test.** `ShippedLogTest.aMomentBeforeATakeoverHasItsOwnAliases` is the known bug. The outage has no test in the project yet.
+**Test.** `ShippedLogTest`: `aMomentBeforeATakeoverHasItsOwnAliases` and the two after it.
 
-**Cost.** One confirmation of the map for each interval. No format changes.
+**Cost.** One call to every server in an interval in which an index changed. It takes feature level 16.

@@ -7,6 +7,7 @@ import io.evenkeel.placement.TreeBalanceClient;
 import io.evenkeel.redefine.Redefiner;
 import io.evenkeel.replication.server.Replication;
 import io.evenkeel.snapshot.blob.Storage;
+import io.evenkeel.snapshot.work.FormerDefinitions;
 import io.evenkeel.snapshot.work.LocalCopies;
 import io.evenkeel.snapshot.work.Shipper;
 import io.evenkeel.snapshot.work.Uploader;
@@ -89,6 +90,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             host.maps()::current,
             host.headroom(),
             wiring::searches);
+    FormerDefinitions.serve(host.calls(), host.loop(), host.maps(), time);
     var workshop = new Workshop(host.loop(), host.calls(), storage);
     workshop.offerByRepository(
         Work.Upload.class,

@@ -68,6 +68,10 @@ public record Archive(Blobs blobs) {
       return start == null ? 0 : start.millis;
     }
 
+    public List<SnapshotId> bases() {
+      return start == null ? List.of() : start.bases;
+    }
+
     /** Those that it has, or is to have. */
     public List<IndexId> indexes() {
       return start == null
@@ -108,8 +112,21 @@ public record Archive(Blobs blobs) {
     return idsWithScratch().stream().filter(id -> !id.name().equals(SnapshotId.SCRATCH)).toList();
   }
 
-  List<SnapshotId> idsWithScratch() {
+  /** With the hidden ones: restores' scratch, which never ends, and sequels. */
+  public List<SnapshotId> idsWithScratch() {
     return recordFiles().stream().flatMap(file -> SnapshotId.startedBy(file).stream()).toList();
+  }
+
+  /**
+   * The hidden snapshots at which the logs of restored indexes begin, the oldest first. The bases
+   * of each have deleted indexes of the same names, and it lasts while any of them does.
+   */
+  public List<Snapshot> sequels() {
+    return read(
+            idsWithScratch().stream().filter(id -> id.name().equals(SnapshotId.SCRATCH)).toList())
+        .stream()
+        .filter(each -> !each.bases().isEmpty())
+        .toList();
   }
 
   /** Those of them that still exist, the oldest first. */
@@ -142,7 +159,7 @@ public record Archive(Blobs blobs) {
   /** For each index, the newest finished snapshot that has it. */
   public Map<IndexId, SnapshotId> newest() {
     var newest = new HashMap<IndexId, SnapshotId>();
-    for (Snapshot each : read(ids())) {
+    for (Snapshot each : read(idsWithScratch())) {
       if (each.problem() == null) {
         each.indexes().forEach(index -> newest.put(index, each.id));
       }

@@ -48,6 +48,9 @@ public final class Sweep {
 
   /** Throws {@link Damage}, and deletes nothing, if it cannot tell what some snapshot needs. */
   public static Freed run(Archive archive) {
+    archive.sequels().stream()
+        .filter(sequel -> sequel.bases().stream().allMatch(base -> archive.find(base).isEmpty()))
+        .forEach(sequel -> archive.delete(sequel.id()));
     var sweep = new Sweep(archive);
     Blobs blobs = archive.blobs();
     sweep.unneeded.putAll(blobs.list(SnapshotId.DATA));

@@ -3,6 +3,7 @@ package io.evenkeel.rest.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.ClusterMap;
@@ -32,6 +33,7 @@ public record RestoredIndexes(Indexes indexes) {
   /**
    * Where an index comes from.
    *
+   * @param sequel the uuid of a later, hidden snapshot that stands in for that one, if any
    * @param index its name in the snapshot
    * @param untilMillis the moment that it is restored to, or 0 for that of the snapshot
    * @param together how many indexes the job restores
@@ -41,13 +43,14 @@ public record RestoredIndexes(Indexes indexes) {
       String job,
       String repository,
       String snapshot,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sequel,
       String index,
       long untilMillis,
       List<Alias> aliases,
       int together,
       @Nullable String failure) {
     private Note with(int count, @Nullable String why) {
-      return new Note(job, repository, snapshot, index, untilMillis, aliases, count, why);
+      return new Note(job, repository, snapshot, sequel, index, untilMillis, aliases, count, why);
     }
   }
 

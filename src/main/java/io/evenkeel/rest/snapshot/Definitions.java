@@ -1,75 +1,158 @@
 package io.evenkeel.rest.snapshot;
 
+import static io.evenkeel.snapshot.work.FormerDefinitions.hasEnded;
+
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
-import io.evenkeel.snapshot.Stretch;
+import io.evenkeel.snapshot.SideBySide;
+import io.evenkeel.snapshot.work.FormerDefinitions;
+import io.evenkeel.snapshot.work.FormerDefinitions.AskFormers;
+import io.evenkeel.snapshot.work.FormerDefinitions.Former;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
- * The definitions that indexes have had since the log's last round. With them, a round that was
- * held up is stored as several, so that each moment gets the definitions of its time. Thread-safe.
+ * The definitions that indexes have had since the log's last round, as the servers remember them.
+ * With them, a round is stored as several, so that each moment gets those of its time. Thread-safe.
  */
 final class Definitions {
-  private static final int MOST_KEPT = 1_000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final int SERVERS_AT_ONCE = 256;
 
-  /** These have every change that was acknowledged by that time. */
-  private record Seen(long nanos, Map<IndexId, String> byIndex) {}
+  private final Calls calls;
 
-  private final List<Seen> seen = new ArrayList<>();
+  /** In order of their ends. */
+  private final List<Former> formers = new ArrayList<>();
 
-  synchronized void note(long askedNanos, ClusterMap latest) {
-    Map<IndexId, String> byIndex =
-        latest.indexes().stream().collect(Collectors.toMap(IndexId::of, IndexInfo::definition));
-    if (seen.size() == MOST_KEPT || (!seen.isEmpty() && seen.getLast().byIndex.equals(byIndex))) {
-      seen.removeLast();
+  private volatile ClusterMap learned = ClusterMap.EMPTY;
+
+  Definitions(Calls calls) {
+    this.calls = calls;
+  }
+
+  /** Asks about the changes up to that map, if there are any. Blocks, and may throw a 503. */
+  void learn(ClusterMap map) {
+    ClusterMap before = learned;
+    if (map.featureLevel() < FormerDefinitions.LEVEL
+        || (map.indexes().equals(before.indexes()) && map.lineage().equals(before.lineage()))) {
+      return;
     }
-    seen.add(new Seen(askedNanos, byIndex));
+    // A change took effect when the first server had it.
+    Map<IndexInfo, Map.Entry<Address, Former>> first = new ConcurrentHashMap<>();
+    var dates = new AskFormers(before.version(), map.version(), false);
+    List<Boolean> answered =
+        SideBySide.map(
+            map.servers().stream().filter(ServerInfo::live).map(ServerInfo::address).toList(),
+            SERVERS_AT_ONCE,
+            server -> {
+              Optional<List<Former>> reply = ask(server, dates);
+              for (Former each : reply.orElse(List.of())) {
+                first.merge(
+                    each.index(),
+                    Map.entry(server, each),
+                    (one, other) ->
+                        one.getValue().endMillis() <= other.getValue().endMillis() ? one : other);
+              }
+              return reply.isPresent();
+            });
+    if (!answered.contains(true)) {
+      throw unanswered();
+    }
+    var texts = new HashMap<IndexInfo, IndexInfo>();
+    var found = new ArrayList<Former>();
+    first.forEach(
+        (index, witness) -> {
+          if (!texts.containsKey(index)) {
+            ask(witness.getKey(), new AskFormers(before.version(), map.version(), true))
+                .orElseThrow(Definitions::unanswered)
+                .forEach(each -> texts.put(each.withoutText().index(), each.index()));
+          }
+          IndexInfo whole = texts.get(index);
+          if (whole != null) {
+            found.add(
+                new Former(whole, witness.getValue().mapVersion(), witness.getValue().endMillis()));
+          }
+        });
+    add(found, map);
   }
 
-  synchronized void forgetBefore(long nanos) {
-    seen.removeIf(each -> each.nanos - nanos < 0);
+  private Optional<List<Former>> ask(Address server, AskFormers ask) {
+    return calls
+        .call(server, ask, TIMEOUT)
+        .handle((reply, _) -> Optional.ofNullable(reply).map(FormerDefinitions.Formers::all))
+        .join();
   }
 
-  /**
-   * Cuts a round that has just been shipped wherever a definition changed. The first piece has all
-   * the writes. Times are counted back from the leaders' own, so the router's clock plays no part.
-   */
-  synchronized List<Log.Round> cut(List<Log.Part> round, long nowNanos) {
-    OptionalLong leadersMillis =
+  private static ApiException unanswered() {
+    return ApiException.unanswered("the servers have not said when the indexes changed");
+  }
+
+  private synchronized void add(List<Former> found, ClusterMap map) {
+    if (map.version() > learned.version()) {
+      found.stream()
+          .filter(each -> hasEnded(each.index(), map) && !hasEnded(each.index(), learned))
+          .forEach(formers::add);
+      formers.sort(Comparator.comparingLong(Former::endMillis));
+      FormerDefinitions.trim(formers);
+      learned = map;
+    }
+  }
+
+  synchronized void forgetUpTo(ClusterMap map) {
+    formers.removeIf(each -> hasEnded(each.index(), map));
+  }
+
+  /** The definition with which an index was deleted, if that is known. */
+  synchronized Optional<String> last(IndexId deleted) {
+    return newestFirst(deleted).findFirst().map(each -> each.index().definition());
+  }
+
+  /** Cuts a round wherever a definition changed after that time. The first piece has the writes. */
+  synchronized List<Log.Round> cut(List<Log.Part> round, long afterMillis) {
+    List<Long> ends =
         round.stream()
-            .flatMap(part -> part.stretches().stream())
-            .filter(stretch -> !stretch.isLast())
-            .mapToLong(Stretch::throughMillis)
-            .max();
+            .flatMap(part -> newestFirst(part.index()))
+            .map(Former::endMillis)
+            .filter(end -> end > afterMillis)
+            .distinct()
+            .sorted()
+            .toList();
     var rounds = new ArrayList<Log.Round>();
     List<Log.Part> rest = round;
-    for (Seen each : seen) {
-      if (leadersMillis.isPresent() && round.stream().anyMatch(part -> differs(part, each))) {
-        long millis =
-            leadersMillis.getAsLong() - TimeUnit.NANOSECONDS.toMillis(nowNanos - each.nanos) - 1;
-        rounds.add(new Log.Round(Lists.map(rest, part -> asOf(part, each, millis))));
-        rest = Lists.map(round, Log.Part::withoutWrites);
-      }
+    for (long end : ends) {
+      rounds.add(new Log.Round(Lists.map(rest, part -> asOf(part, end - 1))));
+      rest = Lists.map(round, Log.Part::withoutWrites);
     }
     rounds.add(new Log.Round(rest));
     return rounds;
   }
 
-  private static boolean differs(Log.Part part, Seen seen) {
-    return !part.definition().equals(seen.byIndex.getOrDefault(part.index(), part.definition()));
+  private Log.Part asOf(Log.Part part, long millis) {
+    List<Former> later =
+        newestFirst(part.index()).takeWhile(each -> each.endMillis() > millis).toList();
+    if (later.isEmpty()) {
+      return part.isLast() ? part : part.until(millis, part.definition());
+    }
+    return part.until(millis, later.getLast().index().definition());
   }
 
-  private static Log.Part asOf(Log.Part part, Seen seen, long millis) {
-    return part.isLast() && !seen.byIndex.containsKey(part.index())
-        ? part
-        : part.until(millis, seen.byIndex.getOrDefault(part.index(), part.definition()));
+  private Stream<Former> newestFirst(IndexId index) {
+    return formers.stream()
+        .filter(each -> IndexId.of(each.index()).equals(index))
+        .sorted(Comparator.comparingInt(each -> -each.index().mappingVersion()));
   }
 }

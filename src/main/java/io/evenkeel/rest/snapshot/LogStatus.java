@@ -34,7 +34,7 @@ record LogStatus(SnapshotParts parts, Repository repository) {
     ClusterMap map = parts.coordination().map();
     Archive archive = parts.archive(repository);
     List<Archive.Snapshot> own =
-        archive.read(archive.ids()).stream()
+        archive.read(archive.idsWithScratch()).stream()
             .filter(each -> each.problem() == null)
             .filter(each -> each.indexes().stream().anyMatch(index -> index.isOf(map)))
             .toList();

@@ -33,7 +33,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Brings a snapshot's indexes up to a later moment, from the repository's log. */
@@ -51,19 +53,36 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
    * @param deletedMillis as in {@link Replay}, or 0 if none ran. A deleted index's definition is
    *     from then instead
    */
-  record Moment(Manifest.Index index, String definition, long millis, long deletedMillis) {}
+  record Moment(
+      Manifest.Index index,
+      @Nullable String sequel,
+      String definition,
+      long millis,
+      long deletedMillis) {}
 
   /** Throws a 400 unless the log can bring them all to that time, which may be {@code latest}. */
   List<Moment> find(List<Manifest.Index> indexes, @Nullable String until, Permit client) {
     List<Moment> asStored =
-        Lists.map(indexes, index -> new Moment(index, index.definition(), 0, 0));
+        Lists.map(indexes, index -> new Moment(index, null, index.definition(), 0, 0));
     if (until == null) {
       return asStored;
     }
     Archive archive = parts.archive(job.repository().writable());
     long endMillis = requireNonNull(snapshot(archive).end()).millis();
     boolean latest = until.equals("latest");
-    long millis = latest ? latest(indexes, archive, client) : parse(until);
+    if (latest) {
+      awaitDeletions(indexes, client);
+    }
+    var sequels = new Sequels(parts, job);
+    List<Sequels.Source> sources =
+        Lists.map(
+            indexes,
+            index ->
+                latest
+                    ? sequels.latest(index, () -> rounds(archive))
+                    : sequels.at(index, parse(until)));
+    List<Manifest.Index> bases = Lists.map(sources, Sequels.Source::index);
+    long millis = latest ? latest(bases, archive, client) : parse(until);
     if (millis < endMillis) {
       if (latest) {
         return asStored;
@@ -72,17 +91,26 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
           "[until] is before %s, when %s ended. Choose an earlier snapshot"
               .formatted(Instant.ofEpochMilli(endMillis), job.label()));
     }
-    var replays = new Replays(indexes, millis);
+    var replays = new Replays(bases, millis);
     awaitLog(replays, archive, millis <= parts.time().millis(), replays::haveArrived, client);
     if (!replays.haveArrived()) {
       throw replays.shortfall();
     }
     if (!latest) {
-      indexes.forEach(index -> refuseIfReplaced(index.id(), millis));
+      bases.forEach(index -> refuseIfReplaced(index.id(), millis));
     }
-    return Lists.map(
-        replays.all(),
-        each -> new Moment(each.base(), each.definition(), millis, each.deletedMillis()));
+    return IntStream.range(0, indexes.size())
+        .mapToObj(
+            i -> {
+              Replay replay = replays.all().get(i);
+              return new Moment(
+                  indexes.get(i),
+                  sources.get(i).sequel(),
+                  replay.definition(),
+                  millis,
+                  replay.deletedMillis());
+            })
+        .toList();
   }
 
   /** Says in a reply which moment a restore reaches, if that is later than its snapshot. */
@@ -96,26 +124,32 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
 
   private long latest(List<Manifest.Index> indexes, Archive archive, Permit client) {
     var replays = new Replays(indexes, Long.MAX_VALUE);
-    ClusterMap map = parts.coordination().latest().join();
-    List<Long> held = Lists.map(Hold.of(job.repository().name(), map), Hold::indexId);
-    // A deleted index's last writes may be on their way.
-    BooleanSupplier fallsShort =
-        () ->
-            replays.areCutShort()
-                || replays.all().stream()
-                    .filter(each -> each.throughMillis() < Long.MAX_VALUE)
-                    .map(each -> each.base().id())
-                    .anyMatch(index -> index.isOf(map) && held.contains(index.number()));
     awaitLog(
-        replays,
-        archive,
-        true,
-        () -> !fallsShort.getAsBoolean() && !replays.areWithinScan(),
-        client);
-    if (fallsShort.getAsBoolean()) {
+        replays, archive, true, () -> !replays.areCutShort() && !replays.areWithinScan(), client);
+    if (replays.areCutShort()) {
       throw replays.shortfall();
     }
     return replays.latestMillis();
+  }
+
+  /** The last writes of a deleted index that had one of these names may be on their way. */
+  private void awaitDeletions(List<Manifest.Index> indexes, Permit client) {
+    Predicate<ClusterMap> shipped =
+        map ->
+            Hold.of(job.repository().name(), map).stream()
+                .noneMatch(
+                    hold ->
+                        indexes.stream()
+                            .anyMatch(
+                                index ->
+                                    index.id().name().equals(hold.indexName())
+                                        && index.id().isOf(map)));
+    parts.coordination().latest().join();
+    if (!shipped.test(parts.coordination().await(shipped, PATIENCE))) {
+      throw ApiException.unanswered(
+          "a deleted index's last writes have yet to be shipped. See the repository's _log");
+    }
+    client.require();
   }
 
   /** A deleted index has none of the writes that its name has taken since. */

@@ -97,12 +97,11 @@ final class RepositoryJobs {
   }
 
   /** As far as this router knows. */
-  boolean isTakingSnapshot(String repository) {
+  Set<SnapshotId> snapshotsBeingTaken() {
     return registry.known().values().stream()
-        .anyMatch(
-            job ->
-                job.kind() == RepositoryJob.Kind.SNAPSHOT
-                    && job.repository().name().equals(repository));
+        .filter(job -> job.kind() == RepositoryJob.Kind.SNAPSHOT)
+        .map(RepositoryJob::snapshot)
+        .collect(Collectors.toSet());
   }
 
   Collection<RepositoryJob> all() {

@@ -222,6 +222,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
             job.id(),
             job.repository().name(),
             job.snapshot().name(),
+            moment.sequel(),
             index.id().name(),
             moment.millis(),
             aliases,

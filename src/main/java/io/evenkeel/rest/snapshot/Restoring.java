@@ -1,20 +1,26 @@
 package io.evenkeel.rest.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.Batches;
 import io.evenkeel.snapshot.Damage;
+import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.SideBySide;
+import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.work.Work;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -54,20 +60,26 @@ final class Restoring {
 
   void run() {
     RepositoryJob job = turn.job();
-    turn.giveUpWhen((_, _) -> restored.of(job.id()).size() < Math.max(1, targets.size()));
+    BiPredicate<ApiException, Duration> stopped =
+        (_, _) -> restored.of(job.id()).size() < Math.max(1, targets.size());
+    turn.giveUpWhen(stopped);
     try {
       requireAllCreated();
-      Manifest manifest =
-          turn.persist(() -> parts.archive(job.repository()).manifest(job.snapshot()));
-
-      allItems = targets.stream().mapToLong(target -> sourceOf(target, manifest).items()).sum();
+      Map<SnapshotId, Manifest> manifests = new HashMap<>();
+      for (SnapshotId id : targets.stream().map(this::snapshotOf).distinct().toList()) {
+        manifests.put(id, turn.persist(() -> parts.archive(job.repository()).manifest(id)));
+      }
+      allItems = targets.stream().mapToLong(target -> sourceOf(target, manifests).items()).sum();
       for (OpenIndex target : targets) {
-        Manifest.Index source = sourceOf(target, manifest);
+        Manifest.Index source = sourceOf(target, manifests);
         if (target.id() >= cursor.indexId) {
           fill(target, source);
         }
         earlierItems += source.items();
       }
+      turn.giveUpWhen(stopped.or(Taking::isHopeless));
+      new Sequels(parts, job).take(Lists.map(targets, each -> IndexId.of(each.info())), turn);
+      turn.giveUpWhen(stopped);
       turn.persistIn(() -> refresh(OpenIndex.names(targets)));
       turn.persistIn(() -> restored.open(targets, turn));
       var _ = parts.coordination().spread();
@@ -91,9 +103,14 @@ final class Restoring {
     }
   }
 
-  private static Manifest.Index sourceOf(OpenIndex target, Manifest manifest) {
+  private SnapshotId snapshotOf(OpenIndex target) {
+    String sequel = RestoredIndexes.noteOf(target).sequel();
+    return sequel == null ? turn.job().snapshot() : new SnapshotId(SnapshotId.SCRATCH, sequel);
+  }
+
+  private Manifest.Index sourceOf(OpenIndex target, Map<SnapshotId, Manifest> manifests) {
     String name = RestoredIndexes.noteOf(target).index();
-    return manifest.indexes().stream()
+    return requireNonNull(manifests.get(snapshotOf(target))).indexes().stream()
         .filter(index -> index.id().name().equals(name))
         .findAny()
         .orElseThrow();

@@ -6,13 +6,11 @@ import io.evenkeel.http.Errors;
 import io.evenkeel.http.Params;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Hold;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
-import io.evenkeel.schema.Schema;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Damage;
 import io.evenkeel.snapshot.HashRange;
@@ -62,13 +60,17 @@ final class Shipping {
 
   private Set<String> recordFiles = Set.of();
   private List<Archive.Snapshot> snapshots = List.of();
+  private List<Archive.Snapshot> unfinished = List.of();
   private boolean resumed;
   private long savedMillis;
 
   /** The snapshots that the log is known to reach back to. */
   private final Set<SnapshotId> followed = new HashSet<>();
 
-  private final Definitions earlier = new Definitions();
+  private final Definitions earlier;
+
+  /** How far earlier turns had shipped. */
+  private long resumedMillis;
 
   /** Whatever the clock says, a round is named after every earlier one and every snapshot. */
   private long lastNameMillis;
@@ -79,6 +81,7 @@ final class Shipping {
     this.parts = parts;
     this.turn = turn;
     repository = turn.job().repository();
+    earlier = new Definitions(parts.calls());
   }
 
   void run() {
@@ -152,9 +155,9 @@ final class Shipping {
             ApiException.unanswered("a round is overdue: the repository or a server is slow"));
       }
       try {
-        earlier.note(nowNanos, parts.coordination().latest().join());
+        earlier.learn(parts.coordination().map()); // Servers forget when they restart.
       } catch (RuntimeException e) {
-        LOG.debug("The definitions could not be confirmed", e);
+        LOG.debug("The definitions could not be learned", e);
       }
     }
   }
@@ -192,10 +195,10 @@ final class Shipping {
   }
 
   private Log.Round round(Archive archive) {
-    long startNanos = Platform.nanoTime();
+    ClusterMap atStart = parts.coordination().map();
     var log = new Log(archive.blobs());
     // A snapshot that is about to end may begin the log of an index that is deleted by then.
-    boolean taking = parts.jobs().isTakingSnapshot(repository.name());
+    Set<SnapshotId> taking = parts.jobs().snapshotsBeingTaken();
     listSnapshots(archive);
     if (!resumed) {
       resume(archive, log);
@@ -207,6 +210,8 @@ final class Shipping {
     ClusterMap map = parts.coordination().map();
     List<IndexId> deleted =
         definitions.keySet().stream().filter(index -> map.hasDeleted(index.number())).toList();
+    earlier.learn(map);
+    deleted.forEach(index -> earlier.last(index).ifPresent(last -> definitions.put(index, last)));
     var round =
         new ArrayList<>(
             ship(
@@ -222,18 +227,31 @@ final class Shipping {
         LOG.warn("The log of [{}] ends before its deletion: {}", index.name(), e.reason());
       }
     }
+    ClusterMap atEnd = parts.coordination().map();
+    if (round.stream()
+        .anyMatch(
+            part -> !deleted.contains(part.index()) && atEnd.hasDeleted(part.index().number()))) {
+      // Its earlier aliases would stand beside the others' later ones.
+      return round(archive);
+    }
+    earlier.learn(atEnd);
     if (!round.isEmpty()) {
       long nameMillis = millis;
-      for (Log.Round piece : earlier.cut(round, Platform.nanoTime())) {
+      for (Log.Round piece : earlier.cut(round, resumedMillis)) {
         turn.require();
         lastNameMillis = nameMillis++;
         log.append(lastNameMillis, piece);
       }
     }
-    earlier.forgetBefore(startNanos);
+    earlier.forgetUpTo(atStart);
     round.forEach(this::note);
     deleted.stream()
-        .filter(index -> !taking || shipped.containsKey(index))
+        .filter(
+            index ->
+                shipped.containsKey(index)
+                    || unfinished.stream()
+                        .noneMatch(
+                            each -> taking.contains(each.id()) && each.indexes().contains(index)))
         .forEach(definitions::remove);
     deleted.forEach(shipped::remove);
     return new Log.Round(round);
@@ -261,6 +279,7 @@ final class Shipping {
           note(part);
         }
       }
+      resumedMillis = lastMillis;
       for (Archive.Snapshot snapshot : snapshots) {
         if (requireNonNull(snapshot.end()).millis() < lastMillis - LONGEST_INTERVAL.toMillis()) {
           followed.add(snapshot.id());
@@ -301,7 +320,8 @@ final class Shipping {
   private void listSnapshots(Archive archive) {
     Set<String> files = archive.recordFiles();
     if (!files.equals(recordFiles)) {
-      List<Archive.Snapshot> all = archive.read(archive.ids());
+      List<Archive.Snapshot> all = archive.read(archive.idsWithScratch());
+      unfinished = all.stream().filter(each -> each.end() == null).toList();
       all.forEach(each -> lastNameMillis = Math.max(lastNameMillis, each.startMillis()));
       snapshots = all.stream().filter(each -> each.problem() == null).toList();
       followed.retainAll(Set.copyOf(Lists.map(snapshots, Archive.Snapshot::id)));
@@ -361,6 +381,7 @@ final class Shipping {
   }
 
   private List<Log.Part> ship(List<IndexId> indexes, long roundMillis) {
+    ClusterMap asked = parts.coordination().map();
     Map<IndexId, List<Stretch>> stretches =
         Leaders.cover(
             indexes,
@@ -379,23 +400,21 @@ final class Shipping {
                       .ask(server, ship, Work.Shipped.class, turn)
                       .stretches()
                       .iterator();
-              own.forEach(part -> done.accept(part, results.next()));
+              for (Leaders.Part part : own) {
+                Stretch stretch = results.next();
+                if (asked.hasDeleted(part.index().number()) && !stretch.isLast()) {
+                  throw ApiException.unanswered(
+                      server + " has yet to hear that an index was deleted");
+                }
+                done.accept(part, stretch);
+              }
             });
     // So that a definition has every field that these writes brought.
-    ClusterMap map = parts.coordination().map();
-    // An index that was deleted during the round has its earlier aliases, and so must the others.
-    boolean keepsAliases =
-        indexes.stream()
-            .filter(index -> map.hasDeleted(index.number()))
-            .flatMap(index -> requireNonNull(stretches.get(index)).stream())
-            .anyMatch(stretch -> !stretch.isLast());
-    for (IndexInfo index : map.indexes()) {
-      definitions.merge(
-          IndexId.of(index),
-          index.definition(),
-          (before, now) ->
-              keepsAliases ? Schema.parse(now).withAliases(Schema.parse(before).aliases()) : now);
-    }
+    parts
+        .coordination()
+        .map()
+        .indexes()
+        .forEach(index -> definitions.put(IndexId.of(index), index.definition()));
     return Lists.map(
         indexes,
         index ->

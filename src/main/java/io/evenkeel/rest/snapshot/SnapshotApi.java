@@ -69,6 +69,7 @@ public record SnapshotApi(List<Route> routes, Supplier<Map<String, Long>> heldUp
             coordination,
             indexes,
             refresher,
+            host.calls,
             host.storage,
             new FoundedFolders(coordination),
             workshop,

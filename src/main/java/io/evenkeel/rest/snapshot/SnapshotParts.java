@@ -5,6 +5,7 @@ import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.snapshot.blob.Repository;
@@ -21,6 +22,7 @@ record SnapshotParts(
     Coordination coordination,
     Indexes indexes,
     Refresher refresher,
+    Calls calls,
     Storage storage,
     FoundedFolders folders,
     Workshop workshop,

@@ -12,6 +12,7 @@ import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Layer;
 import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.Piece;
+import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.snapshot.work.Work;
 import java.time.Duration;
@@ -33,11 +34,23 @@ record Taking(SnapshotParts parts, Turn turn) {
   /** A router of an earlier level ships no log if a manifest lacks one of its start's indexes. */
   private static final int PARTIAL_LEVEL = 16;
 
+  static boolean isHopeless(ApiException trouble, Duration waited) {
+    return waited.compareTo(trouble.type().equals(Blobs.FAILURE) ? REPOSITORY_PATIENCE : PATIENCE)
+        > 0;
+  }
+
+  /** Takes a sequel, on the layers of a base's indexes of the same names. Throws if it fails. */
+  void sequel(Archive archive, Archive.Start start, SnapshotId base) {
+    SnapshotId id = SnapshotId.create(SnapshotId.SCRATCH);
+    turn.persistIn(() -> archive.begin(id, start));
+    Manifest manifest =
+        upload(id, start, turn.persist(() -> bases(archive, List.of(base), IndexId::name)));
+    turn.persistIn(
+        () -> archive.finish(id, archive.store(id, manifest, Map.of(), parts.time().millis())));
+  }
+
   void run() {
-    turn.giveUpWhen(
-        (trouble, waited) ->
-            waited.compareTo(trouble.type().equals(Blobs.FAILURE) ? REPOSITORY_PATIENCE : PATIENCE)
-                > 0);
+    turn.giveUpWhen(Taking::isHopeless);
     RepositoryJob job = turn.job();
     Archive archive = parts.archive(job.repository());
     if (job.saved().isEmpty()) {
@@ -54,7 +67,11 @@ record Taking(SnapshotParts parts, Turn turn) {
 
   private Archive.End attempt(Archive archive, Archive.Start start) {
     try {
-      Manifest manifest = upload(start, turn.persist(() -> bases(archive, start)));
+      Manifest manifest =
+          upload(
+              turn.job().snapshot(),
+              start,
+              turn.persist(() -> bases(archive, start.bases(), index -> index)));
       List<String> deleted =
           start.indexes().stream()
               .filter(index -> manifest.index(index).isEmpty())
@@ -81,25 +98,30 @@ record Taking(SnapshotParts parts, Turn turn) {
   }
 
   /** For any part, the layers to build on. Those of a base that is gone or damaged are left out. */
-  private static Function<Leaders.Part, List<Layer>> bases(Archive archive, Archive.Start start) {
-    var newest = new HashMap<IndexId, Manifest.Index>();
-    for (Archive.Snapshot base : archive.read(start.bases())) {
+  private static Function<Leaders.Part, List<Layer>> bases(
+      Archive archive, List<SnapshotId> bases, Function<IndexId, Object> key) {
+    var newest = new HashMap<Object, Manifest.Index>();
+    for (Archive.Snapshot base : archive.read(bases)) {
       try {
-        archive.manifest(base.id()).indexes().forEach(index -> newest.put(index.id(), index));
+        archive
+            .manifest(base.id())
+            .indexes()
+            .forEach(index -> newest.put(key.apply(index.id()), index));
       } catch (Damage _) {
         // Its indexes are stored in full.
       }
     }
     Predicate<Layer> whole = archive.wholeLayers();
     return part ->
-        Optional.ofNullable(newest.get(part.index())).stream()
+        Optional.ofNullable(newest.get(key.apply(part.index()))).stream()
             .flatMap(index -> index.piecesIn(part.range()).stream())
             .filter(piece -> piece.range().contains(part.range()))
             .flatMap(piece -> piece.worthKeeping().stream().takeWhile(whole))
             .toList();
   }
 
-  private Manifest upload(Archive.Start start, Function<Leaders.Part, List<Layer>> bases) {
+  private Manifest upload(
+      SnapshotId id, Archive.Start start, Function<Leaders.Part, List<Layer>> bases) {
     RepositoryJob job = turn.job();
     Map<IndexId, List<Optional<Piece>>> pieces =
         Leaders.cover(
@@ -110,8 +132,7 @@ record Taking(SnapshotParts parts, Turn turn) {
               for (Leaders.Part part : own) {
                 long indexId = part.index().number();
                 var upload =
-                    new Work.Upload(
-                        job.repository(), job.snapshot(), indexId, part.range(), bases.apply(part));
+                    new Work.Upload(job.repository(), id, indexId, part.range(), bases.apply(part));
                 done.accept(
                     part,
                     parts.coordination().map().hasDeleted(indexId)

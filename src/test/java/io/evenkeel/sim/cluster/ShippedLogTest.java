@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.work.Shipper;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -84,7 +84,10 @@ class ShippedLogTest {
   void aDeletedIndexIsNotTakenForTheNextOfItsName() {
     play(
         run -> {
-          long moment = run.writeAfterRestoreInPlace();
+          run.begin("1s");
+          run.ok("DELETE", "/jobs", "");
+          long moment = run.add(2);
+          run.pass(3);
           assertThat(run.ok("GET", "/_snapshot/r/_log", "").at("/indices/jobs").toString())
               .contains("Take a snapshot")
               .doesNotContain("shipped_until");
@@ -93,13 +96,47 @@ class ShippedLogTest {
   }
 
   @Test
-  @KnownBug(value = "restored-index-is-not-logged", failsAt = "another index had its name")
   void anIndexThatIsRestoredInPlaceIsLogged() {
     play(run -> assertThat(run.restoredUntil(run.writeAfterRestoreInPlace())).isEqualTo(2));
   }
 
   @Test
-  @KnownBug(value = "moment-gets-a-much-later-definition", failsAt = "restored aliases")
+  void aSnapshotFollowsItsNameThroughSeveralRestoresInPlace() {
+    play(
+        run -> {
+          long second = run.writeAfterRestoreInPlace();
+          run.ok("DELETE", "/jobs", "");
+          run.ok("POST", "/_snapshot/r/s/_restore?wait_for_completion", "{'until': 'latest'}");
+          run.add(3);
+          run.restartRouters(_ -> {});
+          run.ok("POST", "/_snapshot/r/_cleanup", "");
+          assertThat(run.get("/_snapshot/r/_log"))
+              .contains("shipped_until")
+              .doesNotContain("reason");
+          assertThat(run.ok("GET", "/_snapshot/r/_all", "").path("snapshots")).hasSize(1);
+          assertThat(run.restoredUntil("latest")).isEqualTo(3);
+          run.ok("DELETE", "/copy", "");
+          assertThat(run.restoredUntil(second)).isEqualTo(2);
+          run.ok("DELETE", "/_snapshot/r/s", "");
+          assertThat(run.blobs().list("layers/")).isEmpty();
+          assertThat(run.blobs().list("snapshots/")).isEmpty();
+        });
+  }
+
+  @Test
+  void latestPassesOverARestoreThatTookNoWrite() {
+    play(
+        run -> {
+          run.begin("1s");
+          run.add(2);
+          run.ok("DELETE", "/jobs", "");
+          run.ok("POST", "/_snapshot/r/s/_restore?wait_for_completion", "");
+          run.pass(3);
+          assertThat(run.restoredUntil("latest")).isEqualTo(2);
+        });
+  }
+
+  @Test
   void aMomentBeforeATakeoverHasItsOwnAliases() {
     play(
         run -> {
@@ -116,6 +153,59 @@ class ShippedLogTest {
           assertThat(run.ok("GET", "/copy/_alias", "").toString())
               .as("restored aliases")
               .doesNotContain("late");
+        });
+  }
+
+  @Test
+  void eachMomentOfAnOutageHasItsOwnDefinitionThoughTheRoutersDie() {
+    play(
+        run -> {
+          run.begin("10s");
+          var moments = new ArrayList<Long>();
+          run.unmounted(
+              () -> {
+                for (int id = 2; id < 5; id++) {
+                  run.ok(
+                      "PUT",
+                      "/jobs/_mapping",
+                      "{'properties': {'f%d': {'type': 'long'}}}".formatted(id));
+                  moments.add(run.add(id));
+                }
+                run.ok("DELETE", "/jobs", "");
+                run.restartRouters(_ -> {});
+              });
+          for (int step = 0; step < moments.size(); step++) {
+            assertThat(run.restoredUntil(moments.get(step))).isEqualTo(2 + step);
+            assertThat(run.ok("GET", "/copy", "").at("/copy/mappings/properties"))
+                .hasSize(1 + step);
+            run.ok("DELETE", "/copy", "");
+          }
+        });
+  }
+
+  @Test
+  void anAliasThatIsSwitchedIsOnOneIndexAtEveryMoment() {
+    play(
+        run -> {
+          run.ok("PUT", "/old", "{'aliases': {'board': {}}}");
+          run.begin("10s");
+          long before = run.add(2);
+          run.ok(
+              "POST",
+              "/_aliases",
+              "{'actions': [{'add': {'index': 'jobs', 'alias': 'board'}}, {'remove_index': {'index': 'old'}}]}");
+          long after = run.add(3);
+          run.ok("DELETE", "/jobs", "");
+          for (long moment : List.of(before, after)) {
+            run.ok(
+                "POST",
+                "/_snapshot/r/s/_restore?wait_for_completion",
+                "{'until': %d}".formatted(moment));
+            assertThat(run.ok("GET", "/_alias/board", "").fieldNames())
+                .toIterable()
+                .containsExactly(moment == before ? "old" : "jobs");
+            run.ok("DELETE", "/jobs,old", "");
+          }
         });
   }
 
