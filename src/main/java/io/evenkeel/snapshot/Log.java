@@ -11,11 +11,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The writes that are shipped to a repository between snapshots. In each <em>round</em> every
- * group's leader stores a {@link Stretch} for each index, and then one file lists them all. All of
- * a round's files are named by the time at which it began, or a later one that keeps them in order.
+ * group's leader stores a {@link Stretch} for each index, and then one file lists them all. A
+ * round's writes are named by the time at which it began, and its list by its end, or by later
+ * times that keep them in order.
  */
 public record Log(Blobs blobs) {
   private static final String ROUNDS = "log/";
@@ -112,7 +114,7 @@ public record Log(Blobs blobs) {
     return String.format(Locale.ROOT, "%013d", millis);
   }
 
-  /** When the round with that file began. */
+  /** When the round with that file ended. */
   public static long millisOf(String round) {
     return Long.parseLong(round.substring(ROUNDS.length(), round.indexOf('.')));
   }
@@ -151,7 +153,8 @@ public record Log(Blobs blobs) {
     if (!oldest.isEmpty()) {
       String end = changesOf(millisOf(oldest.getLast())) + Character.MAX_VALUE;
       oldest.stream()
-          .map(round -> hourOf(millisOf(round)))
+          .flatMap(
+              round -> Stream.of(hourOf(millisOf(round) - HOUR_MILLIS), hourOf(millisOf(round))))
           .distinct()
           .forEach(hour -> reader.accept(blobs.list(hour).headMap(end)));
       reader.accept(blobs.list(ROUNDS).headMap(oldest.getLast(), true));

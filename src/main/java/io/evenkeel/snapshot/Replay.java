@@ -94,7 +94,7 @@ public final class Replay {
             : "ends at %s");
   }
 
-  /** When the round began that found the index deleted, or never if the replay ended before it. */
+  /** When the round ended that found the index deleted, or never if the replay ended before it. */
   public long deletedMillis() {
     return deletedMillis;
   }

@@ -52,9 +52,10 @@ public final class Replays {
     return all.stream().anyMatch(each -> each.blurredUntilMillis() > reached);
   }
 
-  /** Whether the log goes on past a point where one of the indexes cannot follow it. */
-  public boolean areCutShort() {
-    return oneHasStopped || all.stream().anyMatch(Replay::isAtGap);
+  /** Whether the log goes on after a snapshot's end, where one of the indexes cannot follow it. */
+  public boolean areCutShort(long endMillis) {
+    return (oneHasStopped && all.stream().anyMatch(each -> each.throughMillis() > endMillis))
+        || all.stream().anyMatch(Replay::isAtGap);
   }
 
   /** A 400 that says which index gets no further, and why. */

@@ -82,7 +82,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
                     ? sequels.latest(index, () -> rounds(archive))
                     : sequels.at(index, parse(until)));
     List<Manifest.Index> bases = Lists.map(sources, Sequels.Source::index);
-    long millis = latest ? latest(bases, archive, client) : parse(until);
+    long millis = latest ? latest(bases, endMillis, archive, client) : parse(until);
     if (millis < endMillis) {
       if (latest) {
         return asStored;
@@ -122,11 +122,16 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     }
   }
 
-  private long latest(List<Manifest.Index> indexes, Archive archive, Permit client) {
+  private long latest(
+      List<Manifest.Index> indexes, long endMillis, Archive archive, Permit client) {
     var replays = new Replays(indexes, Long.MAX_VALUE);
     awaitLog(
-        replays, archive, true, () -> !replays.areCutShort() && !replays.areWithinScan(), client);
-    if (replays.areCutShort()) {
+        replays,
+        archive,
+        true,
+        () -> !replays.areCutShort(endMillis) && !replays.areWithinScan(),
+        client);
+    if (replays.areCutShort(endMillis)) {
       throw replays.shortfall();
     }
     return replays.latestMillis();

@@ -236,7 +236,7 @@ final class Shipping {
     }
     earlier.learn(atEnd);
     if (!round.isEmpty()) {
-      long nameMillis = millis;
+      long nameMillis = Math.max(millis, parts.time().millis());
       for (Log.Round piece : earlier.cut(round, resumedMillis)) {
         turn.require();
         lastNameMillis = nameMillis++;

@@ -1,0 +1,55 @@
+package io.evenkeel.sim.cluster;
+
+import static io.evenkeel.sim.cluster.BackupScript.play;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.runtime.Lists;
+import io.evenkeel.snapshot.Log;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A log reaches back to every snapshot, however that falls among the rounds. */
+class LogBeginningsTest {
+  @Test
+  void latestIsTheSnapshotItselfIfNoRoundHasFollowedIt() {
+    play(
+        run -> {
+          run.begin("10s");
+          run.pass(10);
+          run.ok("PUT", "/_snapshot/r", "{'type': 'fs', 'settings': {'location': 'r'}}");
+          run.ok("PUT", "/firms", "");
+          run.ok("PUT", "/_snapshot/r/both?wait_for_completion", "");
+          run.ok("DELETE", "/jobs,firms", "");
+          assertThat(
+                  run.ok(
+                          "POST",
+                          "/_snapshot/r/both/_restore?wait_for_completion",
+                          "{'until': 'latest'}")
+                      .at("/snapshot/indices"))
+              .hasSize(2);
+        });
+  }
+
+  @Test
+  void aSnapshotThatBeginsDuringALongRoundReachesAllOfItsPieces() {
+    play(
+        run -> {
+          run.begin("1s");
+          var log = new Log(run.blobs());
+          run.cluster.servers.forEach(ServerProcess::kill);
+          run.pass(70);
+          List<String> earlier = log.rounds();
+          long begun = run.cluster.whole.time.millis();
+          run.cluster.servers.forEach(ServerProcess::startIfDown);
+          run.cluster.await(
+              () -> log.rounds().size() > earlier.size(),
+              SeededRun.RECOVERY_LIMIT,
+              () -> "no round");
+          String first = log.rounds().get(earlier.size());
+          log.append(
+              Log.millisOf(first) + 1,
+              new Log.Round(Lists.map(log.read(first).parts(), Log.Part::withoutWrites)));
+          assertThat(Log.since(begun, log.rounds())).contains(first);
+        });
+  }
+}
