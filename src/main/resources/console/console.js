@@ -48,13 +48,14 @@ function showHealth(health, problems) {
   byId("problems").replaceChildren(...problems.map((problem) => html("li", {}, problem)));
 }
 
-function indexFigures({ index, servers }, balance) {
+function indexFigures({ index, servers, uncounted_shares }, balance) {
   const worst = balance?.worst;
   const listings = servers.reduce((sum, server) => sum + (server.listings ?? 0), 0);
   const silent = servers.filter((server) => server.listings == null).length;
+  const why = silent ? `no count from ${whole(silent)} of ${whole(servers.length)} servers` : "neighbours answer for some";
   return [
-    index && silent
-      ? figure("Listings", "unknown", String, `no count from ${whole(silent)} of ${whole(servers.length)} servers`)
+    index && (silent || uncounted_shares)
+      ? figure("Listings", "unknown", String, why)
       : figure("Listings", index ? listings : null, whole, index ? `served from ${index}` : "no index"),
     figure("Worst word", worst?.ratio, times, worst ? `${worst.word} on ${worst.server}` : "none is tracked"),
     figure("Tracked words", balance?.tracked, whole, "the limit is 1.3x"),

@@ -73,11 +73,14 @@ final class StatusCommand implements Runnable {
         status.path("servers").valueStream().mapToLong(s -> s.path("listings").asLong()).sum();
     long silent =
         status.path("servers").valueStream().filter(s -> !s.hasNonNull("listings")).count();
-    return Terminal.plain(status.get("index").asText(), 255)
-        + (silent == 0
-            ? "; the servers serve %,d listings".formatted(served)
-            : "; the number of listings is unknown (no count from %,d of %,d servers)"
-                .formatted(silent, status.path("servers").size()));
+    String index = Terminal.plain(status.get("index").asText(), 255);
+    if (silent > 0) {
+      return "%s; the number of listings is unknown (no count from %,d of %,d servers)"
+          .formatted(index, silent, status.path("servers").size());
+    }
+    return status.path("uncounted_shares").asLong() > 0
+        ? index + "; the number of listings is unknown (neighbours answer for some)"
+        : "%s; the servers serve %,d listings".formatted(index, served);
   }
 
   private static String balance(Response response) {

@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.shelf.NoRoomException;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Clock;
@@ -288,7 +289,7 @@ final class Indexer implements AutoCloseable {
   private void failed(Throwable cause) {
     LOG.error("indexing failed; the search index will be checked against the record store", cause);
     retryAtNanos = clock.nowNanos() + Math.min(failures, 30) * NAP_NANOS;
-    if (cause instanceof StoreException) {
+    if (cause instanceof StoreException || cause instanceof NoRoomException) {
       retryAtNanos += NAP_NANOS;
     } else {
       failures++;

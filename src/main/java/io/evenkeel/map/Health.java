@@ -110,6 +110,14 @@ public record Health(
             .formatted(names(map, filling)));
   }
 
+  /** This health, but no better than yellow while a server is down, even one that is replaced. */
+  public Health withDownServers(ClusterMap map) {
+    return status == Status.GREEN && !servers(map, State.DOWN).isEmpty()
+        ? new Health(
+            Status.YELLOW, problems, groups, wholeGroups, unwritableGroups, unreadableGroups)
+        : this;
+  }
+
   /** This health, but no better than yellow while groups split. */
   public Health withSplits(ClusterMap map) {
     return map.isSplitting()
@@ -244,7 +252,11 @@ public record Health(
 
   private static void describeServers(ClusterMap map, List<String> out) {
     List<Integer> down = servers(map, State.DOWN);
-    if (!down.isEmpty()) {
+    if (!down.isEmpty() && groups(map, g -> down.stream().anyMatch(g::involves)).isEmpty()) {
+      out.add(
+          "Down: %s. Other servers have taken over. Start them, or use declare-lost."
+              .formatted(names(map, down)));
+    } else if (!down.isEmpty()) {
       out.add(
           "Down: %s. Neighbours answer in their place, and after a grace period their groups are"
                   .formatted(names(map, down))

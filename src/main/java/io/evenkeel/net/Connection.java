@@ -1,6 +1,7 @@
 package io.evenkeel.net;
 
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
@@ -10,6 +11,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,8 +23,12 @@ import org.slf4j.LoggerFactory;
 
 /** One TCP connection, dialled or accepted. Messages wait in it while it is being dialled. */
 final class Connection extends ByteToMessageDecoder {
-  /** The largest message, and the most that may wait for all peers before more is dropped. */
+  /** The most that may wait for all peers before more is dropped, and level 15's largest frame. */
   static final int MAX_BYTES = 128 << 20;
+
+  /** A larger frame, with the message that is read from it, could exhaust the heap. */
+  private static final long MAX_FRAME_BYTES =
+      Math.max(MAX_BYTES, Runtime.getRuntime().maxMemory() / 3);
 
   private static final int JOINED_BYTES = 64 << 10;
   private static final int MAX_HELLO_BYTES = 1024;
@@ -40,6 +46,9 @@ final class Connection extends ByteToMessageDecoder {
   private final boolean dialled;
   private volatile long usedNanos = createdNanos;
   private @Nullable PeerLane lane;
+
+  /** A large frame that has come in part. The channel's buffer would copy it again and again. */
+  private @Nullable ByteBuffer large;
 
   // Changed under this lock. While frames wait and the connection is open, a flush is on its way.
   private List<byte[]> waiting = new ArrayList<>();
@@ -60,7 +69,7 @@ final class Connection extends ByteToMessageDecoder {
 
   void send(Message message) {
     byte[] frame = network.level().encode(message);
-    if (frame.length > MAX_BYTES) {
+    if (frame.length > MAX_BYTES && network.level().current() == FeatureLevel.FIRST) {
       LOG.warn("Dropped a {} of {} bytes", message.getClass().getSimpleName(), frame.length);
       return;
     }
@@ -139,16 +148,23 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
     usedNanos = System.nanoTime();
+    if (large != null && lane != null) {
+      readOn(lane.peer(), large, in);
+      return;
+    }
     if (in.readableBytes() < Integer.BYTES) {
       return;
     }
     int length = in.getInt(in.readerIndex());
-    if (length < 0 || length > (lane == null ? MAX_HELLO_BYTES : MAX_BYTES)) {
+    if (length < 0 || length > (lane == null ? MAX_HELLO_BYTES : MAX_FRAME_BYTES)) {
       in.skipBytes(in.readableBytes());
       throw new MalformedException("it sent a frame of " + length + " bytes");
     }
-    if (in.readableBytes() - Integer.BYTES >= length) {
-      byte[] bytes = length <= REUSED_BYTES ? FRAME.get() : new byte[length];
+    if (length > REUSED_BYTES) {
+      in.skipBytes(Integer.BYTES);
+      large = ByteBuffer.allocate(length);
+    } else if (in.readableBytes() - Integer.BYTES >= length) {
+      byte[] bytes = FRAME.get();
       in.skipBytes(Integer.BYTES).readBytes(bytes, 0, length);
       var frame = new ByteReader(bytes, length);
       if (lane == null) {
@@ -158,6 +174,14 @@ final class Connection extends ByteToMessageDecoder {
       } else {
         receive(lane.peer(), frame);
       }
+    }
+  }
+
+  private void readOn(Address from, ByteBuffer frame, ByteBuf in) {
+    in.readBytes(frame.limit(Math.min(frame.capacity(), frame.position() + in.readableBytes())));
+    if (frame.position() == frame.capacity()) {
+      large = null;
+      receive(from, new ByteReader(frame.array()));
     }
   }
 

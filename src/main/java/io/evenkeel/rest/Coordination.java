@@ -69,10 +69,12 @@ public final class Coordination {
    * The cluster's health as the router has just found it, and the map that it goes with.
    *
    * @param butForDisks the status if the room on working servers' disks is left out
+   * @param hasFullDisk whether some server's disk is full
    */
-  public record Checkup(ClusterMap map, Health health, Health.Status butForDisks) {
+  public record Checkup(
+      ClusterMap map, Health health, Health.Status butForDisks, boolean hasFullDisk) {
     Checkup(ClusterMap map, Health health, DiskProblems disks) {
-      this(map, disks.addTo(health, map), health.status());
+      this(map, disks.addTo(health, map), health.status(), disks.anyFull());
     }
   }
 
@@ -233,6 +235,7 @@ public final class Coordination {
 
   private Health healthOfServers(ClusterMap map, List<ServerInfo> silent, Set<String> running) {
     return Health.of(map, cluster.initialServers(), running)
+        .withDownServers(map)
         .withFilling(map)
         .withLostShares(map)
         .withSplits(map)

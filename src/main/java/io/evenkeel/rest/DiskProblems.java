@@ -25,6 +25,10 @@ record DiskProblems(List<DiskReport> reports) {
     reports = reports.stream().filter(each -> servers.add(each.server())).toList();
   }
 
+  boolean anyFull() {
+    return reports.stream().anyMatch(each -> each.space().level().isFull());
+  }
+
   Health addTo(Health health, ClusterMap map) {
     var levels = new HashMap<String, Level>();
     reports.forEach(each -> levels.put(each.server(), each.space().level()));

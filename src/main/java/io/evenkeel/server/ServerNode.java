@@ -5,6 +5,7 @@ import io.evenkeel.config.NodeConfig;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.Registration;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +61,7 @@ public final class ServerNode implements AutoCloseable {
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
 
   private volatile Supplier<List<LogPosition>> commits = List::of;
+  private volatile IntPredicate leased = _ -> false;
   private volatile @Nullable Replica serving;
   private boolean closed;
 
@@ -132,11 +135,16 @@ public final class ServerNode implements AutoCloseable {
   boolean isInSync() {
     Replica self = serving;
     ClusterMap map = maps.current();
-    return self != null
-        && map.laidOut()
-        && map.groupsOf(self.server()).stream()
-            .allMatch(
-                group -> group.inSync().contains(self) || !group.members().contains(self.server()));
+    if (self == null) {
+      return false;
+    }
+    List<Group> own =
+        map.groupsOf(self.server()).stream()
+            .filter(group -> group.members().contains(self.server()))
+            .toList();
+    // The map alone proves nothing, since a server that is cut off gets no new one.
+    return !own.isEmpty()
+        && own.stream().allMatch(group -> group.inSync().contains(self) && leased.test(group.id()));
   }
 
   void handOverLeads() {
@@ -174,6 +182,7 @@ public final class ServerNode implements AutoCloseable {
     Replication replication = wiring.replication();
     replication.failure().thenAccept(failure::complete);
     commits = replication::commits;
+    leased = replication::holdsLease;
     wiring.start();
     closers.push(() -> replication.stop().completeOnTimeout(null, 2, TimeUnit.SECONDS).join());
     LOG.info("{} has joined the cluster as server {}", node.name(), self.server());

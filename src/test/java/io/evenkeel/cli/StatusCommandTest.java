@@ -16,6 +16,9 @@ class StatusCommandTest {
     servers.addObject().put("listings", 7);
     assertThat(StatusCommand.index(status)).endsWith("serve 7 listings");
 
+    status.put("uncounted_shares", 1);
+    assertThat(StatusCommand.index(status)).endsWith("is unknown (neighbours answer for some)");
+
     servers.addObject().putNull("listings");
 
     assertThat(StatusCommand.index(status)).endsWith("is unknown (no count from 1 of 3 servers)");

@@ -9,11 +9,11 @@ import java.io.UncheckedIOException;
  * Addresses to listen on. A port that the system has picked and got back will not do, since any
  * other socket on the machine may be given it next.
  */
-final class FreeAddresses implements AutoCloseable {
+public final class FreeAddresses implements AutoCloseable {
   private final PortBlock ports;
   private int taken;
 
-  FreeAddresses() {
+  public FreeAddresses() {
     try {
       ports = PortBlock.claim();
     } catch (IOException e) {
@@ -21,7 +21,7 @@ final class FreeAddresses implements AutoCloseable {
     }
   }
 
-  Address next() {
+  public Address next() {
     return new Address("127.0.0.1", ports.port() + taken++);
   }
 

@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -277,6 +278,24 @@ class NettyNetworkTest {
     assertThatThrownBy(
             start("c", ADDRESSES.next()).call(meant, new Echo(new byte[1], false), PATIENT)::join)
         .hasMessageContaining("cannot be reached");
+  }
+
+  @Test
+  void aMessageLargerThanTheLimitOnWaitingBytesArrivesWhole() throws IOException {
+    Calls asker = start("c", ADDRESSES.next());
+    Calls asked = start("c", ADDRESSES.next());
+    networks.getFirst().level().raise(16);
+    record Hash(int value) {}
+    record Huge(byte[] bytes) implements NodeRequest<Hash> {}
+    asked.serve(
+        Huge.class, Runnable::run, huge -> completedFuture(new Hash(Arrays.hashCode(huge.bytes))));
+    byte[] bytes = new byte[Connection.MAX_BYTES + 1];
+    new SplittableRandom(1).nextBytes(bytes);
+
+    assertThat(asker.call(asked.self(), new Huge(bytes), PATIENT).join().value)
+        .isEqualTo(Arrays.hashCode(bytes));
+    assertThat(asker.call(asked.self(), new Echo(new byte[1], false), PATIENT).join().bytes)
+        .hasSize(1);
   }
 
   private Calls start(String cluster, Address address) throws IOException {

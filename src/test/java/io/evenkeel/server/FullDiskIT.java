@@ -71,6 +71,13 @@ class FullDiskIT {
     assertThat(Wait.until(LONG, () -> put(cluster, 0) == 429)).isTrue();
     assertThat(health(cluster).path("status").asText()).isEqualTo("red");
     assertThat(health(cluster).toString()).contains("Disk full: server-0", "are refused");
+    createsWithoutWaitingForRoom(cluster, "fresh", "");
+  }
+
+  /** The client would give up long before that timeout. */
+  private static void createsWithoutWaitingForRoom(TestCluster cluster, String name, String body) {
+    assertThat(cluster.send("PUT", "/" + name + "?timeout=1h", body).orThrow().text())
+        .contains("\"shards_acknowledged\":false");
   }
 
   private static void goesOnWithNoRoomAtAll(TestCluster cluster) {
@@ -89,10 +96,10 @@ class FullDiskIT {
     for (NodeFolder server : servers(cluster)) {
       Files.delete(server.data().resolve("records").resolve(DiskReserve.NAME));
     }
-    for (int change = 0; change < 4; change++) {
-      String meta = "{\"_meta\": {\"note\": \"%s\"}}".formatted(("" + change).repeat(50_000));
+    String large = "{\"mappings\": {\"_meta\": {\"note\": \"%s\"}}}".formatted("x".repeat(50_000));
+    for (int index = 0; index < 4; index++) {
       fillTo(100);
-      cluster.send("PUT", "/jobs/_mapping", meta).orThrow();
+      createsWithoutWaitingForRoom(cluster, "large-" + index, large);
     }
 
     // Long enough for the servers to find that their disks are stuck.

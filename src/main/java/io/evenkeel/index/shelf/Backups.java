@@ -29,7 +29,7 @@ final class Backups {
     if (running == null && delta.segment().size() - startedSlots >= LISTINGS_EACH) {
       List<LiveSegment> rest = List.of(delta.from(writtenSlots));
       if (rest.getFirst().liveCount() > 0 && folder.hasRoomToFold(rest)) {
-        running = new FoldJob(rest, folder.newFile(), false, whenDone);
+        running = new FoldJob(rest, folder, false, whenDone);
         startedSlots = delta.segment().size();
       }
     }
@@ -43,10 +43,14 @@ final class Backups {
     FoldJob job = running;
     if (job != null && job.isDone()) {
       running = null;
-      Base base = job.await().base();
-      written.add(base.path());
-      base.release();
-      writtenSlots = startedSlots;
+      try {
+        Base base = job.await().base();
+        written.add(base.path());
+        base.release();
+        writtenSlots = startedSlots;
+      } catch (NoRoomException _) {
+        // The next one takes these slots too.
+      }
     }
   }
 

@@ -58,7 +58,15 @@ final class BaseFolder {
     return intact;
   }
 
-  /** A fold that met a full disk would fail the index, so one that can wait does. */
+  boolean isLow() {
+    return DiskSpace.of(path).level() != DiskSpace.Level.AMPLE;
+  }
+
+  boolean isFull() {
+    return DiskSpace.of(path).level().isFull();
+  }
+
+  /** Whether the fold is sure to fit, unless something else takes the room. */
   boolean hasRoomToFold(List<LiveSegment> sources) {
     return DiskSpace.of(path)
         .has(2 * sources.stream().mapToLong(live -> live.segment().bytes()).sum());

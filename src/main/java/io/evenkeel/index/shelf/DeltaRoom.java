@@ -31,8 +31,13 @@ final class DeltaRoom {
     }
 
     boolean isTooLarge() {
+      return exceeds(1);
+    }
+
+    /** The same, as if the deltas' part of the heap were so many times as large. */
+    boolean exceeds(double times) {
       long held = heldBytes.get();
-      long limit = Math.min(mostBytes, HeapShare.DELTAS.limitWhileHolding(held));
+      double limit = times * Math.min(mostBytes, HeapShare.DELTAS.limitWhileHolding(held));
       return held > limit && bytes * holders.get() > limit;
     }
   }

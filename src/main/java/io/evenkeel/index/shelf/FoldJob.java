@@ -1,5 +1,6 @@
 package io.evenkeel.index.shelf;
 
+import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Fold;
 import io.evenkeel.index.base.Seating;
@@ -54,7 +55,8 @@ final class FoldJob {
    *
    * @param urgent whether writes may come to wait for it, so that it must not give way
    */
-  FoldJob(List<LiveSegment> sources, Path file, boolean urgent, Runnable whenDone) {
+  FoldJob(List<LiveSegment> sources, BaseFolder folder, boolean urgent, Runnable whenDone) {
+    Path file = folder.newFile();
     this.urgent = urgent;
     this.sources = List.copyOf(sources);
     Platform.threads(urgent ? URGENT : BACKGROUND)
@@ -63,10 +65,21 @@ final class FoldJob {
               try {
                 result.complete(write(file));
               } catch (IOException | InterruptedException | RuntimeException | InternalError e) {
-                result.completeExceptionally(e);
+                result.completeExceptionally(lackedRoom(e, folder) ? new NoRoomException(e) : e);
               }
               whenDone.run();
             });
+  }
+
+  /**
+   * Other folds that failed with it may have freed some room again, so the disk need only be low.
+   */
+  private boolean lackedRoom(Throwable failure, BaseFolder folder) {
+    return failure instanceof IOException
+        && (folder.isLow() || !folder.hasRoomToFold(sources))
+        && sources.stream()
+            .noneMatch(
+                live -> live.segment() instanceof Base base && !base.isIntact(new Cancellation()));
   }
 
   private Fold write(Path file) throws IOException, InterruptedException {
@@ -117,7 +130,9 @@ final class FoldJob {
       LISTINGS.inc(fold.base().size());
       return fold;
     } catch (CompletionException e) {
-      throw new IOException("a fold failed", e.getCause());
+      throw e.getCause() instanceof NoRoomException noRoom
+          ? noRoom
+          : new IOException("a fold failed", e.getCause());
     }
   }
 

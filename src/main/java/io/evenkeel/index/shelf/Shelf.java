@@ -46,6 +46,19 @@ public final class Shelf implements AutoCloseable {
   /** With this many sealed deltas, the next waits. */
   private static final int MOST_SEALED = 2;
 
+  /**
+   * The same while the disk has no room to fold them. Writes are refused by then, so this is for
+   * those under way, and for what a restart must index again.
+   */
+  private static final int MOST_SEALED_WITHOUT_DISK = 4;
+
+  /** At so many times their part of the heap, such deltas are behind, and then take no more. */
+  private static final double HEAP_BEHIND = 1.25;
+
+  private static final double HEAP_SPENT = 1.5;
+
+  private static final long REFOLD_PAUSE_NANOS = Duration.ofSeconds(5).toNanos();
+
   /** Catching up on so many listings holds up new ones for about 60 ms. */
   private static final int INVERTED_AT_ONCE = 2048;
 
@@ -75,6 +88,14 @@ public final class Shelf implements AutoCloseable {
   private boolean pouring;
 
   private boolean searched;
+
+  /** Whether sealed deltas wait for room on the disk. They are searched as they are meanwhile. */
+  private boolean lacksDisk;
+
+  private long maintainedNanos;
+
+  /** No fold starts before this time, since one has run out of room. */
+  private long refoldNanos;
 
   /**
    * Whether a listing could not be {@linkplain #absorbSome absorbed} since the largest base was
@@ -106,6 +127,8 @@ public final class Shelf implements AutoCloseable {
     folder.openAll().forEach(base -> sealed.add(new Held(LiveSegment.of(base))));
     sortSealed();
     openSinceNanos = nowNanos;
+    maintainedNanos = nowNanos;
+    refoldNanos = nowNanos;
     this.rate = rate;
   }
 
@@ -144,8 +167,11 @@ public final class Shelf implements AutoCloseable {
     rate.add(1);
     room.hold(sealedBytes + delta.weight());
     makeRoom();
-    if (delta.fullness() >= 1 || room.isTooLarge()) {
-      foldUntil(() -> !isBehind());
+    if (delta.fullness() >= 1 || (room.isTooLarge() && !lacksDisk)) {
+      foldUntil(() -> sealedDeltas().size() < MOST_SEALED);
+      if (sealedDeltas().size() >= MOST_SEALED_WITHOUT_DISK) {
+        throw new NoRoomException(null);
+      }
       seal(true, nowNanos);
       maintain(nowNanos);
       makeRoom();
@@ -166,11 +192,18 @@ public final class Shelf implements AutoCloseable {
 
   private void makeRoom() throws IOException {
     foldUntil(() -> !room.isTooLarge() || sealedBytes == 0);
+    if (lacksDisk && room.exceeds(HEAP_SPENT)) {
+      throw new NoRoomException(null);
+    }
   }
 
+  /** It stops short if the disk has no room. */
   private void foldUntil(BooleanSupplier enough) throws IOException {
     while (!enough.getAsBoolean()) {
       startFolds();
+      if (lacksDisk && folds.stream().noneMatch(FoldJob::isUrgent)) {
+        return;
+      }
       if (!folds.isEmpty()) {
         finish(folds.getLast());
       }
@@ -179,7 +212,9 @@ public final class Shelf implements AutoCloseable {
 
   /** Whether the next full delta will have to wait. */
   public boolean isBehind() {
-    return sealedDeltas().size() >= MOST_SEALED;
+    return lacksDisk
+        ? sealedDeltas().size() >= MOST_SEALED_WITHOUT_DISK || room.exceeds(HEAP_BEHIND)
+        : sealedDeltas().size() >= MOST_SEALED;
   }
 
   /**
@@ -213,6 +248,7 @@ public final class Shelf implements AutoCloseable {
 
   /** Takes in finished folds, and starts those that are due. Returns whether segments changed. */
   public boolean maintain(long nowNanos) throws IOException {
+    maintainedNanos = nowNanos;
     rate.update(nowNanos);
     deferring =
         (!searched && rate.perSecond() >= LOADING_RATE)
@@ -320,22 +356,48 @@ public final class Shelf implements AutoCloseable {
         (live.segment() instanceof Base ? bases : deltas).add(live);
       }
     }
+    lacksDisk = false;
     // A full delta never queues behind folds that give way, so add() waits for none of those.
     boolean urgent = pouring && !deltas.isEmpty();
     if (folds.size() < (deltas.isEmpty() ? 1 : 2)
         || (urgent && folds.stream().noneMatch(FoldJob::isUrgent))) {
       double ratio = policy.ratio(rate.perSecond());
       int most = folds.isEmpty() && deltas.isEmpty() ? Segment.MAX_SLOTS : MOST_IN_SMALL_FOLD;
-      List<LiveSegment> chosen = FoldPolicy.choose(deltas, bases, ratio, most);
-      if (!chosen.isEmpty() && (urgent || folder.hasRoomToFold(chosen))) {
-        folds.add(new FoldJob(chosen, folder.newFile(), urgent, wake));
-      }
+      List<LiveSegment> first = deltas.stream().limit(MOST_SEALED).toList();
+      boolean started =
+          startIfRoom(FoldPolicy.choose(first, bases, ratio, most), urgent)
+              || startIfRoom(first, urgent);
+      lacksDisk = !started && !deltas.isEmpty();
     }
     return deltas.size() + bases.size() < idle.size();
   }
 
+  /**
+   * Writes go on until the disk is full, so until then deltas are folded even if they may not fit.
+   */
+  private boolean startIfRoom(List<LiveSegment> sources, boolean urgent) {
+    boolean starts =
+        !sources.isEmpty()
+            && maintainedNanos - refoldNanos >= 0
+            && (folder.hasRoomToFold(sources)
+                || (!folder.isFull()
+                    && sources.stream().noneMatch(live -> live.segment() instanceof Base)));
+    if (starts) {
+      folds.add(new FoldJob(sources, folder, urgent, wake));
+    }
+    return starts;
+  }
+
   private void finish(FoldJob fold) throws IOException {
     folds.remove(fold);
+    try {
+      replaceSources(fold);
+    } catch (NoRoomException _) {
+      refoldNanos = maintainedNanos + REFOLD_PAUSE_NANOS;
+    }
+  }
+
+  private void replaceSources(FoldJob fold) throws IOException {
     LiveSegment folded =
         fold.finish(
             source ->

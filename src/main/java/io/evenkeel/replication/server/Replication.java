@@ -121,6 +121,13 @@ public final class Replication implements ShareGuard, Mover {
     return failure;
   }
 
+  /** Whether that group's other members have lately confirmed that this run is in sync. */
+  public boolean holdsLease(int group) {
+    Member member = members.get(group);
+    Standing standing = member == null ? null : member.standing();
+    return standing != null && standing.leased(host.now());
+  }
+
   /** How far each group has committed in which this run is in sync. */
   public List<LogPosition> commits() {
     return Positions.committed(members.values());

@@ -65,6 +65,7 @@ public record ClusterMetrics(
 
   /** A figure that lacks a server's counts, or is late, is left out. */
   private CompletableFuture<?> addCounts(PrometheusRegistry registry) {
+    ClusterMap map = coordination.map();
     var listings =
         balance
             .listings()
@@ -73,7 +74,8 @@ public record ClusterMetrics(
                   Gauge each =
                       gauge(registry, "server_listings", "Listings that it serves", "server");
                   byServer.forEach((name, count) -> each.labelValues(name).set(count));
-                  if (byServer.size() == Coordination.members(coordination.map()).size()) {
+                  if (byServer.size() == Coordination.members(map).size()
+                      && CopyCounts.uncountedShares(map) == 0) {
                     gauge(registry, "listings", "Listings in all indexes")
                         .set(byServer.values().stream().mapToDouble(count -> count).sum());
                   }

@@ -24,4 +24,11 @@ record CopyCounts(int active, int initializing, int unassigned, int relocating) 
   double activePercent() {
     return active == 0 ? 0 : 100.0 * active / (active + initializing + unassigned);
   }
+
+  /** The shares whose owners are not in sync, and so are missing from the servers' counts. */
+  static long uncountedShares(ClusterMap map) {
+    return map.groups().stream()
+        .flatMap(group -> group.owners().stream().filter(owner -> !map.serves(owner, group)))
+        .count();
+  }
 }

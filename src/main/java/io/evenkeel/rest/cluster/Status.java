@@ -46,6 +46,7 @@ public record Status(
   private ObjectNode status() {
     var standings = coordinators.standings();
     var asked = vitals.overview();
+    long uncounted = CopyCounts.uncountedShares(coordination.map());
     Map<String, Integer> listings = balance.listings().join();
     Overview overview = asked.join();
     Coordination.Checkup checkup = coordination.checkup();
@@ -67,6 +68,7 @@ public record Status(
                     .name()
                     .toLowerCase(Locale.ROOT)
                     .replace('_', '-'))
+            .put("uncounted_shares", uncounted)
             .put("index", indexes.isEmpty() ? null : String.join(",", indexes));
     Balances.putProblems(status, health, coordination);
     status

@@ -77,9 +77,23 @@ public final class Admin {
           Json.object().set(name, shown(indexes.define(name, request.body(), restored))));
     }
     indexes.create(name, request.body(), restored, request.permit());
-    Predicate<Coordination.Checkup> enough = checkup -> checkup.health().status().atLeast(wanted);
-    boolean ready = enough.test(coordination.awaitHealth(enough, timeout));
+    Predicate<Coordination.Checkup> enough = checkup -> hasCopies(checkup.health(), wanted);
+    Predicate<Coordination.Checkup> decided = enough.or(Admin::waitsForRoom);
+    // The wait asks no server while the map is red, and so would not learn of the disks.
+    Coordination.Checkup first = coordination.checkup();
+    boolean ready =
+        enough.test(decided.test(first) ? first : coordination.awaitHealth(decided, timeout));
     return RestResponse.ok(acknowledged().put("shards_acknowledged", ready).put("index", name));
+  }
+
+  /** Health can be yellow with every copy in sync, as for a server that has been replaced. */
+  private static boolean hasCopies(Health health, Health.Status wanted) {
+    return health.status().atLeast(wanted)
+        || (health.status() == Health.Status.YELLOW && health.wholeGroups() == health.groups());
+  }
+
+  private static boolean waitsForRoom(Coordination.Checkup checkup) {
+    return checkup.health().status() == Health.Status.RED && checkup.hasFullDisk();
   }
 
   private static ObjectNode shown(Definition definition) {

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +46,7 @@ public final class DressRehearsal {
   /** Searches of an index with fewer listings on each server are quick enough as they are. */
   private static final int LEAST_LISTINGS = 20_000;
 
+  private static final int SAMPLED_LISTINGS = 100;
   private static final int SEARCHES = 30_000;
   private static final Duration LONGEST = Duration.ofSeconds(20);
   private static final int DISTINCT_SEARCHES = 4_000;
@@ -78,7 +80,7 @@ public final class DressRehearsal {
       for (long before = clients.total(); !rehearse(before); before = clients.total()) {
         coordination.warmingUp(false);
         Thread.sleep(PAUSE);
-        if (clients.total() - before > FEW_SEARCHES) {
+        if (hasClients(before)) {
           return;
         }
       }
@@ -91,16 +93,20 @@ public final class DressRehearsal {
     }
   }
 
-  /** Returns false if no index is large. */
+  /** Returns false if it has found no large index in time. */
   private boolean rehearse(long clientsBefore) throws IOException, InterruptedException {
     while (!coordination.map().laidOut()) {
       Thread.sleep(RETRY);
     }
+    long deadlineNanos = System.nanoTime() + LONGEST.toNanos();
+    BooleanSupplier wanted =
+        () -> System.nanoTime() - deadlineNanos < 0 && !hasClients(clientsBefore);
     for (IndexInfo info : coordination.map().indexes()) {
       var index = new OpenIndex(info, Schema.parse(info.definition()));
-      SearchResult size = searchWhole(index, "{\"size\":0,\"track_total_hits\":true}");
+      SearchResult size = searchWhole(index, "{\"size\":0,\"track_total_hits\":true}", wanted);
       if (size != null && size.merged().total() >= (long) LEAST_LISTINGS * size.servers()) {
-        SearchResult sample = searchWhole(index, "{\"size\":100}");
+        int hits = Math.min(SAMPLED_LISTINGS, index.schema().resultWindow());
+        SearchResult sample = searchWhole(index, "{\"size\":" + hits + "}", wanted);
         if (sample != null && !sample.page().isEmpty()) {
           rehearse(index, sample, clientsBefore);
           return true;
@@ -110,10 +116,14 @@ public final class DressRehearsal {
     return false;
   }
 
-  /** Tries until every server is answered for. Returns null if the index changes first. */
-  private @Nullable SearchResult searchWhole(OpenIndex index, String body)
+  private boolean hasClients(long clientsBefore) {
+    return clients.total() - clientsBefore > FEW_SEARCHES;
+  }
+
+  /** Tries until every server is answered for, while that is wanted and the index is unchanged. */
+  private @Nullable SearchResult searchWhole(OpenIndex index, String body, BooleanSupplier wanted)
       throws InterruptedException {
-    while (searcher.indexes().isCurrent(index)) {
+    while (wanted.getAsBoolean() && searcher.indexes().isCurrent(index)) {
       SearchResult result =
           Futures.attempt(
                   () ->
@@ -157,7 +167,7 @@ public final class DressRehearsal {
             secret + URLEncoder.encode(index.name(), UTF_8),
             SEARCHES,
             number -> bodies.get(number % bodies.size()),
-            () -> clients.total() - clientsBefore > FEW_SEARCHES);
+            () -> hasClients(clientsBefore));
     LOG.info(
         "Rehearsed {} searches of {}", HttpWarmUp.run(security, script, LONGEST), index.name());
   }

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.index.base.Base;
+import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Uninverted;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
+import io.evenkeel.store.Tmpfs;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -157,6 +160,47 @@ class ShelfTest {
 
     add(1, Duration.ofMinutes(1));
     assertThat(isUninverted()).isFalse();
+  }
+
+  @Test
+  void deltasStaySearchableUntilThereIsRoomToFoldThem() throws Exception {
+    Process child =
+        Tmpfs.run(
+            folder,
+            "size=20m",
+            NoRoom.class,
+            List.of("--add-modules=jdk.incubator.vector"),
+            folder.toString());
+    String output = child.inputReader().readAllAsString();
+    assertThat(child.waitFor()).as(output).isZero();
+  }
+
+  static final class NoRoom {
+    private NoRoom() {}
+
+    public static void main(String[] args) throws IOException {
+      var test = new ShelfTest();
+      test.folder = Path.of(args[0], "shelf");
+      test.open();
+      test.outlastsAFullDisk(Path.of(args[0], "filler"));
+    }
+  }
+
+  /** The first fold starts and runs out of room. The next finds the disk full. */
+  private void outlastsAFullDisk(Path filler) throws IOException {
+    Files.write(filler, new byte[(int) (DiskSpace.of(folder).freeBytes() * 0.94)]);
+    add(Delta.MAX_SLOTS + 1, POURING);
+    Files.write(
+        filler, new byte[(int) DiskSpace.of(folder).freeBytes()], StandardOpenOption.APPEND);
+    add(2 * Delta.MAX_SLOTS, POURING);
+    assertEachListingOnce(numbers(shelf.segments()));
+    assertThat(folder).isEmptyDirectory();
+    assertThat(shelf.isBehind()).isFalse();
+
+    Files.delete(filler);
+    add(1, Duration.ofSeconds(10));
+    assertEachListingOnce(numbers(shelf.segments()));
+    assertThat(shelf.segments()).filteredOn(live -> !(live.segment() instanceof Base)).hasSize(1);
   }
 
   private boolean isUninverted() {

@@ -1,0 +1,16 @@
+# Health was green while a server was dead
+
+Status: fixed
+Kind: other
+
+**Found by** a tester of upgrades.
+
+**How it showed.** Once its groups had been copied, health was green, with "Down: server-3" among the problems.
+
+**Cause.** Only the groups' copies decided the colour.
+
+**Fix.** Health is yellow until the server returns or is declared lost, and says so. Creating an index with `wait_for_active_shards=all` waits for the copies, and no longer for green.
+
+**Cost.** An operator must declare a dead server lost to get green.
+
+**Test.** `OperatorSignalsIT.healthIsYellowUntilAReplacedServerIsDeclaredLost`.
