@@ -155,6 +155,12 @@ public final class ServerNode implements AutoCloseable {
     if (closed) {
       return;
     }
+    try {
+      new Leftovers(store, maps.current(), calls).setAside(kept);
+    } catch (StoreException e) {
+      failure.complete(e);
+      return;
+    }
     var host =
         new ServerWiring.Host(
             new SystemThreads(),

@@ -12,12 +12,16 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads a copy that has a {@link Flaw}, and works out the writes that mend it. It is made on the
  * log's loop and then used on any thread, which is safe because such a log stands still.
  */
 public final class GroupRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupRepair.class);
+
   /**
    * Some of a group's listings and tombstones.
    *
@@ -264,7 +268,11 @@ public final class GroupRepair {
                                       store.read(
                                           requireNonNull(keys.get(id)), RecordStore.LISTING)))
                           .iterator();
-              SetAside.write(store.disk(), indexId, group, last, listings);
+              LOG.error(
+                  "Group {} goes on without the listings that no readable key confirms, since an earlier"
+                      + " release may have deleted them. They are in the data folder's {}",
+                  group,
+                  SetAside.write(store, indexId, group, last, listings));
             });
     return keys;
   }

@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A store's two reserves of disk. A running server can spend all of the first. The second is only
@@ -24,6 +27,9 @@ final class Reserves {
   /** Opening flushes both write buffers. */
   private static final long FOR_STARTS_BYTES =
       2 * RocksSettings.WRITE_BUFFER_BYTES + 16 * RUN_BYTES;
+
+  /** RocksDB writes a table in pieces of this size. */
+  private static final long LARGEST_WRITE_BYTES = 1 << 20;
 
   final DiskReserve forWrites;
   private final DiskReserve forStarts;
@@ -52,10 +58,26 @@ final class Reserves {
   Runnable lendToOpen(long bytes) {
     Runnable repayWrites = forWrites.lend(lacking(bytes));
     Runnable repayStarts = forStarts.lend(lacking(bytes));
+    long keptBytes = heldBytes() / 2;
+    ScheduledExecutorService lender = Executors.newSingleThreadScheduledExecutor();
+    var _ = lender.scheduleWithFixedDelay(() -> makeUp(keptBytes), 0, 500, TimeUnit.MICROSECONDS);
     return () -> {
+      lender.close();
       repayStarts.run();
       repayWrites.run();
     };
+  }
+
+  /** Replaces what another program has taken of the loan. */
+  private void makeUp(long keptBytes) {
+    if (heldBytes() > keptBytes) {
+      forWrites.draw(LARGEST_WRITE_BYTES);
+      forStarts.draw(LARGEST_WRITE_BYTES);
+    }
+  }
+
+  private long heldBytes() {
+    return forWrites.heldBytes() + forStarts.heldBytes();
   }
 
   private long lacking(long bytes) {

@@ -57,9 +57,10 @@ public final class RocksDisk implements Disk {
     mark = new SyncMark(folder.path());
     settings = new RocksSettings(mark.read().isPresent());
     var reserves = new Reserves(folder.path());
-    Runnable repay = reserves.lendToOpen(bytesToOpen);
+    Runnable repay = () -> {};
     try {
       folder.check(settings, mark);
+      repay = reserves.lendToOpen(bytesToOpen);
       String path = folder.path().toString();
       db = RocksDB.open(settings.database(), path, settings.tables(), tables.handles());
     } catch (IOException | RocksDBException e) {

@@ -8,15 +8,11 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Files of listings that may have been deleted, for an operator to read and perhaps to load. */
 public final class SetAside {
   /** Their folder, which is beside the record store's. */
   static final String FOLDER = "unconfirmed";
-
-  private static final Logger LOG = LoggerFactory.getLogger(SetAside.class);
 
   private SetAside() {}
 
@@ -27,25 +23,24 @@ public final class SetAside {
     return names != null && names.length > 0;
   }
 
-  /** Returns once they are durable. A second try for the same copy replaces the file. */
-  static void write(Disk disk, long indexId, int group, LogPoint at, Iterable<Listing> listings) {
+  /** Returns the file's name once it is durable. A second try for the same copy replaces it. */
+  public static Path write(
+      RecordStore store, long indexId, int group, LogPoint at, Iterable<Listing> listings) {
     String name =
         "index-" + indexId + "-group-" + group + "-" + at.epoch() + "-" + at.position() + ".jsonl";
     Path file = Path.of(FOLDER, name);
-    disk.writeBeside(
-        file,
-        raw -> {
-          try (var out = new BufferedOutputStream(raw)) {
-            for (Listing listing : listings) {
-              writeLine(listing, out);
-            }
-          }
-        });
-    LOG.error(
-        "Group {} goes on without the listings that no readable key confirms, since an earlier"
-            + " release may have deleted them. They are in the data folder's {}",
-        group,
-        file);
+    store
+        .disk()
+        .writeBeside(
+            file,
+            raw -> {
+              try (var out = new BufferedOutputStream(raw)) {
+                for (Listing listing : listings) {
+                  writeLine(listing, out);
+                }
+              }
+            });
+    return file;
   }
 
   /** Writes it as an export does. */

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.rescue.Rescue;
 import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -101,6 +103,33 @@ class FullStoreTest {
   @Test
   void itGrowsOnlyWithRoomToSpareAndARewriteDoesNotMakeItFull(@TempDir Path dir) throws Exception {
     passesOnASmallDisk(NearlyFull.class, dir);
+  }
+
+  @Test
+  void whatAnotherProgramTakesOfTheRoomForOpeningIsReplaced(@TempDir Path dir) throws Exception {
+    passesOnASmallDisk(TakenLoan.class, dir);
+  }
+
+  static final class TakenLoan {
+    private TakenLoan() {}
+
+    public static void main(String[] args) throws IOException {
+      Path dir = Path.of(args[0]);
+      var reserves = new Reserves(dir);
+      reserves.fill();
+      leave(0, dir);
+      Runnable repay = reserves.lendToOpen(1 << 20);
+      try {
+        for (int round = 0; round < 5; round++) {
+          Files.write(dir.resolve("other-" + round), new byte[1 << 20]);
+          assertThat(Wait.until(Duration.ofSeconds(30), () -> DiskSpace.of(dir).has(1 << 20)))
+              .as("there is room for the next write")
+              .isTrue();
+        }
+      } finally {
+        repay.run();
+      }
+    }
   }
 
   static final class NearlyFull {
