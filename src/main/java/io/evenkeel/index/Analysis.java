@@ -19,10 +19,12 @@ final class Analysis {
   /** A stored listing that the edition cannot read, while it is still being built. */
   static final class Unreadable extends Exception {
     final int group;
+    final transient Listing listing;
 
     Unreadable(int group, Listing listing, ApiException cause) {
       super("[" + listing.id() + "]: " + cause.reason(), null, false, false);
       this.group = group;
+      this.listing = listing;
     }
   }
 

@@ -6,11 +6,13 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Platform;
+import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -137,8 +139,17 @@ final class Indexer implements AutoCloseable {
     return folding;
   }
 
+  /**
+   * The listing that the build stands at, unless the store has a later form that is yet to be read.
+   */
   Analysis.@Nullable Unreadable unreadable() {
-    return unreadable;
+    Analysis.Unreadable met = unreadable;
+    if (met == null) {
+      return null;
+    }
+    Listing stored =
+        parts.records().get(met.group, edition.indexId(), met.listing.hash(), met.listing.id());
+    return stored != null && Arrays.equals(stored.source(), met.listing.source()) ? met : null;
   }
 
   boolean isFailing() {

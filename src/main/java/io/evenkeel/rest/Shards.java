@@ -62,19 +62,28 @@ public record Shards(int total, int successful, List<Failure> failures) {
     if (!failures.isEmpty()) {
       json.writeArrayFieldStart("failures");
       for (Failure failure : failures) {
-        writeFailure(json, index, failure);
+        writeFailure(json, index, failure, search);
       }
       json.writeEndArray();
     }
     json.writeEndObject();
   }
 
-  private static void writeFailure(JsonGenerator json, String index, Failure failure)
-      throws IOException {
+  private static void writeFailure(
+      JsonGenerator json, String index, Failure failure, boolean search) throws IOException {
     json.writeStartObject();
     json.writeNumberField("shard", failure.server());
     json.writeStringField("index", index);
     json.writeStringField("node", failure.name());
+    if (!search) {
+      // The high-level client reads a write's failures by these names, and opensearch-java by those
+      // above.
+      json.writeNumberField("_shard", failure.server());
+      json.writeStringField("_index", index);
+      json.writeStringField("_node", failure.name());
+      json.writeStringField("status", "SERVICE_UNAVAILABLE");
+      json.writeBooleanField("primary", false);
+    }
     json.writeFieldName("reason");
     Errors.writeCause(json, ApiException.unanswered(failure.reason()));
     json.writeEndObject();

@@ -68,13 +68,33 @@ final class DynamicFields implements ListingReader.UnknownFields {
     } else if (isDate(value.asText(), DateFormat.of(SLASHED))) {
       mapping.put("type", "date").put("format", SLASHED + "||epoch_millis");
     } else {
-      mapping.put("type", "text");
-      mapping
-          .putObject("fields")
-          .putObject("keyword")
-          .put("type", "keyword")
-          .put("ignore_above", 256);
+      describeText(mapping);
     }
+  }
+
+  private static void describeText(ObjectNode mapping) {
+    mapping.put("type", "text");
+    mapping
+        .putObject("fields")
+        .putObject("keyword")
+        .put("type", "keyword")
+        .put("ignore_above", 256);
+  }
+
+  /** Inferred mappings, as they would have been if no text had been taken for a date. */
+  static JsonNode withoutDates(JsonNode inferred) {
+    ObjectNode copy = StrictJson.newObject();
+    if (MappingMerge.typeOf(inferred).equals("date")) {
+      describeText(copy);
+    } else if (inferred.has("properties")) {
+      ObjectNode fields = copy.putObject("properties");
+      inferred
+          .get("properties")
+          .forEachEntry((name, field) -> fields.set(name, withoutDates(field)));
+    } else {
+      return inferred;
+    }
+    return copy;
   }
 
   /** A bare number, such as a year, is never taken for a date. */

@@ -40,11 +40,9 @@ public final class Editions {
     IndexSettings.replace(
         next.withObjectProperty("settings"),
         Objects.requireNonNullElse(options.get("settings"), StrictJson.newObject()));
-    ObjectNode mappings = StrictJson.newObject();
-    new MappingMerge()
-        .merge(
-            mappings, Objects.requireNonNullElse(options.get("mappings"), StrictJson.newObject()));
-    MappingOverlay.replace(next.withObjectProperty("mappings"), mappings);
+    MappingOverlay.replace(
+        next.withObjectProperty("mappings"),
+        Objects.requireNonNullElse(options.get("mappings"), StrictJson.newObject()));
     options.finish();
     remember(definition);
     if (!Schema.analysisOf(next).equals(Schema.analysisOf(definition))) {
@@ -135,8 +133,8 @@ public final class Editions {
           List.of(analysis.path("analyzer").path(name), analysis.path("normalizer").path(name))) {
         parts.add(chain);
         for (String kind : List.of("char_filter", "tokenizer", "filter")) {
-          StrictJson.oneOrMany(chain.path(kind))
-              .forEach(step -> parts.add(analysis.path(kind).path(step.asText())));
+          Analyzers.namesOfParts(chain, kind)
+              .forEach(step -> parts.add(analysis.path(kind).path(step)));
         }
       }
     }

@@ -76,7 +76,7 @@ public final class IndexSettings {
                 parts.fieldNames().forEachRemaining(existing::remove);
               }
             });
-    add(settings, "", changes);
+    add(settings, "", changes, false);
   }
 
   public static ObjectNode normalize(JsonNode settings) {
@@ -84,8 +84,14 @@ public final class IndexSettings {
       throw ApiException.badRequest("[settings] must be an object");
     }
     ObjectNode normalized = StrictJson.newObject();
-    add(normalized, "", settings);
+    add(normalized, "", settings, false);
     return normalized;
+  }
+
+  /** Lays settings over normalized ones, and returns those. A null stays, to reset a setting. */
+  public static ObjectNode overlay(ObjectNode lower, JsonNode upper) {
+    add(lower, "", upper, true);
+    return lower;
   }
 
   static void update(ObjectNode settings, JsonNode changes) {
@@ -93,12 +99,14 @@ public final class IndexSettings {
       throw ApiException.badRequest(
           "[index.analysis] cannot change once the index exists, except by [_redefine]");
     }
-    add(settings, "", changes);
+    add(settings, "", changes, false);
   }
 
-  private static void add(ObjectNode target, String key, JsonNode value) {
+  private static void add(ObjectNode target, String key, JsonNode value, boolean keepsNulls) {
     if (value.isObject()) {
-      value.properties().forEach(e -> add(target, Mapped.join(key, e.getKey()), e.getValue()));
+      value
+          .properties()
+          .forEach(e -> add(target, Mapped.join(key, e.getKey()), e.getValue(), keepsNulls));
       return;
     }
     String name = key.startsWith("index.") ? key.substring("index.".length()) : key;
@@ -115,16 +123,17 @@ public final class IndexSettings {
     }
     ObjectNode parent = target;
     for (int i = 0; i < steps.length - 1; i++) {
-      if (parent.has(steps[i]) && !parent.get(steps[i]).isObject()) {
+      if (parent.hasNonNull(steps[i]) && !parent.get(steps[i]).isObject()) {
         throw ApiException.badRequest("setting [index." + name + "] lies inside another setting");
       }
       parent = parent.withObjectProperty(steps[i]);
     }
-    if (value.isNull()) {
+    if (value.isNull() && !keepsNulls) {
       parent.remove(steps[steps.length - 1]);
     } else {
       parent.set(
-          steps[steps.length - 1], value.isArray() ? value : TextNode.valueOf(value.asText()));
+          steps[steps.length - 1],
+          value.isArray() || value.isNull() ? value : TextNode.valueOf(value.asText()));
     }
   }
 }

@@ -5,20 +5,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.FieldNames;
+import io.evenkeel.schema.analysis.Analyzers;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.json.Surrogates;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 
-/**
- * Adds mappings to mappings, in place, with dotted names spread into objects. A field that exists
- * cannot change within an edition, because its listings must index the same way whenever they are
- * indexed again.
- */
+/** Adds mappings to mappings, in place, with dotted names spread into objects. */
 final class MappingMerge {
   static final int MAX_FIELDS = 1000;
   static final int MAX_DEPTH = 20;
@@ -32,20 +27,6 @@ final class MappingMerge {
   static final Set<String> CHANGEABLE =
       Set.of("dynamic", "_meta", "date_detection", "search_analyzer");
 
-  /** The options that decide how a field is read, with what they are when left out. */
-  private static final Map<String, String> DEFAULTS =
-      Map.of(
-          "analyzer", "default",
-          "normalizer", "null",
-          "format", "null",
-          "null_value", "null",
-          "copy_to", "[]",
-          "ignore_above", String.valueOf(Integer.MAX_VALUE),
-          "ignore_malformed", "false",
-          "coerce", "true",
-          "index", "true",
-          "doc_values", "true");
-
   private static final Set<String> RESERVED =
       Set.of(
           "_id",
@@ -57,7 +38,11 @@ final class MappingMerge {
           "_field_names",
           "_ignored");
 
+  private static final Analyzers BUILT_IN = Analyzers.of(StrictJson.newObject());
+
   private final List<String> addedPaths = new ArrayList<>();
+  private Analyzers analyzers = BUILT_IN;
+  private boolean namesTypes = true;
   private boolean restored;
   private long addedChars;
 
@@ -66,6 +51,22 @@ final class MappingMerge {
     var merge = new MappingMerge();
     merge.restored = true;
     return merge;
+  }
+
+  /** One for the mappings of an index with these analyzers. */
+  static MappingMerge within(Analyzers analyzers) {
+    var merge = new MappingMerge();
+    merge.analyzers = analyzers;
+    return merge;
+  }
+
+  /** The mappings with dotted names spread. An object has a type only where one was stated. */
+  static ObjectNode spread(JsonNode mappings) {
+    var merge = new MappingMerge();
+    merge.namesTypes = false;
+    ObjectNode spread = StrictJson.newObject();
+    merge.merge(spread, mappings);
+    return spread;
   }
 
   /** The fields and objects that were new. */
@@ -82,7 +83,7 @@ final class MappingMerge {
         new Options(
             update, path.isEmpty() ? "mappings" : "mapping of " + path, MappingParser.ERROR);
     if (existed) {
-      checkUnchanged(target, update, path);
+      new RestatedField(path, analyzers).check(target, update);
       if (!update.has("search_analyzer")) {
         target.remove("search_analyzer");
       }
@@ -98,7 +99,9 @@ final class MappingMerge {
             key, key.equals("dynamic") ? TextNode.valueOf(options.text(key)) : update.get(key));
       }
     }
-    nameType(target, !path.isEmpty());
+    if (namesTypes) {
+      nameType(target, !path.isEmpty());
+    }
   }
 
   /** As in OpenSearch, a plain object shows its type only while it has no fields. */
@@ -177,38 +180,8 @@ final class MappingMerge {
     }
   }
 
-  private static void checkUnchanged(JsonNode existing, JsonNode update, String path) {
-    // A field inside a nested object is added without naming that object's type.
-    boolean addsToNested = typeOf(existing).equals("nested") && !update.has("type");
-    if (!addsToNested && !typeOf(existing).equals(typeOf(update))) {
-      throw ApiException.badRequest(
-          "mapper [%s] cannot be changed from type [%s] to [%s], except by [_redefine]"
-              .formatted(path, typeOf(existing), typeOf(update)));
-    }
-    var keys = new TreeSet<>(DEFAULTS.keySet());
-    update.fieldNames().forEachRemaining(keys::add);
-    keys.addAll(List.of("print_format", "position_increment_gap"));
-    keys.removeAll(CHANGEABLE);
-    keys.removeAll(Set.of("type", "properties", "fields"));
-    for (String key : keys) {
-      if (!valueOf(existing, key).equals(valueOf(update, key))) {
-        throw ApiException.badRequest(
-            "Cannot update parameter [%s] of mapper [%s] from [%s] to [%s], except by [_redefine]"
-                .formatted(key, path, valueOf(existing, key), valueOf(update, key)));
-      }
-    }
-  }
-
-  private static String valueOf(JsonNode mapping, String key) {
-    JsonNode value = mapping.path(key);
-    if (key.equals("print_format") && value.isMissingNode()) {
-      return mapping.path("format").asText("strict_date_optional_time").split("\\|\\|", 2)[0];
-    } else if (key.equals("position_increment_gap") && value.isMissingNode()) {
-      return String.valueOf(LuceneLayout.GAP_BETWEEN_VALUES);
-    }
-    return value.isMissingNode()
-        ? DEFAULTS.getOrDefault(key, "null")
-        : value.isValueNode() ? value.asText() : value.toString();
+  static boolean isObject(JsonNode mapping) {
+    return Set.of("object", "nested").contains(typeOf(mapping));
   }
 
   static String typeOf(JsonNode mapping) {

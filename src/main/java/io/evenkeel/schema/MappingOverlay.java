@@ -3,23 +3,23 @@ package io.evenkeel.schema;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 
-/**
- * Lays one set of mappings over another, in place. Both are in the form that {@link MappingMerge}
- * gives them.
- */
-final class MappingOverlay {
+/** Lays one set of mappings over another, which is in the form that {@link MappingMerge} gives. */
+public final class MappingOverlay {
   private MappingOverlay() {}
 
   /**
    * Each field of the update takes the place of the target's whole. An object takes its options,
    * and keeps its other fields.
    */
-  static void replace(ObjectNode target, JsonNode update) {
+  public static void replace(ObjectNode target, JsonNode update) {
+    replace(target, MappingMerge.spread(update), true);
+  }
+
+  private static void replace(ObjectNode target, JsonNode update, boolean root) {
     if (update.path("type").asText().equals("object")) {
-      target.remove(List.of("type", "include_in_parent", "include_in_root"));
+      target.remove(List.of("include_in_parent", "include_in_root"));
     }
     update.forEachEntry(
         (key, value) -> {
@@ -31,15 +31,43 @@ final class MappingOverlay {
         .path("properties")
         .forEachEntry(
             (name, entry) -> {
-              if (target.path("properties").get(name) instanceof ObjectNode old
-                  && isObject(old)
-                  && isObject(entry)) {
-                replace(old, entry);
+              ObjectNode fields = target.withObjectProperty("properties");
+              if (!MappingMerge.isObject(entry)) {
+                fields.set(name, entry);
+              } else if (fields.get(name) instanceof ObjectNode old && MappingMerge.isObject(old)) {
+                replace(old, entry, false);
               } else {
-                target.withObjectProperty("properties").set(name, entry);
+                replace(fields.putObject(name), entry, false);
               }
             });
-    MappingMerge.nameType(target, update.has("type"));
+    MappingMerge.nameType(target, !root);
+  }
+
+  /**
+   * Gives the target those fields that a listing brought which its own rules would have added.
+   *
+   * @param own the target, parsed
+   * @param added hears the path of each field and object that the target gains
+   */
+  static void followDynamic(
+      ObjectNode target, Mapped.Branch own, JsonNode found, Consumer<String> added) {
+    found
+        .path("properties")
+        .forEachEntry(
+            (name, entry) -> {
+              Mapped child = own.children().get(name);
+              if (child instanceof Mapped.Branch object) {
+                followDynamic(
+                    target.withObjectProperty("properties").withObjectProperty(name),
+                    object,
+                    entry,
+                    added);
+              } else if (child == null && own.enabled() && own.dynamic() == Mapped.Dynamic.TRUE) {
+                target.withObjectProperty("properties").set(name, entry);
+                added.accept(Mapped.join(own.path(), name));
+              }
+            });
+    MappingMerge.nameType(target, false);
   }
 
   /**
@@ -56,7 +84,7 @@ final class MappingOverlay {
         var _ = after.has(key) ? target.<ObjectNode>set(key, after.get(key)) : target.remove(key);
       }
     }
-    String key = isObject(target) ? "properties" : "fields";
+    String key = MappingMerge.isObject(target) ? "properties" : "fields";
     after
         .path(key)
         .forEachEntry(
@@ -70,9 +98,5 @@ final class MappingOverlay {
               }
             });
     MappingMerge.nameType(target, false);
-  }
-
-  private static boolean isObject(JsonNode mapping) {
-    return Set.of("object", "nested").contains(MappingMerge.typeOf(mapping));
   }
 }

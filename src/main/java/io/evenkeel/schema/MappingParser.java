@@ -52,7 +52,7 @@ final class MappingParser {
     return byPath;
   }
 
-  private Mapped entry(String path, JsonNode json, Mapped.Dynamic inherited) {
+  Mapped entry(String path, JsonNode json, Mapped.Dynamic inherited) {
     var options = new Options(json, "mapping of " + path, ERROR);
     String type = options.text("type", "object");
     try {

@@ -237,41 +237,31 @@ public final class Schema {
    * @param mappingVersion the version that the new definition will have
    */
   public String withMappings(JsonNode mappings, int mappingVersion) {
-    return checked(merged(mappings, mappingVersion).toString());
-  }
-
-  /**
-   * As {@link #withMappings}, for fields that a listing brought. It notes the run of versions that
-   * differ only by such fields. Any other change ends the run, by leaving the note as it is.
-   */
-  public String withDynamicFields(JsonNode mappings, int mappingVersion) {
     ObjectNode grown = merged(mappings, mappingVersion);
-    grown
-        .putObject("dynamic_versions")
-        .put("from", oldestWritable(mappingVersion - 1))
-        .put("to", mappingVersion);
+    if (next != null) {
+      MappingOverlay.follow(
+          grown.withObject("/next/mappings"),
+          definition.get("mappings"),
+          grown.get("mappings"),
+          "",
+          path -> grown.withObject("/next/added").put(path, mappingVersion));
+    }
     return checked(grown.toString());
   }
 
+  /** As {@link #withMappings}, for fields that a listing brought. */
+  public String withDynamicFields(JsonNode mappings, int mappingVersion) {
+    return checked(
+        WritableVersions.extended(this, mergedDynamic(mappings, mappingVersion), mappingVersion));
+  }
+
   /**
-   * The version that the last change made, dynamic fields aside. Those cannot matter to a write
-   * that was checked before them, since it would have had to add them itself.
+   * The oldest of the {@link WritableVersions}.
    *
    * @param mappingVersion this definition's
    */
   public int oldestWritable(int mappingVersion) {
-    JsonNode run = definition.path("dynamic_versions");
-    return run.path("to").asInt() == mappingVersion ? run.path("from").asInt() : mappingVersion;
-  }
-
-  /** Whether the two definitions are the same but for their aliases. */
-  public boolean differsOnlyInAliases(Schema other) {
-    return Stream.concat(definition.propertyStream(), other.definition.propertyStream())
-        .map(Map.Entry::getKey)
-        .distinct()
-        .allMatch(
-            key ->
-                key.equals("aliases") || definition.path(key).equals(other.definition.path(key)));
+    return WritableVersions.oldest(definition, mappingVersion);
   }
 
   /** The definition with other values for settings that change no listing. A null removes one. */
@@ -350,19 +340,27 @@ public final class Schema {
 
   private ObjectNode merged(JsonNode mappings, int mappingVersion) {
     ObjectNode grown = definition();
-    var merge = new MappingMerge();
+    var merge = MappingMerge.within(analyzers);
     merge.merge(grown.withObjectProperty("mappings"), mappings);
     merge.addedPaths().forEach(path -> grown.withObjectProperty("added").put(path, mappingVersion));
     countSearchAnalyzerChange(grown);
+    return grown;
+  }
+
+  private ObjectNode mergedDynamic(JsonNode found, int mappingVersion) {
+    ObjectNode grown = merged(found, mappingVersion);
     if (next != null) {
-      MappingOverlay.follow(
+      MappingOverlay.followDynamic(
           grown.withObject("/next/mappings"),
-          definition.get("mappings"),
-          grown.get("mappings"),
-          "",
+          next.root,
+          next.detectsDates() ? found : DynamicFields.withoutDates(found),
           path -> grown.withObject("/next/added").put(path, mappingVersion));
     }
     return grown;
+  }
+
+  private boolean detectsDates() {
+    return definition.path("mappings").path("date_detection").asBoolean(true);
   }
 
   /** How often a field that already existed has had its {@code search_analyzer} changed. */
@@ -465,7 +463,7 @@ public final class Schema {
     }
 
     // Checked under its new fields too, so that a bad listing never changes the mapping.
-    byte[] text = merged(newFields, 0).without("aliases").toString().getBytes(UTF_8);
+    byte[] text = mergedDynamic(newFields, 0).without("aliases").toString().getBytes(UTF_8);
     Schema grown = new Schema(StrictJson.object(text, MappingParser.ERROR), null);
     checked =
         new Checked(
@@ -476,8 +474,7 @@ public final class Schema {
   /** If it finds new fields, it gives nothing else. */
   private Checked checkKnownFields(byte[] source) {
     var values = new ValueCollector();
-    var unknown =
-        new DynamicFields(definition.path("mappings").path("date_detection").asBoolean(true));
+    var unknown = new DynamicFields(detectsDates());
     new ListingReader(this, Integer.MAX_VALUE, true, values, unknown)
         .read(root, parseSource(source));
     return unknown.inferred() == null

@@ -11,6 +11,9 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.schema.Editions;
 import io.evenkeel.schema.Redefinition;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
+import io.evenkeel.wire.Hashes;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -98,6 +101,29 @@ class EditionsOnAServerTest {
     pay("late", "14");
     assertThat(awaitBuild(build -> build.unready() == 0 && build.failure() == null).listings())
         .isEqualTo(2);
+  }
+
+  @Test
+  void aListingThatTheStoreHasMendedFailsNoBuildThatHasYetToHearSo() {
+    pay("b", "plenty");
+    begin();
+    awaitBuild(build -> build.failure() != null);
+
+    server.plant(
+        new Listing(
+            1,
+            Hashes.of("b"),
+            "b",
+            "{\"pay\":\"14\"}".getBytes(UTF_8),
+            2,
+            false,
+            9,
+            1,
+            1,
+            Owner.of(0)));
+
+    assertThat(server.indexes().build(NEXT).failure()).isNull();
+    assertThat(server.indexes().build(NEXT).unready()).isOne();
   }
 
   @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.client.ClusterClient;
+import io.evenkeel.tools.client.Endpoint;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.NodeFolder;
 import io.evenkeel.tools.local.Wait;
@@ -111,6 +113,52 @@ class TwoRoutersIT {
 
     assertThat(cluster.send("GET", "/jobs/_doc/kept", "").status()).isEqualTo(200);
     assertThat(cluster.send("GET", "/fairs", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  @Order(1)
+  void aRouterThatWasPausedHasTheChangesThatTheOtherAcknowledged() throws IOException {
+    cluster.deleteIndex();
+    cluster.send("PUT", "/jobs/_doc/1?refresh", "{\"n\": 1}").orThrow();
+    NodeFolder paused = cluster.local().node("router-0");
+    Endpoint both = cluster.local().endpoint();
+    for (int round = 0; round < 8; round++) {
+      try (var other = new ClusterClient(both.only(both.urls().get(1)));
+          var counting = new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort());
+          var sorting = new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort())) {
+        paused.pause();
+        try {
+          other
+              .send(
+                  Request.of(
+                      "PUT",
+                      "/jobs/_alias/board",
+                      "{\"filter\": {\"term\": {\"n\": %d}}}".formatted(round % 2)))
+              .orThrow();
+          other
+              .send(
+                  Request.of(
+                      "PUT",
+                      "/jobs/_mapping",
+                      "{\"properties\": {\"f%d\": {\"type\": \"long\"}}}".formatted(round)))
+              .orThrow();
+          String head = "GET %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+          counting
+              .getOutputStream()
+              .write(head.formatted("/_cat/count/board?h=count").getBytes(UTF_8));
+          sorting
+              .getOutputStream()
+              .write(head.formatted("/jobs/_search?sort=f" + round).getBytes(UTF_8));
+        } finally {
+          paused.resume();
+        }
+
+        assertThat(new String(counting.getInputStream().readAllBytes(), UTF_8).strip())
+            .endsWith("\n" + round % 2);
+        assertThat(new String(sorting.getInputStream().readAllBytes(), UTF_8))
+            .startsWith("HTTP/1.1 200");
+      }
+    }
   }
 
   /** As behind a proxy that keeps the connection of a client which has given up. */

@@ -195,4 +195,82 @@ class EditionsTest {
         .isInstanceOf(ApiException.class)
         .hasMessageContaining(named);
   }
+
+  @Test
+  void aChangedFilterIsBuiltHoweverItsAnalyzerListsIt() {
+    for (String kind : List.of("filter", "char_filter")) {
+      String part =
+          kind.equals("filter")
+              ? "{'type': 'stop', 'stopwords': ['%s']}"
+              : "{'type': 'mapping', 'mappings': ['%s => x']}";
+      String first = kind.equals("filter") ? "lowercase" : "html_strip";
+      Schema schema =
+          Schema.parse(
+              Schema.define(
+                  bytes(
+                      """
+              {'settings': {'analysis': {'%s': {'own': %s}, 'analyzer': {'a': {'tokenizer': 'standard', '%s': '%s, own'}}}},
+               'mappings': {'properties': {'title': {'type': 'text', 'analyzer': 'a'}}}}
+              """
+                          .formatted(kind, part.formatted("rn"), kind, first))));
+
+      Schema changed =
+          begun(
+              schema,
+              "{'settings': {'analysis': {'%s': {'own': %s}}}}"
+                  .formatted(kind, part.formatted("lpn")));
+
+      assertThat(changed.next()).as(kind).isNotNull();
+    }
+  }
+
+  private static Schema after(Schema building, String listing) {
+    return Schema.parse(building.withDynamicFields(building.check(bytes(listing)).newFields(), 6));
+  }
+
+  @Test
+  void aWriteDuringTheBuildDoesNotAlterWhatWasAskedFor() {
+    for (String mappings :
+        List.of(
+            "{'properties': {'at': {'type': 'geo_point'}}}",
+            "{'properties': {'at': {'type': 'completion'}}}",
+            "{'properties': {'at': {'type': 'text'}}}",
+            "{'dynamic': false}")) {
+      Schema building = begun(FIRST, "{'mappings': " + mappings + "}");
+
+      assertThat(after(building, "{'at': '41.1,-71.3'}").next().mappings())
+          .isEqualTo(building.next().mappings());
+    }
+  }
+
+  @Test
+  void aFieldFoundDuringTheBuildFollowsTheNextEditionsDateDetection() {
+    Schema building = begun(FIRST, "{'mappings': {'date_detection': false}}");
+
+    Schema grown = after(building, "{'shift': {'code': '2027-01-01'}}");
+
+    assertThat(grown.field("shift.code").type().name()).isEqualTo("date");
+    assertThat(grown.next().field("shift.code").type().name()).isEqualTo("text");
+  }
+
+  @Test
+  void aNestedObjectChangesItsTypeOnlyIfOneIsStated() {
+    Schema nested =
+        ended(
+            begun(FIRST, "{'mappings': {'properties': {'places': {'type': 'nested'}}}}"),
+            Redefinition.Outcome.SWITCHED);
+    String request = "{'mappings': {'properties': {'places': %s}}}";
+
+    assertThat(
+            begun(nested, request.formatted("{'dynamic': 'strict'}")).next().nestedAbove("places"))
+        .containsExactly("places");
+    assertThat(
+            begun(
+                    nested,
+                    request.formatted(
+                        "{'type': 'object', 'properties': {'zip': {'type': 'long'}}}"))
+                .next()
+                .nestedAbove("places"))
+        .isEmpty();
+  }
 }

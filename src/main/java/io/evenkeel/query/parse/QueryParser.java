@@ -30,9 +30,6 @@ public final class QueryParser {
           "match_bool_prefix",
           "knn");
 
-  private static final List<String> CLAUSES =
-      List.of("query", "must", "filter", "should", "must_not");
-
   private final ParseContext context;
   private final ValueQueries values;
   private int depth;
@@ -105,30 +102,11 @@ public final class QueryParser {
   private static JsonNode unwrapped(Options options) {
     JsonNode query =
         StrictJson.object(Base64.getDecoder().decode(options.text("query")), "parsing_exception");
-    String clause = nullClause(query);
+    String clause = NullOptions.first(query);
     if (clause != null) {
       throw options.error("[" + clause + "] is null");
     }
     return query;
-  }
-
-  /**
-   * The name of a clause that is null, if any is. It would be parsed as one that was left out, and
-   * so match more listings, which a write by query must not risk.
-   */
-  public static @Nullable String nullClause(JsonNode json) {
-    for (String clause : CLAUSES) {
-      if (json.path(clause).isNull()) {
-        return clause;
-      }
-    }
-    for (JsonNode inner : json) {
-      String clause = nullClause(inner);
-      if (clause != null) {
-        return clause;
-      }
-    }
-    return null;
   }
 
   private Node leaf(String type, Options options, float boost) {
@@ -146,7 +124,8 @@ public final class QueryParser {
       case "match_none" -> constant(options, boost, () -> Node.NONE);
       case "terms" -> constant(options, boost, () -> values.terms(options));
       case "ids" -> constant(options, boost, () -> values.ids(options));
-      case "exists" -> constant(options, boost, () -> values.exists(options.text("field")));
+      case "exists" ->
+          constant(options, boost, () -> values.exists(fieldName(options, options.text("field"))));
       case "geo_distance" -> constant(options, boost, () -> GeoQueries.distance(context, options));
       case "geo_polygon" -> constant(options, boost, () -> GeoQueries.polygon(context, options));
       case "geo_bounding_box" -> constant(options, boost, () -> GeoQueries.box(context, options));
@@ -186,7 +165,7 @@ public final class QueryParser {
       Options outer,
       @Nullable String shortKey,
       BiFunction<String, Options, Node> parser) {
-    String field = outer.soleRemaining("field");
+    String field = fieldName(outer, outer.soleRemaining("field"));
     JsonNode body = outer.require(field);
     boolean whole = body.isObject() || shortKey == null;
     Options options =
@@ -194,6 +173,13 @@ public final class QueryParser {
     Node node = context.named(options.optionalText("_name"), parser.apply(field, options));
     options.finish();
     return node;
+  }
+
+  static String fieldName(Options query, String name) {
+    if (name.isEmpty()) {
+      throw query.error("needs a field's name, but it is empty");
+    }
+    return name;
   }
 
   private Node bool(Options options, float boost) {
@@ -219,7 +205,9 @@ public final class QueryParser {
   }
 
   private Node disMax(Options options, float boost) {
-    options.require("queries");
+    if (options.list("queries").isEmpty()) {
+      throw options.error("requires [queries], with at least one");
+    }
     return Nodes.disMax(clauses(options, "queries", boost), tieBreaker(options, 0));
   }
 

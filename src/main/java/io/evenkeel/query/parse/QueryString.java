@@ -309,6 +309,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   private static JsonNode best(List<JsonNode> choices) {
+    if (choices.isEmpty()) {
+      return query("match_none", object());
+    }
     ObjectNode best = object();
     best.putArray("queries").addAll(choices);
     return choices.size() == 1 ? choices.getFirst() : query("dis_max", best);

@@ -133,7 +133,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
   private Table count(Params params) {
     Instant now = searcher.clock().instant();
     long count =
-        searcher.indexes().select(IndexExpression.of(params)).join().stream()
+        searcher.indexes().selectLatest(IndexExpression.of(params)).stream()
             .mapToLong(index -> searcher.count(index).join())
             .sum();
     return new Table("epoch", "timestamp", "count")

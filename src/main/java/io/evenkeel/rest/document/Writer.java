@@ -16,6 +16,7 @@ import io.evenkeel.runtime.Permit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +45,8 @@ final class Writer {
 
   /** N-grams or copies can give a listing a hundred times its size in words. */
   private static final int EXTRA_BYTES_PER_THREAD = 2 << 20;
+
+  private static final int MOST_FRUITLESS_PASSES = 40;
 
   private final Indexes indexes;
   private final DocumentClient documents;
@@ -104,14 +107,35 @@ final class Writer {
     return outcomes;
   }
 
-  /** Whenever a pass meets a change to its index, all the open jobs are aimed and grouped anew. */
+  /**
+   * Whenever a pass meets a change to its index, the open jobs are aimed and grouped anew. The next
+   * pass takes fewer, so as to fit between changes that keep coming.
+   */
   private void applySlice() {
+    int most = slice.size();
+    int fruitless = 0;
     for (List<PendingAction> open = stillOpen(slice); !open.isEmpty(); open = stillOpen(slice)) {
-      var _ = byIndex(open).stream().allMatch(this::applyToIndex);
+      if (fruitless == MOST_FRUITLESS_PASSES) {
+        fail(
+            open,
+            new ApiException(
+                429,
+                "rejected_execution_exception",
+                "the listing was not written: its index was changed during each try"));
+        return;
+      }
+      List<PendingAction> taken = open.subList(0, Math.min(most, open.size()));
+      boolean undisturbed = byIndex(taken).stream().allMatch(this::applyToIndex);
+      most = undisturbed ? 2 * taken.size() : Math.max(1, taken.size() / 2);
+      fruitless = taken.stream().allMatch(PendingAction::isOpen) ? fruitless + 1 : 0;
     }
   }
 
-  /** Writes to an index and to its aliases go together, or they would lose their order. */
+  /**
+   * Writes to an index and to its aliases go together, or they would lose their order. A job waits
+   * for the next pass if an earlier one of its id goes elsewhere, since that one's alias may yet
+   * move here.
+   */
   private Collection<List<PendingAction>> byIndex(List<PendingAction> jobs) {
     if (only != null) {
       jobs.forEach(job -> job.aimAt(only));
@@ -119,10 +143,15 @@ final class Writer {
     }
     group(jobs, job -> job.action().index()).forEach(this::findOrCreate);
     Catalog catalog = indexes.catalog();
+    var firstAims = new HashMap<String, Long>();
+    var waiting = new HashSet<String>();
     var aimed = new ArrayList<PendingAction>();
     for (PendingAction job : stillOpen(jobs)) {
       OpenIndex index = catalog.toWrite(job.action().index());
-      if (index != null) {
+      String id = job.action().id();
+      if (index == null || firstAims.computeIfAbsent(id, _ -> index.id()) != index.id()) {
+        waiting.add(id);
+      } else if (!waiting.contains(id)) {
         job.aimAt(index);
         aimed.add(job);
       }
@@ -340,26 +369,11 @@ final class Writer {
         && !indexes.isCurrent(index);
   }
 
-  private boolean send(OpenIndex checkedUnder, List<PendingAction> jobs) {
+  private boolean send(OpenIndex index, List<PendingAction> jobs) {
     if (jobs.isEmpty()) {
       return true;
     }
-    OpenIndex newest = stillMeant(jobs);
-    if (newest == null) {
-      return false;
-    }
-    // Checking a large slice can take longer than the gap between changes to other aliases.
-    OpenIndex index =
-        newest.info().equals(checkedUnder.info())
-                || newest.schema().differsOnlyInAliases(checkedUnder.schema())
-            ? newest
-            : checkedUnder;
-    int version = index.info().mappingVersion();
-    List<WriteOp> ops =
-        jobs.stream()
-            .map(job -> job.op(arrival))
-            .map(op -> op.mappingVersion() < version ? op.underMapping(version) : op)
-            .toList();
+    List<WriteOp> ops = jobs.stream().map(job -> job.op(arrival)).toList();
     List<WriteResult> results = documents.write(ops, permit).join();
     boolean unchanged = true;
     for (int i = 0; i < jobs.size(); i++) {

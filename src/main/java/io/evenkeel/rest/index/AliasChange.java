@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
+import io.evenkeel.query.Extras;
 import io.evenkeel.query.SearchParser;
-import io.evenkeel.query.parse.QueryParser;
+import io.evenkeel.query.parse.NullOptions;
+import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.query.result.Partial;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
@@ -45,9 +48,6 @@ record AliasChange(
       return new AliasChange(true, names(action, "index", "indices"), List.of(), null, null);
     } else if (!verb.equals("add") && !verb.equals("remove")) {
       throw ApiException.badRequest("the alias action [" + verb + "] is not supported");
-    }
-    if (action.path("filter").isNull()) {
-      throw ApiException.badRequest("[filter] is null. Leave it out for an alias of every listing");
     }
     boolean adds = verb.equals("add");
     Invalid.refuseUnknownFields(
@@ -106,7 +106,9 @@ record AliasChange(
 
   private static ObjectNode options(JsonNode action) {
     ObjectNode options = Json.object();
-    if (action.hasNonNull("filter")) {
+    if (action.path("filter").isNull()) {
+      throw ApiException.badRequest("[filter] is null. Leave it out for an alias of every listing");
+    } else if (action.has("filter")) {
       options.set("filter", action.get("filter"));
     }
     if (action.hasNonNull("is_write_index")) {
@@ -124,18 +126,32 @@ record AliasChange(
     try {
       if (text.length() > LONGEST_FILTER || Surrogates.hasHalf(text)) {
         throw ApiException.badRequest("it is limited to " + LONGEST_FILTER + " whole characters");
-      } else if (QueryParser.nullClause(filter) != null) {
-        throw ApiException.badRequest("[" + QueryParser.nullClause(filter) + "] is null");
+      } else if (NullOptions.first(filter) != null) {
+        throw ApiException.badRequest("[" + NullOptions.first(filter) + "] is null");
       } else if (schema != null
-          && new SearchParser(index, schema, new NoStatistics(), 0)
-              .count(text.getBytes(UTF_8), Map.of())
-              .awaitsPreliminary()) {
+          && readsOtherListings(
+              new SearchParser(index, schema, new NoStatistics(), 0), text.getBytes(UTF_8))) {
         throw ApiException.badRequest("its matches cannot depend on other listings");
       }
     } catch (ApiException e) {
       throw ApiException.badRequest(
           "failed to parse filter for alias [" + alias + "]: " + e.reason());
     }
+  }
+
+  /** Counting words, as a {@code more_like_this} of a text does, reads none. */
+  private static boolean readsOtherListings(SearchParser parser, byte[] body) {
+    Extras extras = parser.count(body, Map.of()).extras();
+    Preliminaries.Wanted wanted = extras == null ? null : extras.preliminary();
+    return wanted != null
+        && (wanted.expands()
+            || wanted.plan().topN() > 0
+            || readsOtherListings(
+                parser.under(
+                    parser
+                        .circumstances()
+                        .withEarlier(new Preliminaries.Finding(Partial.EMPTY, List.of()))),
+                body));
   }
 
   private static List<String> names(JsonNode action, String one, String many) {

@@ -1,5 +1,6 @@
 package io.evenkeel.rest.index;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.Command;
@@ -8,6 +9,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.WordKeys;
+import io.evenkeel.schema.WritableVersions;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -106,7 +108,7 @@ final class CatalogChange {
         checkFilters(index.name(), index.schema(), next);
         // Even if its own aliases stay. The new mapping version is what makes its servers turn away
         // a router that has the old meaning.
-        redefined.put(index.id(), withAliases(index, next));
+        redefined.put(index.id(), withAliases(index, next, touched));
       }
     }
     return new Command.ChangeIndexes(
@@ -117,13 +119,23 @@ final class CatalogChange {
         deleted);
   }
 
-  private String withAliases(OpenIndex index, ObjectNode next) {
+  private String withAliases(OpenIndex index, ObjectNode next, Set<String> touched) {
     if (UnreadableIndexes.includes(index) && !next.equals(index.schema().aliases())) {
       throw UnreadableIndexes.refusal(index);
     }
     String definition = schemas.getOrDefault(index.id(), index.schema()).withAliases(next);
     Proposals.checkLengths(Stream.of(definition)); // Before the next index's takes more memory.
-    return definition;
+    return touched.stream().anyMatch(alias -> takesWritesFrom(index, alias))
+        ? definition
+        : WritableVersions.extendedIfHarmless(
+            index.schema(), definition, index.info().mappingVersion() + 1);
+  }
+
+  private boolean takesWritesFrom(OpenIndex index, String alias) {
+    JsonNode options = aliasesOf(index).path(alias);
+    boolean alone = aliases.values().stream().filter(own -> own.has(alias)).count() == 1;
+    return !index.schema().aliasOptions(alias).isMissingNode()
+        && (options.isMissingNode() || !options.path("is_write_index").asBoolean(alone));
   }
 
   /** The aliases that some index gains, loses, or has with other options. */

@@ -12,6 +12,7 @@ import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.WritableVersions;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.wire.Hashes;
 import java.time.InstantSource;
@@ -92,7 +93,8 @@ public final class Indexes {
    * several.
    */
   public CompletableFuture<OpenIndex> named(String name) {
-    OpenIndex index = catalog().toRead(name);
+    Catalog catalog = catalog();
+    OpenIndex index = catalog.resolve(name).size() == 1 ? catalog.toRead(name) : null;
     return index != null
         ? completedFuture(index)
         : latest().thenApply(latest -> orThrow(latest.toRead(name), () -> latest.unreadable(name)));
@@ -247,7 +249,12 @@ public final class Indexes {
   void redefine(OpenIndex index, Function<OpenIndex, String> change, Permit permit) {
     OpenIndex current = index;
     String wanted = change.apply(current);
-    while (!wanted.equals(current.info().definition()) && !propose(current, wanted, permit)) {
+    while (!wanted.equals(current.info().definition())
+        && !propose(
+            current,
+            WritableVersions.extendedIfHarmless(
+                current.schema(), wanted, current.info().mappingVersion() + 1),
+            permit)) {
       current = reopen(current);
       wanted = change.apply(current);
     }
@@ -266,7 +273,7 @@ public final class Indexes {
         .withFilter(index.filter());
   }
 
-  private CompletableFuture<Catalog> latest() {
+  CompletableFuture<Catalog> latest() {
     return coordination.latest().thenApply(this::catalogOf);
   }
 

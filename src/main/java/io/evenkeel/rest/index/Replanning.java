@@ -51,13 +51,28 @@ public record Replanning(
         .get()
         .thenCompose(
             used -> {
-              CompletableFuture<T> result = attempt.apply(used);
+              CompletableFuture<T> result = Futures.attempt(() -> attempt.apply(used));
               return result
                   .handle(
                       (_, failure) ->
-                          stands(used, failure, tries) ? result : run(attempt, tries + 1))
+                          confirm(failure, tries)
+                              .thenCompose(
+                                  _ ->
+                                      stands(used, failure, tries)
+                                          ? result
+                                          : run(attempt, tries + 1)))
                   .thenCompose(Function.identity());
             });
+  }
+
+  /** A request that is refused may have reached no server, which would have shown a stale map. */
+  private CompletableFuture<?> confirm(@Nullable Throwable failure, int tries) {
+    return tries == 1
+            && failure != null
+            && Futures.cause(failure) instanceof ApiException refusal
+            && refusal.status() == 400
+        ? indexes.latest()
+        : CompletableFuture.completedFuture(null);
   }
 
   private boolean stands(List<OpenIndex> used, @Nullable Throwable failure, int tries) {

@@ -9,6 +9,7 @@ import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.NamedBodies;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.IndexSettings;
+import io.evenkeel.schema.MappingOverlay;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Options;
 import java.util.ArrayList;
@@ -89,12 +90,16 @@ public final class Templates {
           new Options(layer.isObject() ? layer : Json.object(), "template", "parse_exception");
       PARTS.forEach(parts::object);
       if (parts.has("settings")) {
-        overlay(
-            all.withObjectProperty("settings"),
-            IndexSettings.normalize(layer.get("settings")),
-            true);
+        IndexSettings.overlay(all.withObjectProperty("settings"), layer.get("settings"));
       }
-      overlay(all.withObjectProperty("mappings"), layer.path("mappings"), false);
+      if (parts.has("mappings")) {
+        ObjectNode mappings = all.withObjectProperty("mappings");
+        JsonNode earlier = mappings.path("_meta");
+        MappingOverlay.replace(mappings, layer.get("mappings"));
+        if (mappings.has("_meta")) {
+          mappings.set("_meta", overlaid(earlier, mappings.get("_meta")));
+        }
+      }
       layer
           .path("aliases")
           .forEachEntry(
@@ -104,20 +109,13 @@ public final class Templates {
     return all;
   }
 
-  private static void overlay(ObjectNode lower, JsonNode upper, boolean byOption) {
-    upper.forEachEntry(
-        (key, value) -> {
-          boolean field =
-              value.path("type").isTextual()
-                  && !value.get("type").asText().matches("object|nested");
-          if (lower.get(key) instanceof ObjectNode inner
-              && value.isObject()
-              && (byOption || !field)) {
-            overlay(inner, value, byOption);
-          } else {
-            lower.set(key, value.deepCopy());
-          }
-        });
+  private static JsonNode overlaid(JsonNode lower, JsonNode upper) {
+    if (!lower.isObject() || !upper.isObject()) {
+      return upper;
+    }
+    ObjectNode both = Json.object().setAll((ObjectNode) lower);
+    upper.forEachEntry((key, value) -> both.set(key, overlaid(lower.path(key), value)));
+    return both;
   }
 
   /** Reads the word lists of a layer, and gives its settings the form in which they are shown. */
@@ -129,7 +127,8 @@ public final class Templates {
       ((ObjectNode) layer)
           .set(
               "settings",
-              Json.object().set("index", IndexSettings.normalize(layer.get("settings"))));
+              Json.object()
+                  .set("index", IndexSettings.overlay(Json.object(), layer.get("settings"))));
     }
   }
 

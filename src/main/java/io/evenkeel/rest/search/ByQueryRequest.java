@@ -6,7 +6,7 @@ import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.query.SearchParser;
-import io.evenkeel.query.parse.QueryParser;
+import io.evenkeel.query.parse.NullOptions;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.document.Destination;
@@ -82,6 +82,9 @@ record ByQueryRequest(
         kind == Kind.REINDEX
             ? Set.of("source", "dest", "conflicts", "max_docs")
             : Set.of("query", "conflicts", "max_docs", "size", "_source"));
+    if (body.path("max_docs").isNull()) {
+      throw Invalid.request("[max_docs] is null");
+    }
     Params inBody = Json.scalars(body);
     refuseTwoLimits(inBody, request.params());
     var values = new HashMap<>(inBody.values());
@@ -122,7 +125,7 @@ record ByQueryRequest(
       @Nullable Destination destination,
       ObjectNode body,
       Map<String, String> values) {
-    String nullClause = QueryParser.nullClause(body);
+    String nullClause = NullOptions.first(body.path("query"));
     if (nullClause != null) {
       throw Invalid.request("[" + nullClause + "] is null");
     }

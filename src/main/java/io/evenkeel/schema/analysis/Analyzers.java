@@ -254,6 +254,18 @@ public final class Analyzers {
     }
   }
 
+  /**
+   * The parts of one kind that an analyzer or normalizer may be built from, by either reading of
+   * its lists.
+   */
+  public static List<String> namesOfParts(JsonNode chain, String kind) {
+    return Stream.of(withListsSplit(chain), chain)
+        .flatMap(reading -> StrictJson.oneOrMany(reading.path(kind)).stream())
+        .map(JsonNode::asText)
+        .distinct()
+        .toList();
+  }
+
   /** A part's settings, with each list that is given as one string split at its commas. */
   private static JsonNode withListsSplit(JsonNode part) {
     if (!(part instanceof ObjectNode given)) {

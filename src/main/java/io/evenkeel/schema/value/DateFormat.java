@@ -25,6 +25,7 @@ public final class DateFormat {
   private final String name;
   private final List<DateSpelling> spellings;
   private final DateSpelling printer;
+  private final String printerName;
 
   /** The parts that earlier releases read otherwise, as they did. Stored dates may follow those. */
   private final List<DateSpelling> earlier;
@@ -33,7 +34,12 @@ public final class DateFormat {
   private final boolean padded;
 
   private DateFormat(
-      String name, List<DateSpelling> spellings, List<DateSpelling> earlier, DateSpelling printer) {
+      String name,
+      List<DateSpelling> spellings,
+      List<DateSpelling> earlier,
+      DateSpelling printer,
+      String printerName) {
+    this.printerName = printerName;
     this.earlier = earlier;
     this.name = name;
     this.spellings = spellings;
@@ -51,7 +57,12 @@ public final class DateFormat {
     var spellings =
         Stream.of(parts.split("\\|\\|", -1)).map(String::trim).map(DateSpelling::named).toList();
     boolean plain = parts.equals(name) && !PADDING.matcher(name).find();
-    return new DateFormat(name, spellings, plain ? List.of() : literal(name), spellings.getFirst());
+    return new DateFormat(
+        name,
+        spellings,
+        plain ? List.of() : literal(name),
+        spellings.getFirst(),
+        parts.split("\\|\\|", 2)[0].trim());
   }
 
   /** The parts with a leading 8, and the spaces around them, as text that a date must have. */
@@ -69,7 +80,19 @@ public final class DateFormat {
 
   /** One that reads as this does, and prints as the other does. */
   public DateFormat printingAs(DateFormat other) {
-    return new DateFormat(name, spellings, earlier, other.printer);
+    return new DateFormat(name, spellings, earlier, other.printer, other.printerName);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof DateFormat that
+        && name.equals(that.name)
+        && printerName.equals(that.printerName);
+  }
+
+  @Override
+  public int hashCode() {
+    return name.hashCode();
   }
 
   /** Reads a date as epoch milliseconds, in UTC unless it names a zone. */

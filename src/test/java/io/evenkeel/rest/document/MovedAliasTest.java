@@ -3,17 +3,24 @@ package io.evenkeel.rest.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.http.Json;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
+import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.rest.index.Replanning;
+import io.evenkeel.runtime.ApiException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The alias "jobs" has gone from "old" to "new", and the router has yet to hear so. */
 class MovedAliasTest {
@@ -99,6 +106,89 @@ class MovedAliasTest {
     cluster.apply(List.of(put("jobs", "{\"n\": [1, \"bad\"]}"), put("jobs", "{}")));
 
     assertThat(applied).containsExactly("new {}");
+  }
+
+  @Test
+  void aLaterWriteToTheNewIndexDoesNotPassOneWhoseAliasMovesThereMeanwhile() {
+    afterAWrite =
+        () -> {
+          if (applied.size() == 2) {
+            moveAlias();
+          }
+        };
+    var first =
+        new Action(
+            Action.Type.INDEX, "new", "0", Condition.NONE, Bytes.of("{}".getBytes(UTF_8)), 0);
+
+    cluster.apply(List.of(first, put("jobs", "{ }"), put("new", "{  }")));
+
+    assertThat(applied).hasSize(3).last().isEqualTo("new {  }");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alias", "_meta", "setting"})
+  void aChangeThatNoWriteReadsDuringEveryTryCostsAWriteNoMore(String kind) {
+    moveAlias();
+    var sent = new AtomicInteger();
+    cluster.onArriving(
+        () -> {
+          int n = sent.incrementAndGet();
+          cluster.change(
+              "new",
+              schema ->
+                  switch (kind) {
+                    case "alias" ->
+                        schema.withAliases(schema.aliases().set("board" + n, Json.object()));
+                    case "_meta" ->
+                        schema.withMappings(
+                            Json.object().set("_meta", Json.object().put("n", n)), 0);
+                    default -> schema.withSettings(Json.object().put("refresh_interval", n + "s"));
+                  });
+        });
+
+    cluster.apply(List.of(put("jobs", "{}")));
+
+    assertThat(applied).containsExactly("new {}");
+    assertThat(sent).hasValue(2);
+  }
+
+  @Test
+  void aWriteThatEveryTryFindsOutdatedIsRefused() {
+    var sent = new AtomicInteger();
+    cluster.onArriving(
+        () -> {
+          if (sent.incrementAndGet() < 500) {
+            cluster.setAliases("new", "{\"board%s\": {}}".formatted(sent));
+          }
+        });
+
+    List<ActionResult> results = cluster.apply(List.of(put("new", "{}")));
+
+    assertThat(applied).isEmpty();
+    assertThat(results)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            ActionResult.Failed.class, failed -> assertThat(failed.status()).isEqualTo(429));
+  }
+
+  @Test
+  void aSearchThatOnlyTheOldMappingRefusesIsPlannedAgain() {
+    Indexes indexes = cluster.indexes();
+    cluster.addDynamicField("old", "pay");
+    var replanning =
+        new Replanning(
+            indexes,
+            () -> indexes.named("jobs").thenApply(List::of),
+            used -> indexes.isCurrent(used.getFirst()));
+
+    CompletableFuture<String> answer =
+        replanning.run(
+            used ->
+                used.getFirst().schema().has("pay")
+                    ? CompletableFuture.completedFuture("sorted")
+                    : CompletableFuture.failedFuture(ApiException.badRequest("no such field")));
+
+    assertThat(answer.join()).isEqualTo("sorted");
   }
 
   private void moveAlias() {

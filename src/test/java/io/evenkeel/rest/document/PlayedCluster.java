@@ -25,6 +25,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.WritableVersions;
 import io.evenkeel.store.Stamps;
 import java.lang.reflect.Proxy;
 import java.time.InstantSource;
@@ -100,6 +101,16 @@ final class PlayedCluster {
   void setAliases(String name, String aliases) {
     IndexInfo index = index(name);
     String definition = Schema.parse(index.definition()).withAliases(json(aliases));
+    coordinator.apply(new Command.UpdateIndex(index.id(), index.mappingVersion(), definition));
+  }
+
+  /** As another router would, while every name keeps its meaning. This one does not hear of it. */
+  void change(String name, Function<Schema, String> change) {
+    IndexInfo index = index(name);
+    Schema schema = Schema.parse(index.definition());
+    String definition =
+        WritableVersions.extendedIfHarmless(
+            schema, change.apply(schema), index.mappingVersion() + 1);
     coordinator.apply(new Command.UpdateIndex(index.id(), index.mappingVersion(), definition));
   }
 

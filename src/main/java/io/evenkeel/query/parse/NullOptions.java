@@ -1,0 +1,50 @@
+package io.evenkeel.query.parse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the nulls in a query. Each is parsed as an option that was left out, and so can match other
+ * listings than were meant, which a write by query must not risk.
+ */
+public final class NullOptions {
+  private static final Set<String> BOUNDS = Set.of("from", "to", "gt", "gte", "lt", "lte");
+
+  /** These decide no match. */
+  private static final Set<String> HARMLESS = Set.of("boost", "_name");
+
+  private NullOptions() {}
+
+  /** The name of an option that is null, if any is. Clients write a range's one open end so. */
+  public static @Nullable String first(JsonNode query) {
+    return first("query", query);
+  }
+
+  private static @Nullable String first(String name, JsonNode json) {
+    if (json.isNull()) {
+      return HARMLESS.contains(name) ? null : name;
+    } else if (json.isArray()) {
+      for (JsonNode item : json) {
+        String found = first(name, item);
+        if (found != null) {
+          return found;
+        }
+      }
+    }
+    boolean bounded = BOUNDS.stream().anyMatch(json::hasNonNull);
+    for (Map.Entry<String, JsonNode> option : json.properties()) {
+      String key = option.getKey();
+      boolean listing = key.equals("doc") && (name.equals("like") || name.equals("unlike"));
+      String found =
+          listing || (bounded && BOUNDS.contains(key) && option.getValue().isNull())
+              ? null
+              : first(key, option.getValue());
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
+  }
+}
