@@ -136,12 +136,6 @@ final class CompletionSuggester {
         });
   }
 
-  private Node holders(Node inputs, Context context) {
-    return Nodes.filtered(
-        Nodes.nested(paths, Nodes.filtered(inputs, context.ofInput), Node.Nested.Mode.NONE),
-        context.ofListing);
-  }
-
   /** Takes the first of some inputs, one for each listing. Returns whether to look for others. */
   private boolean chooseAmong(Node inputs) {
     var plan =
