@@ -1,5 +1,6 @@
 package io.evenkeel.http;
 
+import io.evenkeel.runtime.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.OutputStream;
@@ -17,7 +18,7 @@ final class Output extends OutputStream {
   /** Holds most pages. The allocator keeps few larger buffers ready. */
   private static final int FIRST_PIECE_BYTES = 4 * 1024;
 
-  private static final int MAX_BYTES = 200 << 20;
+  private static final int MAX_BYTES = MemoryBudget.MOST_RESPONSE_BYTES;
 
   private final ByteBufAllocator allocator;
   private final RenderBudget allowance;

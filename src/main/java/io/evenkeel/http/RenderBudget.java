@@ -40,6 +40,9 @@ final class RenderBudget {
 
   void cancel() {
     cancelled = true;
+    if (refusable) {
+      claim.abandon();
+    }
   }
 
   void takeBytes(int bytes) {

@@ -15,7 +15,6 @@ import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.schema.json.StrictJson;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -204,13 +203,15 @@ public record SearchRequest(
 
   /**
    * The hits that the aggregations will show. It writes them to nowhere, and so also refuses an
-   * answer with too many buckets before any of it is sent.
+   * answer with too many buckets or bytes before any of it is sent. That can take seconds, so it
+   * needs a virtual thread.
    */
-  public List<Hit> previewAggregations(Partial merged) {
+  public List<Hit> previewAggregations(Partial merged, Runnable requireWanted) {
     List<Hit> shownHits = new ArrayList<>();
     if (extras != null && extras.needsPreview()) {
-      try (JsonGenerator json =
-          StrictJson.MAPPER.createGenerator(OutputStream.nullOutputStream())) {
+      try {
+        // It is not closed, since that would write again after a refusal.
+        JsonGenerator json = StrictJson.MAPPER.createGenerator(new Preview(requireWanted));
         json.writeStartObject();
         writeAggregations(
             merged,

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Small claims may go an eighth past the bound, so that large ones cannot starve searches.
  */
 public final class MemoryBudget {
+  public static final int MOST_RESPONSE_BYTES = 200 << 20;
+
   /** Enough for a page of ten long listings, which are held both as read and as rendered. */
   private static final int SMALL_CLAIM_BYTES = 512 * 1024;
 
@@ -71,6 +73,16 @@ public final class MemoryBudget {
         refusal = refused;
         throw refused;
       }
+    }
+
+    /** Says that nobody waits for a read any more, so that it is refused whatever it asks next. */
+    public synchronized void abandon() {
+      refusal = new ApiException(408, "timeout_exception", "the client has left");
+    }
+
+    /** Throws if the request has been answered, refused or abandoned. */
+    public synchronized void requireWanted() {
+      check(0, 0);
     }
 
     /** A new claim on the same budget, for work that outlives this one or may be tried again. */
@@ -157,6 +169,11 @@ public final class MemoryBudget {
     @Override
     public synchronized void expect(long bytes) {
       whole.expect(bytes);
+    }
+
+    @Override
+    public synchronized void requireWanted() {
+      whole.requireWanted();
     }
 
     @Override

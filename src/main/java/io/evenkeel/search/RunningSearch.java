@@ -66,6 +66,7 @@ final class RunningSearch {
   private final int mark;
   private final Scope scope;
   private final Executor worker;
+  private final @Nullable Duration timeout;
   private final CompletableFuture<SearchResult> result = new CompletableFuture<>();
 
   /** The owners that are named, and no longer asked. */
@@ -77,7 +78,7 @@ final class RunningSearch {
   private int rounds;
   private long paidBytes;
 
-  /** The worker does what takes too long for a loop. */
+  /** The worker does what takes too long for a shared thread. */
   RunningSearch(
       SearchService.Parts parts,
       IndexInfo index,
@@ -90,6 +91,9 @@ final class RunningSearch {
     this.request = request;
     this.mark = mark;
     this.worker = worker;
+    // Steps can use the time up with no server at fault, so they end as at a client's timeout.
+    boolean isStep = request.awaitsPreliminary() || !request.premises().isEmpty();
+    timeout = request.timeout() == null && isStep ? FanOut.LONGEST_WAIT : request.timeout();
     scope = onlyServers == null ? Scope.ALL : Scope.of(onlyServers);
     Extras extras = request.extras();
     collapse = extras == null ? null : extras.collapse();
@@ -108,7 +112,7 @@ final class RunningSearch {
       omitted.addAll(held.omitted());
     }
     ClusterMap asOf = held == null ? parts.settled().having(index) : held.asOf();
-    Duration timeout = request.timeout();
+
     deadlineNanos = startNanos + requireNonNullElse(timeout, FanOut.LONGEST_WAIT).toNanos();
     if (timeout != null) {
       Loop.Timer timer =
@@ -158,7 +162,7 @@ final class RunningSearch {
 
   /** Once it has, nothing more is asked of any server, and the timer gives the result. */
   private boolean hasTimedOut() {
-    return request.timeout() != null && leftNanos() <= 0;
+    return timeout != null && leftNanos() <= 0;
   }
 
   private boolean isHopeful() {
@@ -282,9 +286,7 @@ final class RunningSearch {
     }
     // Once one fetch has waited in vain, no other waits as long.
     Duration patience = omitted.isEmpty() ? FETCH_TIMEOUT : FETCH_TIMEOUT.dividedBy(20);
-    var fetch =
-        new VersionFetch(
-            parts, index.id(), request.timeout() == null ? patience : atMost(patience));
+    var fetch = new VersionFetch(parts, index.id(), timeout == null ? patience : atMost(patience));
     return fetch.run(request, found, worker).thenCompose(_ -> fetched(answer, found, fetch));
   }
 

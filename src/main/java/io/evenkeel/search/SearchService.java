@@ -19,6 +19,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.statistics.StatisticsClients;
 import java.time.Duration;
@@ -162,7 +163,13 @@ public final class SearchService {
     BiFunction<SearchRequest, Statistics, CompletableFuture<SearchResult>> start =
         (parsed, used) -> {
           int mark = markOf(index, parsed, used, fixed != null || parsed.basis().weighsTerms());
-          return new RunningSearch(parts, index, parsed, mark, onlyServers, caller)
+          return new RunningSearch(
+                  parts,
+                  index,
+                  parsed,
+                  mark,
+                  onlyServers,
+                  Platform.threads(Thread::startVirtualThread))
               .start(startNanos, view, used.version() == 0 ? null : used);
         };
     return Futures.attempt(

@@ -57,7 +57,7 @@ public record Union(SearchResult result, List<Integer> origins) {
             .limit(size)
             .toList();
     var merged = new Partial(total, List.of(), aggs);
-    first.request().previewAggregations(merged);
+    first.request().previewAggregations(merged, () -> {});
     return new Union(
         new SearchResult(
             first.request(),

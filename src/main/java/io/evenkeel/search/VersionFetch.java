@@ -10,6 +10,7 @@ import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Wanted;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.search.SearchResult.Inner;
 import io.evenkeel.search.SearchResult.Shown;
 import io.evenkeel.store.Excerpt;
@@ -53,7 +54,7 @@ final class VersionFetch {
     this.timeout = timeout;
   }
 
-  /** Aggregations are walked on the worker, because that takes too long for a loop. */
+  /** Aggregations are walked on the worker, because that can take seconds. */
   CompletableFuture<Void> run(SearchRequest request, Found found, Executor worker) {
     boolean whole = request.needsWholeListings() || request.source().equals(SourceFilter.ALL);
     long startNanos = parts.loop().nowNanos();
@@ -72,7 +73,10 @@ final class VersionFetch {
 
   private CompletableFuture<Void> fetchInner(SearchRequest request, Found found) {
     Map<String, Hit> hits = new LinkedHashMap<>();
-    request.previewAggregations(found.merged()).forEach(hit -> hits.put(hit.id(), hit));
+    MemoryBudget.Claim payer = parts.payer();
+    request
+        .previewAggregations(found.merged(), payer == null ? () -> {} : payer::requireWanted)
+        .forEach(hit -> hits.put(hit.id(), hit));
     found.ofGroups().values().stream()
         .flatMap(List::stream)
         .flatMap(list -> ((AggPartial.TopHits) list).hits().stream())

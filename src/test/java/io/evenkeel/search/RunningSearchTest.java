@@ -1,11 +1,13 @@
 package io.evenkeel.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.map.Command;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.result.AggPartial;
+import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.search.SearchResult.Shown;
 import io.evenkeel.store.Listing;
@@ -221,5 +223,29 @@ class RunningSearchTest extends LopsidedCluster {
 
   private static AggPartial.Stats stats(SearchResult result) {
     return (AggPartial.Stats) result.merged().aggs().getFirst();
+  }
+
+  @Test
+  void aStepWithoutATimeoutEndsAsTimedOutAtTheLongestWait() {
+    String rescored = "{'rescore': {'query': {'rescore_query': {'match_all': {}}}}}";
+    var none = new Records(_ -> ReadResult.ABSENT, () -> {});
+
+    var result =
+        search(rescored, Duration.ofSeconds(40), (plan, answer) -> answer.write(look(plan)), none);
+
+    assertThat(result.join().timedOut()).isTrue();
+  }
+
+  @Test
+  void aggregationsThatNoResponseCouldHoldAreNotWalkedToTheirEnd() {
+    store(1);
+    revisions = 60_000;
+    store(2);
+    String body =
+        "{'aggs': {'all': {'histogram': {'field': 'revision', 'interval': 1}, 'aggs': {'%s': {'sum': {'field': 'revision'}}}}}}"
+            .formatted("a".repeat(5000));
+
+    assertThatThrownBy(searchStored(body, () -> {}, _ -> true)::join)
+        .hasMessageContaining("the response would be larger");
   }
 }

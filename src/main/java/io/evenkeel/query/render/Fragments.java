@@ -6,6 +6,7 @@ import io.evenkeel.schema.json.Options;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
@@ -74,15 +75,18 @@ record Fragments(
         requireFieldMatch);
   }
 
-  /** The fragments to show of a field's values. */
-  List<String> cut(List<String> values, List<Mark> marks) {
+  /**
+   * The fragments to show of a field's values. {@code room} hears of their characters, and may
+   * throw.
+   */
+  List<String> cut(List<String> values, List<Mark> marks, LongConsumer room) {
     if (marks.isEmpty()) {
       return noMatchSize == 0
           ? List.of()
           : values.stream()
               .filter(value -> !value.isEmpty())
               .limit(1)
-              .map(value -> encode(Passages.start(value, noMatchSize).trim()))
+              .map(value -> encode(Passages.start(value, noMatchSize).trim(), room))
               .toList();
     }
     String text = values.size() == 1 ? values.getFirst() : String.join(" ", values);
@@ -90,7 +94,7 @@ record Fragments(
     if (bestFirst || (count > 0 && passages.size() > count)) {
       passages = best(passages, marks, text.length());
     }
-    return passages.stream().map(passage -> format(text, passage)).toList();
+    return passages.stream().map(passage -> format(text, passage, room)).toList();
   }
 
   /** Scores passages as Lucene does: for rare words, for many of them, and for coming early. */
@@ -120,7 +124,7 @@ record Fragments(
     return counts;
   }
 
-  private String format(String text, Passage passage) {
+  private String format(String text, Passage passage, LongConsumer room) {
     List<Mark> marks = passage.marks();
     var out = new StringBuilder(2 * (passage.end() - passage.start()));
     int at = passage.start();
@@ -130,14 +134,19 @@ record Fragments(
       while (i + 1 < marks.size() && marks.get(i + 1).start() < end) {
         end = Math.max(end, marks.get(++i).end());
       }
-      out.append(encode(text.substring(at, start))).append(preTag);
-      out.append(encode(text.substring(start, end))).append(postTag);
+      out.append(encode(text.substring(at, start), room)).append(preTag);
+      out.append(encode(text.substring(start, end), room)).append(postTag);
+      room.accept((long) preTag.length() + postTag.length());
       at = end;
     }
-    return out.append(encode(text.substring(at, Math.max(at, passage.end())))).toString().trim();
+    return out.append(encode(text.substring(at, Math.max(at, passage.end())), room))
+        .toString()
+        .trim();
   }
 
-  private String encode(String text) {
-    return escapeHtml ? SimpleHTMLEncoder.htmlEncode(text) : text;
+  private String encode(String text, LongConsumer room) {
+    String encoded = escapeHtml ? SimpleHTMLEncoder.htmlEncode(text) : text;
+    room.accept(encoded.length());
+    return encoded;
   }
 }

@@ -19,11 +19,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.jspecify.annotations.Nullable;
 
 /** Marks a query's words in a hit's fields, as OpenSearch's unified highlighter does. */
 public final class Highlighter {
+  private static final int MOST_CHARACTERS = 8 << 20;
   private static final int MAX_FIELDS = 100;
 
   private record Target(Analyzer analyzer, int gap, Sought sought, Fragments fragments) {}
@@ -108,11 +111,21 @@ public final class Highlighter {
   /** The fragments of each field that has any. */
   public Map<String, List<String>> highlight(byte[] source) throws IOException {
     Map<String, List<String>> strings = schema.strings(sources.apply(source), targets::containsKey);
+    var characters = new AtomicLong();
+    LongConsumer room =
+        more -> {
+          if (characters.addAndGet(more) > MOST_CHARACTERS) {
+            throw ApiException.badRequest(
+                "[highlight] is limited to "
+                    + MOST_CHARACTERS
+                    + " characters for one hit; ask for fewer fragments");
+          }
+        };
     Map<String, List<String>> result = new LinkedHashMap<>();
     for (Map.Entry<String, Target> entry : targets.entrySet()) {
       List<String> values = strings.getOrDefault(entry.getKey(), List.of());
       Target target = entry.getValue();
-      List<String> fragments = target.fragments().cut(values, marks(target, values));
+      List<String> fragments = target.fragments().cut(values, marks(target, values), room);
 
       if (!fragments.isEmpty()) {
         result.put(entry.getKey(), fragments);

@@ -19,6 +19,7 @@ import io.evenkeel.rest.index.Replanning;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.search.CursorWeights;
 import io.evenkeel.search.SearchResult;
@@ -118,7 +119,7 @@ public record Searcher(
                                     startNanos,
                                     caller))
                         .toList())
-                .thenApply(
+                .thenApplyAsync(
                     results -> {
                       requireAnAnswer(results);
                       Union union =
@@ -129,7 +130,10 @@ public record Searcher(
                               request.size(),
                               pinned == null ? 0 : pinned.mark());
                       return answer(selected, results, union, partialAllowed);
-                    });
+                    },
+                    request.aggregations().isEmpty()
+                        ? Runnable::run
+                        : Platform.threads(Thread::startVirtualThread));
     if (!CursorWeights.applyTo(request.plan())) {
       return run.apply(null);
     }

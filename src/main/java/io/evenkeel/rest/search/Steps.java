@@ -73,6 +73,7 @@ final class Steps {
   private CompletableFuture<SearchResult> step(Function<SearchParser, SearchRequest> parse) {
     MemoryBudget.Claim charge = payer == null ? null : payer.part();
     if (charge != null) {
+      charge.requireWanted();
       charges.add(charge);
     }
     return runner

@@ -20,6 +20,7 @@ import org.apache.lucene.analysis.shingle.ShingleFilter;
 final class Regrouping {
   private static final int LONGEST_SHINGLE = 16;
   private static final int LONGEST_SUBWORD = 255;
+  private static final long PART_BYTES = 128;
 
   private static final Map<String, Integer> SCRIPTS =
       Map.of(
@@ -117,10 +118,13 @@ final class Regrouping {
     byte[] kinds = characterKinds(options);
     var whole = new CharArraySet(options.texts("protected_words"), false);
     boolean adjustsOffsets = graph && options.flag("adjust_offsets", true);
+    // The graphless filter holds a copy of every attribute for each part of a word.
+    MeteredTokens.Charge charge =
+        (budget, term) -> budget.make(PART_BYTES * Math.max(0, term.length() - LONGEST_SUBWORD));
     return in ->
         graph
             ? new WordDelimiterGraphFilter(in, adjustsOffsets, kinds, flags, whole)
-            : new WordDelimiterFilter(in, kinds, flags, whole);
+            : new WordDelimiterFilter(new MeteredTokens(in, charge), kinds, flags, whole);
   }
 
   private static byte[] characterKinds(Options options) {

@@ -205,11 +205,14 @@ final class TokenFilters {
     int min = options.integer("min_gram", 1, 1, Tokenizers.MAX_GRAM);
     int max = options.integer("max_gram", 2, min, Tokenizers.MAX_GRAM);
     boolean keep = options.flag("preserve_original", false);
+    // Lucene finds each gram by counting code points from the start of its word.
+    MeteredTokens.Charge charge =
+        (budget, term) -> budget.step((max - min + 1L) * term.length() * (term.length() / 16));
     return in ->
         MeteredTokens.multiplied(
             edge
                 ? new EdgeNGramTokenFilter(in, min, max, keep)
-                : new NGramTokenFilter(in, min, max, keep));
+                : new NGramTokenFilter(new MeteredTokens(in, charge), min, max, keep));
   }
 
   @SuppressWarnings("deprecation") // OpenSearch's "synonym" is Lucene's older, graphless filter.
