@@ -177,6 +177,7 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // It was allocated whole, on the heap.
   private void readOn(Address from, ByteBuffer frame, ByteBuf in) {
     in.readBytes(frame.limit(Math.min(frame.capacity(), frame.position() + in.readableBytes())));
     if (frame.position() == frame.capacity()) {
