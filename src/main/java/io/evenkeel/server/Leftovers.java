@@ -60,6 +60,7 @@ record Leftovers(RecordStore store, ClusterMap map, Calls calls) {
     }
   }
 
+  @SuppressWarnings("NullAway") // The stream ends before the null.
   private void setAside(int own, Group heir, long indexId) {
     Map<String, Written> theirs = versionsIn(heir, indexId);
     try (RecordReader.Scan scan = store.scanFrom(own, indexId, map.ranges().firstHash(heir.id()))) {
