@@ -17,4 +17,4 @@ Kind: crash or hang
 
 **Limit.** It is still a race. A program that takes every freed block at once can win it, and must then be stopped. Nothing is lost.
 
-**Test.** `FullStoreTest.whatAnotherProgramTakesOfTheRoomForOpeningIsReplaced`.
+**Test.** `FullStoreTest.whatAnotherProgramTakesOfTheRoomForOpeningIsReplaced`. `itOpensBesideAProgramThatTakesEveryFreedBlockAtOnce` is expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.rescue.Rescue;
 import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -177,6 +178,42 @@ class FullStoreTest {
   void aDroppedRangeGivesItsRoomBackThoughTheTablesCouldNotBeRewritten(@TempDir Path dir)
       throws Exception {
     passesOnASmallDisk(LargeTables.class, dir);
+  }
+
+  @Test
+  @KnownBug(
+      value = "k24-full-disk-keeps-servers-down",
+      failsAt = "cannot open the record store",
+      sometimes = true)
+  void itOpensBesideAProgramThatTakesEveryFreedBlockAtOnce(@TempDir Path dir) throws Exception {
+    passesOnASmallDisk(GreedyNeighbour.class, dir);
+  }
+
+  static final class GreedyNeighbour {
+    private GreedyNeighbour() {}
+
+    public static void main(String[] args) throws IOException {
+      Path dir = Path.of(args[0]);
+      try (RocksDisk disk = RocksDisk.open(dir.resolve("records"))) {
+        writeWithNoRoom(disk, dir);
+      }
+      var log = Files.newOutputStream(dir.resolve("other.log"));
+      Thread.ofPlatform()
+          .daemon()
+          .start(
+              () -> {
+                while (true) {
+                  try {
+                    log.write(new byte[4 << 20]);
+                  } catch (IOException _) {
+                    Thread.onSpinWait();
+                  }
+                }
+              });
+      try (RocksDisk disk = RocksDisk.open(dir.resolve("records"))) {
+        assertThat(disk.get(Disk.Table.RECORDS, Keys.slot(0))).hasSize(5_000);
+      }
+    }
   }
 
   /** Small listings, and entries that are kept for a repository, are all in table files. */
