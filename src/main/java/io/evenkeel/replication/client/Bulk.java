@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts one call's writes into parts by group, and sends each group's parts one after another. */
 final class Bulk {
@@ -204,9 +205,8 @@ final class Bulk {
     }
     // Waiting as long again for each later part would hold up the whole bulk for minutes. And
     // a client that resends the failed writes would put them after later ones to the same ids.
-    if (some.getFirst() instanceof WriteResult.Failed failed
-        && failed.status() > 409
-        && !WriteErrors.refusesOneId(failed)) {
+    WriteResult.Failed failed = setbackIn(some);
+    if (failed != null) {
       refuse(
           rest,
           failed.isUnknown() ? WriteErrors.refused(queue.group, Obstacle.NOT_LEADER) : failed);
@@ -219,6 +219,18 @@ final class Bulk {
     } else {
       sendNext(queue, rest, Math.max(LEAST_WRITES, 4 * some.size()));
     }
+  }
+
+  /** Any of the results can be one, since each half of a group that has split gives its own. */
+  private static WriteResult.@Nullable Failed setbackIn(List<WriteResult> results) {
+    for (WriteResult result : results) {
+      if (result instanceof WriteResult.Failed failed
+          && failed.status() > 409
+          && !WriteErrors.refusesOneId(failed)) {
+        return failed;
+      }
+    }
+    return null;
   }
 
   /** A write whose turn came only after the deadline may still wait for as long as one attempt. */

@@ -76,6 +76,12 @@ final class PendingPart {
 
   private Obstacle obstacle = Obstacle.NOT_LEADER;
 
+  /**
+   * Why no further attempt is to bring the writes. If one is in doubt, the part is withdrawn, so
+   * that its client learns whether that was applied.
+   */
+  private @Nullable Obstacle refusal;
+
   PendingPart(Part part, long bytes, Permit permit, History history, long nowNanos) {
     kept = history.sent;
     deadlineNanos = history.roomByNanos;
@@ -127,10 +133,11 @@ final class PendingPart {
 
   /** What to send now, if it was declined, or got no answer, or its group has changed since. */
   @Nullable Part due(long nowNanos, long epoch) {
+    noteRefusal(nowNanos);
     if ((nowNanos - dueNanos < 0 && epoch == sentEpoch) || overdue(nowNanos)) {
       return null;
     }
-    if (part.isInquiry()) {
+    if (part.isInquiry() || refusal != null) {
       return permit.state() != Permit.State.ENDED || othersWait() ? part.at(Stage.WITHDRAWN) : null;
     }
     return switch (permit.state()) {
@@ -247,14 +254,20 @@ final class PendingPart {
         || obstacle == Obstacle.EXPIRED;
   }
 
+  private void noteRefusal(long nowNanos) {
+    boolean noRoom = waitsForBalance() && !open.contains(lastAttempt) && nowNanos - roomByNanos > 0;
+    if (refusal == null && (obstacle.isIndexChange() || obstacle == Obstacle.DISK_FULL || noRoom)) {
+      refusal = obstacle;
+      dueNanos = nowNanos;
+    }
+  }
+
   private boolean overdue(long nowNanos) {
     boolean declinedLast = !open.contains(lastAttempt);
     boolean hopeless = open.isEmpty() || (declinedLast && obstacle == Obstacle.TOO_FEW_REPLICAS);
 
-    return obstacle.isIndexChange()
+    return (refusal != null && open.isEmpty())
         || isShed()
-        || obstacle == Obstacle.DISK_FULL
-        || (waitsForBalance() && declinedLast && nowNanos - roomByNanos > 0)
         || (hopeless && !isBusy() && leaderlessFor(nowNanos) > Timing.REFUSAL)
         || unheardFor(nowNanos) > Timing.WRITE_DEADLINE
         || nowNanos - startedNanos > Timing.LONGEST_WRITE;
@@ -262,15 +275,20 @@ final class PendingPart {
 
   /** The failure to report, once no attempt is worth making and none can still be admitted. */
   WriteResult.@Nullable Failed failure(long nowNanos) {
+    noteRefusal(nowNanos);
     boolean unwanted = permit.state() == Permit.State.ENDED;
     boolean awaited = !unwanted || (othersWait() && !open.isEmpty());
     if (awaited && !overdue(nowNanos)) {
       return null;
     }
     if (open.isEmpty()) {
-      return unwanted ? WriteErrors.unwanted() : WriteErrors.refused(part.group(), obstacle);
+      return unwanted ? WriteErrors.unwanted() : refused();
     }
     return nowNanos - lastExpiryNanos >= 0 ? WriteErrors.unknown(part.group()) : null;
+  }
+
+  private WriteResult.Failed refused() {
+    return WriteErrors.refused(part.group(), refusal == null ? obstacle : refusal);
   }
 
   /** A part with no writes has a result only if it fails. */
@@ -279,6 +297,10 @@ final class PendingPart {
   }
 
   void acknowledge(Verdict.Done done) {
+    if (refusal != null && done.receipt().items().equals(List.of(Receipt.Item.DEFERRED))) {
+      fail(refused());
+      return;
+    }
     var all = new ArrayList<WriteResult>(part.ops().size());
     for (Receipt.Item item : done.receipt().items()) {
       all.add(Versions.result(part.ops().get(all.size()), item, done.copies()));
