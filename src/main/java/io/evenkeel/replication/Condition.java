@@ -7,6 +7,12 @@ import io.evenkeel.store.Stamps;
 public sealed interface Condition {
   Condition NONE = new None();
 
+  /**
+   * No version meets this, so its write only asks whether its request is too late for the id. It
+   * gets {@link WriteErrors#LATE} if so, and otherwise a conflict.
+   */
+  Condition NEVER = new IfSeqNo(-1, -1);
+
   /** Nothing. The version rises by one. */
   record None() implements Condition {}
 

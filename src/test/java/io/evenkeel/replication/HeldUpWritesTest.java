@@ -52,6 +52,22 @@ class HeldUpWritesTest {
   }
 
   @Test
+  void aLeaderSaysWhetherARequestIsLateWithoutWritingForIt() {
+    List<WriteOp> questions =
+        Stream.of("a", "b", "c")
+            .map(id -> arrived(rig.router, WriteOp.delete(rig.indexId(), 1, id, Condition.NEVER)))
+            .toList();
+    rig.run(0.3);
+    written(write(rig.otherRouter, delete("a")));
+
+    assertThat(rig.await(rig.router.write(questions)))
+        .extracting(Rig::status)
+        .containsExactly(429, 409, 409);
+    assertThat(rig.get("b")).isEqualTo("first");
+    assertThat(rig.stored(rig.leader(), "c")).isNull();
+  }
+
+  @Test
   void aNewLeaderRefusesOnlyTheIdsThatWereWrittenMeanwhile() {
     List<WriteOp> edits = arrivedEdits();
     rig.run(0.3);

@@ -167,7 +167,8 @@ final class Sequencer {
       obstacle = Obstacle.OVERTAKEN;
       return null;
     }
-    if (!Versions.allow(op, before)) {
+    boolean onlyAsks = op.condition().equals(Condition.NEVER);
+    if (!onlyAsks && !Versions.allow(op, before)) {
       leader.barriers.raise(id, dates.cameAt());
       return Versions.conflict(before);
     }
@@ -179,6 +180,9 @@ final class Sequencer {
     if (verdict == Verdict.LATE) {
       refused.add(op.chain());
       return Receipt.Item.LATE;
+    }
+    if (onlyAsks) {
+      return Versions.conflict(before);
     }
     if (lacksRoom(op)) {
       refused.add(op.chain());

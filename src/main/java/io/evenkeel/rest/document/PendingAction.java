@@ -42,6 +42,7 @@ final class PendingAction {
   private boolean settled;
   private boolean settledAsNoop;
   private int lostRaces;
+  private int movesJudged;
 
   /** Hashes of the values that an update replaces, as it read them at first and at last. */
   private int firstReplaced;
@@ -139,6 +140,15 @@ final class PendingAction {
   /** The index that it was last aimed at. */
   OpenIndex index() {
     return Objects.requireNonNull(index);
+  }
+
+  /** For how many of its {@link FormerIndexes} it is known to be in time. */
+  int movesJudged() {
+    return movesJudged;
+  }
+
+  void judgedFor(int moves) {
+    movesJudged = moves;
   }
 
   /** Turns an update into a write that holds only if the listing is still as it was read. */
@@ -346,9 +356,13 @@ final class PendingAction {
   }
 
   /** An external version gives its own order. Any other write must not replace a later one. */
+  boolean yields(WriteOp.Arrival request) {
+    return request.yields() && !(condition instanceof Condition.External);
+  }
+
   WriteOp op(WriteOp.Arrival request) {
-    boolean yields = request.yields() && !(condition instanceof Condition.External);
-    var arrival = new WriteOp.Arrival(request.nanos(), yields, request.heldNanos() - racingNanos());
+    var arrival =
+        new WriteOp.Arrival(request.nanos(), yields(request), request.heldNanos() - racingNanos());
     return Objects.requireNonNull(checked).arrived(arrival);
   }
 

@@ -57,6 +57,7 @@ final class Writer {
   private final Bases bases;
   private final List<PendingAction> slice = new ArrayList<>();
   private final Setbacks setbacks = new Setbacks();
+  private final FormerIndexes formerIndexes;
 
   /**
    * Whether this router's map is known to have every change that was acknowledged before the
@@ -82,6 +83,7 @@ final class Writer {
     this.permit = permit;
     this.memory = memory;
     bases = new Bases(documents, memory);
+    formerIndexes = new FormerIndexes(indexes, documents, arrival, permit);
     this.only = only;
     this.indexes = indexes;
     this.documents = documents;
@@ -90,6 +92,12 @@ final class Writer {
   /** Returns one outcome per action, in order. */
   List<ActionResult> apply(List<Action> actions, @Nullable SourceFilter shown) {
     var outcomes = new ArrayList<ActionResult>(actions.size());
+    if (only == null) {
+      actions.stream()
+          .map(Action::index)
+          .distinct()
+          .forEach(name -> formerIndexes.note(name, indexes.catalog().toWrite(name)));
+    }
     long sliceBytes = 0;
     for (Action action : actions) {
       slice.add(new PendingAction(action, shown));
@@ -153,6 +161,7 @@ final class Writer {
         waiting.add(id);
       } else if (!waiting.contains(id)) {
         job.aimAt(index);
+        formerIndexes.note(job.action().index(), index);
         aimed.add(job);
       }
     }
@@ -183,6 +192,9 @@ final class Writer {
   /** Returns false if it has met a change to the index. */
   private boolean applyToIndex(List<PendingAction> jobs) {
     try {
+      if (!formerIndexes.refuseLate(jobs)) {
+        return false;
+      }
       for (List<PendingAction> round : rounds(jobs)) {
         for (List<PendingAction> open = stillOpen(round); !open.isEmpty(); open = stillOpen(open)) {
           OpenIndex index = stillMeant(open);

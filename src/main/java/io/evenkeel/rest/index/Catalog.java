@@ -68,7 +68,7 @@ public final class Catalog {
     return byName.get(name);
   }
 
-  @Nullable OpenIndex index(long id) {
+  public @Nullable OpenIndex index(long id) {
     return byId.get(id);
   }
 

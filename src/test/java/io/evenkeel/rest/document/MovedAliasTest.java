@@ -14,6 +14,7 @@ import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Replanning;
 import io.evenkeel.runtime.ApiException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,6 +61,22 @@ class MovedAliasTest {
 
     assertThat(applied).containsExactly("other {}", "new {}");
     assertThat(cluster.map().indexes()).extracting(IndexInfo::name).doesNotContain("old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6000})
+  void aWriteThatFollowsTheAliasGivesWayToALaterOneInTheOldIndex(int writesBefore) {
+    cluster.writeLater("old", "1");
+    moveAlias();
+    Bytes body = Bytes.of("{ }".getBytes(UTF_8));
+    var other = new Action(Action.Type.INDEX, "jobs", "2", Condition.NONE, body, 0);
+    var actions = new ArrayList<>(Collections.nCopies(writesBefore, other));
+    actions.add(put("jobs", "{}"));
+
+    List<ActionResult> results = cluster.apply(actions);
+
+    assertThat(results.getLast().status()).isEqualTo(429);
+    assertThat(applied).hasSize(writesBefore).containsOnly("new { }");
   }
 
   @Test

@@ -12,9 +12,11 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.MapHistory;
 import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
@@ -26,12 +28,15 @@ import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.WritableVersions;
+import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Stamps;
 import java.lang.reflect.Proxy;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -58,6 +63,7 @@ final class PlayedCluster {
   private final Function<String, ReadResult> reads;
   private Supplier<Map<Integer, WriteResult.Failed>> settling = Map::of;
   private final List<Object> touched = new ArrayList<>();
+  private final Set<ListingId> writtenLater = new HashSet<>();
   private List<String> unrefreshed = List.of();
   private boolean coordinated = true;
   private int unansweredChanges;
@@ -134,6 +140,11 @@ final class PlayedCluster {
   /** The router does not hear of it. */
   void deleteIndex(String name) {
     coordinator.apply(new Command.DeleteIndex(index(name).id()));
+  }
+
+  /** As a request that came after every one of this router's would. */
+  void writeLater(String name, String id) {
+    writtenLater.add(new ListingId(index(name).id(), id));
   }
 
   void stopCoordinators() {
@@ -252,12 +263,19 @@ final class PlayedCluster {
   }
 
   private WriteResult admit(WriteOp op) {
-    arriving.run();
+    if (!op.condition().equals(Condition.NEVER)) {
+      arriving.run();
+    }
     IndexInfo index = map().index(op.indexId());
     if (index != null
         && op.mappingVersion()
             >= Schema.parse(index.definition()).oldestWritable(index.mappingVersion())) {
-      return writes.apply(op);
+      if (writtenLater.contains(new ListingId(op.indexId(), op.id()))) {
+        return WriteErrors.LATE;
+      }
+      return op.condition().equals(Condition.NEVER)
+          ? Versions.result(op, Versions.conflict(null), 3)
+          : writes.apply(op);
     }
     maps.fetch();
     return WriteErrors.refused(0, index == null ? Obstacle.NO_INDEX : Obstacle.OLD_MAPPING);
