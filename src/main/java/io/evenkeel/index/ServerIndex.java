@@ -52,11 +52,25 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
     }
   }
 
-  /** Reads the listings that this server serves. Their segments must not escape. */
+  /**
+   * Reads the listings whose copies here name this server as their owner. Their segments must not
+   * escape.
+   */
   public <T> T readServed(Function<ServedListings, T> reading) {
     Snapshot acquired = acquire();
     try {
       return reading.apply(acquired.served());
+    } finally {
+      acquired.release();
+    }
+  }
+
+  /** The same for a server's shares of some groups, as a search of that map sees them. */
+  <T> T readServed(
+      ClusterMap asOf, int server, List<Integer> groups, Function<ServedListings, T> reading) {
+    Snapshot acquired = acquire();
+    try {
+      return reading.apply(acquired.served(asOf, server, groups, backlog));
     } finally {
       acquired.release();
     }

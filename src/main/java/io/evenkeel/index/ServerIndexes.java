@@ -61,6 +61,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
 
   private final Indexer.Parts parts;
   private final ShapeCache<List<Group>> servedGroups = new ShapeCache<>(this::groupsServedIn);
+  private final ShapeCache<List<Integer>> ownedGroups = new ShapeCache<>(this::groupsOwnedIn);
   private final List<Runnable> progressTasks = new CopyOnWriteArrayList<>();
   private final Set<Integer> groups = new HashSet<>();
   private final Set<Edition> retiring = new HashSet<>();
@@ -166,12 +167,19 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     return new Unsearchable(copies);
   }
 
-  /** Reads the listings of an index that this server serves. Their segments must not escape. */
-  public <T> T readServed(Edition edition, Function<ServedListings, T> reading) {
+  /** Reads this server's shares of an index as of a map. Their segments must not escape. */
+  public <T> T readServed(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
     ServerIndex index = index(edition);
     return index == null
         ? reading.apply(new ServedListings(List.of(), 0))
-        : index.readServed(reading);
+        : index.readServed(asOf, parts.self(), ownedGroups.in(asOf), reading);
+  }
+
+  private List<Integer> groupsOwnedIn(ClusterMap map) {
+    return map.groups().stream()
+        .filter(each -> each.owners().contains(parts.self()))
+        .map(Group::id)
+        .toList();
   }
 
   /** How far this server has got with an edition that is being built. */

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,32 @@ final class Snapshot {
 
   ServedListings served() {
     return served;
+  }
+
+  /** A server's shares of some groups as of a map, on whichever shelves they are. */
+  ServedListings served(ClusterMap asOf, int server, List<Integer> groups, Backlog backlog) {
+
+    List<Integer> answered =
+        groups.stream().filter(group -> answers(asOf, group, backlog)).toList();
+    boolean whole = answered.size() == groups.size();
+    List<LiveSegment> all = sharesOf(server, groups, asOf);
+    long count = ServedListings.countOf(whole ? all : sharesOf(server, answered, asOf));
+    return new ServedListings(all, served.revision(), count, whole);
+  }
+
+  private List<LiveSegment> sharesOf(int server, List<Integer> groups, ClusterMap asOf) {
+    Map<Integer, Selection.Owners> owners = new HashMap<>();
+    groups.forEach(group -> owners.put(group, ownersIn(asOf, group, Set.of(server))));
+    var selection = new Selection(asOf.ranges().atDepth(0), owners);
+    return segments.stream()
+        .map(live -> live.within(selection))
+        .filter(live -> live.liveCount() > 0)
+        .toList();
+  }
+
+  private static Selection.Owners ownersIn(ClusterMap asOf, int group, Set<Integer> servers) {
+    return new Selection.Owners(
+        asOf.ranges().depth(group), asOf.group(group).generation(), servers);
   }
 
   /** How far a group is searchable, or null if it has been reset since it was last reconciled. */
@@ -112,10 +139,7 @@ final class Snapshot {
           refused.add(group);
           continue;
         }
-        owners.put(
-            group,
-            new Selection.Owners(
-                asOf.ranges().depth(group), asOf.group(group).generation(), new HashSet<>()));
+        owners.put(group, ownersIn(asOf, group, new HashSet<>()));
       }
       owners.get(group).servers().add(share.owner());
     }

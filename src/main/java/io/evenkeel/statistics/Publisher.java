@@ -11,11 +11,13 @@ import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ShapeCache;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Question;
 import io.evenkeel.tree.Tree;
+import io.evenkeel.wire.Since;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -42,9 +44,9 @@ public final class Publisher {
   private static final Duration SIZE_TIMEOUT = Sizes.TIMEOUT;
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
 
-  /** Lends out the listings of an index that this server serves. */
+  /** Lends out the listings of an index that this server serves as of a map. */
   public interface ServingIndex {
-    <T> T read(Edition edition, Function<ServedListings, T> reading);
+    <T> T read(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading);
   }
 
   /**
@@ -63,10 +65,28 @@ public final class Publisher {
     }
   }
 
-  record AskCounts(Edition edition) implements Question<TermCounts> {
+  /**
+   * Asks each server for the counts of its shares.
+   *
+   * @param mapVersion as of which all count, so that a listing that moves is counted once. A server
+   *     that cannot gives no answer. With 0, each counts what it has
+   */
+  record AskCounts(Edition edition, @Since(16) Long mapVersion) implements Question<TermCounts> {
+    AskCounts(Edition edition, Long mapVersion) {
+      this.edition = edition;
+      this.mapVersion = Objects.requireNonNullElse(mapVersion, 0L);
+    }
+
     @Override
     public boolean bulky() {
       return true;
+    }
+
+    TermCounts count(ServedListings served, Limit limit) {
+      if (mapVersion != 0 && !served.whole()) {
+        throw ApiException.blocked("some shares cannot be counted as of that map");
+      }
+      return TermCounts.of(served.segments(), limit);
     }
   }
 
@@ -136,7 +156,9 @@ public final class Publisher {
         edition -> {
           boolean isReady = ready.test(edition);
           return index.read(
-              edition, served -> new Size(served.count(), served.revision(), isReady));
+              edition,
+              maps.current(),
+              served -> new Size(served.count(), served.revision(), isReady && served.whole()));
         };
     startMeasuring(loop, calls, tree, maps, index, own, counting);
   }
@@ -165,9 +187,11 @@ public final class Publisher {
         AskCounts.class,
         counting,
         ask ->
-            completedFuture(
-                index.read(
-                    ask.edition, served -> TermCounts.of(served.segments(), passedUp.get()))),
+            mapFor(ask, host)
+                .thenApplyAsync(
+                    asOf ->
+                        index.read(ask.edition, asOf, served -> ask.count(served, passedUp.get())),
+                    counting),
         (some, more) -> some.plus(more, passedUp.get()));
     var byEdition = new LinkedHashMap<Edition, Publisher>();
     Supplier<Map<Edition, Publisher>> current =
@@ -193,6 +217,23 @@ public final class Publisher {
           boolean polling = host.sizes.tick();
           current.get().values().forEach(each -> each.tick(polling));
         });
+  }
+
+  private static CompletableFuture<ClusterMap> mapFor(AskCounts ask, Host host) {
+    long version = ask.mapVersion;
+    if (version == 0) {
+      return completedFuture(host.maps.current());
+    }
+    ServerInfo root = host.tree.root();
+    if (root != null) {
+      host.maps.heard(root.address(), version);
+    }
+    return host.maps
+        .atLeast(version)
+        .thenApply(
+            _ ->
+                Optional.ofNullable(host.maps.at(version))
+                    .orElseThrow(() -> ApiException.blocked("that map is no longer kept")));
   }
 
   private static Announcements.Newest newestOf(Collection<Publisher> publishers) {
@@ -263,7 +304,10 @@ public final class Publisher {
               boolean due =
                   size != null
                       && (recounts.isDue(
-                              size, isWhole(size, poll.missing()), asked, loop.nowNanos())
+                              size,
+                              isWhole(size, poll.missing(), maps.current()),
+                              asked,
+                              loop.nowNanos())
                           || versions.newest() == null);
               settled = !due && size != null && size.equals(reviewed);
               reviewed = size;
@@ -293,9 +337,9 @@ public final class Publisher {
   }
 
   /** Whether every listing is in the answer. An owner that is gone has some until they move. */
-  private boolean isWhole(Size size, List<Integer> missing) {
+  private boolean isWhole(Size size, List<Integer> missing, ClusterMap asOf) {
     return size.ready()
-        && owners.in(maps.current()).filter(all -> Collections.disjoint(all, missing)).isPresent();
+        && owners.in(asOf).filter(all -> Collections.disjoint(all, missing)).isPresent();
   }
 
   private static Optional<Set<Integer>> ownersIfAllServe(ClusterMap map) {
@@ -313,19 +357,21 @@ public final class Publisher {
     // A server that has not given its size would hold the count up for all of the longer time.
     boolean anyIsSilent = sizes.anyIsSilent(silent);
     long startNanos = loop.nowNanos();
-    return tree.gather(new AskCounts(edition), anyIsSilent ? SIZE_TIMEOUT : COUNT_TIMEOUT)
+    ClusterMap asOf = maps.current();
+    boolean exact = isWhole(size, silent, asOf);
+    return tree.gather(
+            new AskCounts(edition, exact ? asOf.version() : 0),
+            anyIsSilent ? SIZE_TIMEOUT : COUNT_TIMEOUT)
         .thenAcceptAsync(
             gathered -> {
               recounts.ended(startNanos, loop.nowNanos());
               TermCounts counts = gathered.answer();
+              boolean whole = exact && isWhole(size, gathered.missing(), asOf);
               if (counts != null
                   && tree.succession().isMostlyHeard(gathered.missing())
-                  && (isWhole(size, gathered.missing())
-                      || recounts.hasOutgrown(size)
-                      || versions.newest() == null)) {
+                  && (whole || recounts.hasOutgrown(size) || versions.newest() == null)) {
                 // A count that lacks a server is none of this size, so it is made again.
-                recounts.counted(
-                    isWhole(size, gathered.missing()) ? size : Size.of(size.listings()));
+                recounts.counted(whole ? size : Size.of(size.listings()));
                 Limit limit = Limit.published(maps.current().indexes().size());
                 TermCounts commonest = counts.commonest(limit);
                 int version = numbers.of(commonest, versions.newest(), loop.random());

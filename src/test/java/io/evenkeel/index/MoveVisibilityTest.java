@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Replica;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
@@ -51,6 +53,46 @@ class MoveVisibilityTest {
   @AfterEach
   void stop() {
     server.close();
+  }
+
+  @Test
+  void statisticsCountAMovedListingWhereTheMapHasIt() {
+    ClusterMap before = server.current();
+    server.move(IndexedServer.groupOf("id0"), Map.of("id0", 1));
+    server.refresh();
+    server.publishNextGeneration(IndexedServer.groupOf("id0"));
+
+    assertThat(counted(before)).isEqualTo(IDS / 3);
+    assertThat(counted(server.current())).isEqualTo(IDS / 3 - 1);
+  }
+
+  @Test
+  void statisticsCountNothingOfGroupsThatTheServerHasLeft() {
+    ClusterMap map = server.current();
+    List<Integer> others = List.of(1, 2);
+    List<Replica> inSync = List.of(new Replica(1, 1), new Replica(2, 1));
+    List<Group> without =
+        map.groups().stream()
+            .map(group -> new Group(group.id(), 2, 1, others, inSync, others, 2, others, 0))
+            .toList();
+
+    assertThat(
+            counted(
+                new ClusterMap(
+                    map.version() + 1, map.servers(), without, map.indexes(), List.of())))
+        .isZero();
+  }
+
+  private long counted(ClusterMap asOf) {
+    return server
+        .indexes()
+        .readServed(
+            Edition.searched(server.info()),
+            asOf,
+            served -> {
+              assertThat(ServedListings.countOf(served.segments())).isEqualTo(served.count());
+              return served.count();
+            });
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -107,7 +107,8 @@ class SmallHeapTest {
       ServerIndexes indexes = server.start().indexes();
       for (int id = 2; id <= count + 1; id++) {
         var edition = new Edition(id, 0);
-        IndexedServer.await(() -> indexes.readServed(edition, ServedListings::count) == 1);
+        IndexedServer.await(
+            () -> indexes.readServed(edition, server.current(), ServedListings::count) == 1);
       }
     }
   }

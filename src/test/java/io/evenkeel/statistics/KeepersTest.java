@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.SmallIndex;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
@@ -239,7 +240,7 @@ class KeepersTest {
     Publisher.ServingIndex index =
         new Publisher.ServingIndex() {
           @Override
-          public <T> T read(Edition edition, Function<ServedListings, T> reading) {
+          public <T> T read(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
             String[] titles = Collections.nCopies(listings[server], "nurse").toArray(String[]::new);
             return reading.apply(new ServedListings(SmallIndex.ofTitles(titles), titles.length));
           }

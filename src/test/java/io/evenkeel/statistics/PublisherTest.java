@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.FirstAssignment;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.schema.Schema;
@@ -15,7 +17,9 @@ import io.evenkeel.sim.SimWorld;
 import io.evenkeel.statistics.Publisher.Size;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +33,8 @@ class PublisherTest {
       new LocalCoordinator(FirstAssignment.example(3, 1, 3, 1), world::nowNanos);
   private long listingsEach = 20_000;
   private int countings;
+  private final Set<Long> countedAsOf = new HashSet<>();
+  private Runnable afterCounting = () -> {};
 
   @BeforeEach
   void start() {
@@ -62,14 +68,30 @@ class PublisherTest {
     assertThat(countingsInAMinute()).isEqualTo(2);
   }
 
+  @Test
+  void allServersCountAsOfOneMapWhileListingsMove() {
+    countedAsOf.clear();
+    afterCounting =
+        () -> {
+          Group group = maps.current().group(0);
+          maps.apply(new Command.PublishGeneration(0, group.epoch(), group.generation() + 1));
+        };
+    listingsEach /= 2;
+
+    assertThat(countingsInAMinute()).isEqualTo(3);
+    assertThat(countedAsOf).hasSize(1);
+  }
+
   private int countingsInAMinute() {
     countings = 0;
     world.runFor(Duration.ofMinutes(1));
     return countings;
   }
 
-  private <T> T count(Edition edition, Function<ServedListings, T> reading) {
+  private <T> T count(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
     countings++;
+    countedAsOf.add(asOf.version());
+    afterCounting.run();
     return reading.apply(new ServedListings(List.of(), 0));
   }
 }

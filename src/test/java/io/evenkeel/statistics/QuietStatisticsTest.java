@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.SmallIndex;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
@@ -137,7 +138,7 @@ class QuietStatisticsTest {
     var index =
         new Publisher.ServingIndex() {
           @Override
-          public <T> T read(Edition edition, Function<ServedListings, T> reading) {
+          public <T> T read(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
             return reading.apply(Objects.requireNonNullElse(listings[server], ONE));
           }
         };

@@ -39,6 +39,19 @@ public final class LiveSegment {
     return new LiveSegment(segment, live);
   }
 
+  /** The same with only the slots that a selection sees. */
+  public LiveSegment within(Selection selection) {
+    Slots seen = segment.sight(selection).slots();
+    if (seen == null) {
+      return this;
+    }
+    var live = new Slots(segment.size());
+    if (!seen.isEmpty()) {
+      live.setAnd(slots, seen);
+    }
+    return new LiveSegment(segment, live);
+  }
+
   public LiveSegment without(IntArrayList killed) {
     if (killed.isEmpty()) {
       return this;

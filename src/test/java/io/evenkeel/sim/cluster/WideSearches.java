@@ -124,7 +124,7 @@ final class WideSearches {
     return group.owners().stream().mapToLong(owner -> matches(group.id(), owner)).sum();
   }
 
-  private static <T> T read(Edition edition, Function<ServedListings, T> reading) {
+  private static <T> T read(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
     return reading.apply(ONE_LISTING);
   }
 

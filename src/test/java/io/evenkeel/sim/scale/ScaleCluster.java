@@ -259,7 +259,7 @@ final class ScaleCluster {
         .start();
   }
 
-  private <T> T readServed(Edition edition, Function<ServedListings, T> reading) {
+  private <T> T readServed(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
     return reading.apply(forStatistics);
   }
 }
