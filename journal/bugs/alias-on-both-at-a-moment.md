@@ -9,6 +9,6 @@ Kind: wrong answer
 
 **Fix.** `Replays` takes all from one round, and works out `latest` once.
 
-**Test.** None in the project yet. The script that found it was run again on real processes.
+**Test.** `ShippedLogTest.anAliasThatIsSwitchedIsOnOneIndexAtEveryMoment`, which was written after the fix.
 
 **Cost.** `latest` is refused if one index's log has stopped while the others went on.

@@ -9,6 +9,6 @@ Kind: lost data
 
 **Fix.** A log's job follows from the settings: every router compares the two every 2 s (`RepositoryJobs.matchLog`). A failure leaves the job listed.
 
-**Test.** None in the project yet. The script that found it was run again on real processes.
+**Test.** `LogBeginningsTest.aRepositoryThatIsRegisteredBeforeTheGroupsExistGetsItsLog`, which was written after the fix.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ Kind: other
 
 **Fix.** Entries were also dropped after 15 to 30 minutes. They now stay while a log is behind. **What is left:** a copy of a group would have to bring its unshipped entries, which has not been tried. Asking former members is not enough, since a drained one is switched off.
 
-**Test.** `EntryHistoryTest.entriesStayForAsLongAsALogIsBehind`. `DeletedIndexLogTest.lastWritesAreShippedThoughEveryServerIsReplacedWhileNoRouterRuns` is the known bug.
+**Test.** `EntryHistoryTest.entriesStayForAsLongAsALogIsBehind`. `DeletedIndexLogTest.lastWritesAreShippedThoughEveryServerIsReplacedWhileNoRouterRuns` is the known bug, with `LogTest.asFewAreRefusedWithPagesOfTheRealSize`: moments during the scan itself are refused too.
 
 **Cost.** One change of the map every five minutes for each log. Up to 2 GiB stay on each server during an outage.

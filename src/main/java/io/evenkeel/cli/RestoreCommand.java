@@ -90,6 +90,9 @@ final class RestoreCommand extends SnapshotCommand.InRepository {
     requireOpen(client, accepted);
     System.out.printf(
         Locale.ROOT, "Restored %s in %.1f s.%n", targets, (System.nanoTime() - startNanos) / 1e9);
+    if (accepted.has("until")) {
+      System.out.printf("That has the writes until %s.%n", accepted.get("until").asText());
+    }
     JsonNode given = get(client, "/" + Request.escape(targets) + "/_alias");
     accepted
         .path("indices")

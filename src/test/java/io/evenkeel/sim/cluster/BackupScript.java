@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.http.SimHttp.Call;
 import io.evenkeel.snapshot.Log;
-import io.evenkeel.snapshot.blob.FolderBlobs;
-import java.io.File;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.function.BooleanSupplier;
@@ -98,14 +96,10 @@ final class BackupScript extends SnapshotRun {
     new BackupScript(events).run();
   }
 
-  /** Leaves an empty folder in the repository's place for a while. Nothing may be written there. */
   void unmounted(Runnable meanwhile) {
-    File root = ((FolderBlobs) blobs()).root().toFile();
-    var away = new File(root + "-away");
-    assertThat(root.renameTo(away) && root.mkdir()).isTrue();
+    Runnable mount = unmount();
     meanwhile.run();
-    assertThat(root).isEmptyDirectory();
-    assertThat(root.delete() && away.renameTo(root)).isTrue();
+    mount.run();
   }
 
   /** Sends a request, and returns what waits for its reply as soon as the condition holds. */

@@ -5,11 +5,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.Log;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A log reaches back to every snapshot, however that falls among the rounds. */
 class LogBeginningsTest {
+  @Test
+  void aRepositoryThatIsRegisteredBeforeTheGroupsExistGetsItsLog() {
+    new SnapshotRun(1) {
+      @Override
+      void play() {
+        cluster.servers.getLast().kill();
+        world.runFor(Duration.ofSeconds(5));
+        ok(
+            "PUT",
+            REPOSITORY,
+            "{'type': 'fs', 'settings': {'location': 'r', 'log_interval': '1s'}}");
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.map().laidOut()).isFalse();
+        cluster.servers.getLast().startIfDown();
+        cluster.awaitRest(RECOVERY_LIMIT);
+        ok("PUT", "/jobs", "");
+        ok("PUT", REPOSITORY + "/s?wait_for_completion", "");
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(ok("GET", REPOSITORY + "/_log", "").toString()).contains("shipped_until");
+      }
+    }.run();
+  }
+
   @Test
   void latestIsTheSnapshotItselfIfNoRoundHasFollowedIt() {
     play(

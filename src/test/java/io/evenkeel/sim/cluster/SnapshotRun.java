@@ -14,7 +14,9 @@ import io.evenkeel.snapshot.Replay;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.snapshot.blob.Blobs;
+import io.evenkeel.snapshot.blob.FolderBlobs;
 import io.evenkeel.snapshot.blob.Repository;
+import java.io.File;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,6 +52,7 @@ class SnapshotRun extends SeededRun {
   private final List<String> snapshots = new ArrayList<>();
   private final Map<String, State> begunAt = new HashMap<>();
   private boolean writing;
+  private boolean unmounted;
 
   SnapshotRun(long seed) {
     super(seed, _ -> {}, WholeNodes::new);
@@ -66,8 +69,12 @@ class SnapshotRun extends SeededRun {
     cluster.repeat(150, () -> loaded(this::write));
     cluster.await(() -> states.size() > 2, RECOVERY_LIMIT, () -> "no write");
     cluster.repeat(1_500, () -> loaded(this::operate));
+    cluster.repeat(4_000, () -> loaded(this::upset));
     sufferFaults();
-    cluster.await(() -> !writing && client.idle(), RECOVERY_LIMIT, () -> "a request has no reply");
+    cluster.await(
+        () -> !writing && !unmounted && client.idle(),
+        RECOVERY_LIMIT,
+        () -> "a request has no reply");
 
     restore("base", states.getLast());
     restore("base", anyState());
@@ -175,6 +182,33 @@ class SnapshotRun extends SeededRun {
       String name = choice == 3 ? "base" : cluster.any(snapshots);
       restore(name, begunAt.getOrDefault(name, anyState()));
     }
+  }
+
+  /** Gives the log another interval, or takes the repository's mount away for a while. */
+  private void upset() {
+    if (random.nextBoolean()) {
+      String body =
+          "{'type': 'fs', 'settings': {'location': 'r', 'log_interval': '%ds'}}"
+              .formatted(1 + random.nextInt(3));
+      client.send(call("PUT", REPOSITORY, body), _ -> {}, () -> {});
+    } else if (!unmounted) {
+      Runnable mount = unmount();
+      tally.count("mounts lost");
+      world.after(Duration.ofMillis(random.nextInt(3_000)), mount);
+    }
+  }
+
+  /** Leaves an empty folder, in which nothing may be written, and returns what undoes that. */
+  final Runnable unmount() {
+    File root = ((FolderBlobs) blobs()).root().toFile();
+    var away = new File(root + "-away");
+    assertThat(root.renameTo(away) && root.mkdir()).isTrue();
+    unmounted = true;
+    return () -> {
+      assertThat(root).isEmptyDirectory();
+      assertThat(root.delete() && away.renameTo(root)).isTrue();
+      unmounted = false;
+    };
   }
 
   private State anyState() {

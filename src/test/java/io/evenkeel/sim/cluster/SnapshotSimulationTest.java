@@ -27,6 +27,6 @@ class SnapshotSimulationTest {
     System.out.println(tally);
     assertThat(tally.of(SnapshotRun.RESTORED)).isGreaterThan(SEEDS / 2);
     assertThat(tally.of(SnapshotRun.MOMENTS)).isGreaterThan(SEEDS);
-    assertThat(tally.of(SnapshotRun.REFUSING)).isLessThanOrEqualTo(1 + SEEDS / 20);
+    assertThat(tally.of(SnapshotRun.REFUSING)).isLessThanOrEqualTo(SEEDS / 20);
   }
 }

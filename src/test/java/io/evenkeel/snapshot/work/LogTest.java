@@ -8,6 +8,7 @@ import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Sweep;
+import io.evenkeel.testing.KnownBug;
 import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;
@@ -29,6 +30,16 @@ class LogTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void soItIsWithPagesOfTheRealSize(long seed) {
     assertThat(refusedShare(seed, IntUnaryOperator.identity())).isLessThan(1);
+  }
+
+  @Test
+  @KnownBug(value = "moments-among-scanned-writes", failsAt = "share of moments refused")
+  void asFewAreRefusedWithPagesOfTheRealSize() {
+    for (long seed = 1; seed <= 6; seed++) {
+      assertThat(refusedShare(seed, IntUnaryOperator.identity()))
+          .as("share of moments refused")
+          .isLessThanOrEqualTo(0.75);
+    }
   }
 
   /** Restores to every moment. Only those of a round that followed a fault may be refused. */
@@ -86,6 +97,22 @@ class LogTest {
       }
       assertThat(refused > 0).isEqualTo(faulty);
       return (double) refused / history.size();
+    }
+  }
+
+  @Test
+  @KnownBug(value = "moments-go-by-the-leaders-clocks", failsAt = "writes before the moment")
+  void aLeadersFastClockKeepsNoWriteOutOfItsMoment() {
+    try (var group = new OneGroup(1)) {
+      SnapshotId id = group.snapshot("base");
+      long aheadMillis = 5_000;
+      group.millis += aheadMillis;
+      group.write(10);
+      long trueMillis = group.millis - aheadMillis;
+      group.ship(group.pieceOf(id).mark());
+      assertThat(group.restore(id, trueMillis))
+          .as("writes before the moment")
+          .isEqualTo(group.contents());
     }
   }
 
