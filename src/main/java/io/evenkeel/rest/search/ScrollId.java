@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * @param filter that of the alias that the first page came through
  * @param shownSorts how many of its sort fields the client asked for
  * @param total that of the first page
- * @param after the last hit's sort values and how many hits have been shown, as JSON
+ * @param after the last hit's sort values, how many hits have been shown, and the {@link ScrollEnd}
+ *     if that is still to come, as JSON
  */
 record ScrollId(
     String index,

@@ -123,7 +123,11 @@ public record Scrolls(Searcher searcher) {
             0,
             null);
     SearchResult page = matches.page(null, id.statistics());
-    return answer(request, id.next(page.merged().total(), null), 0, page);
+    ObjectNode place = Json.object();
+    if (page.page().size() < page.merged().total()) {
+      ScrollEnd.of(matches, id.statistics()).ifPresent(end -> place.put("end", end));
+    }
+    return answer(request, id.next(page.merged().total(), null), place, page);
   }
 
   private static byte @Nullable [] weights(MatchPages matches) {
@@ -205,7 +209,7 @@ public record Scrolls(Searcher searcher) {
     SearchEndpoints.reserved(request, matches.check());
     SearchResult page = matches.page(place.get("sort"), id.statistics());
     if (shown < id.total() && shown + page.page().size() >= id.total()) {
-      page = withTheRest(request, matches, id, page);
+      page = withTheRest(request, matches, id, place, page);
     }
     // Under another edition or other synonyms, listings have other scores and sort values, so the
     // cursor would skip or repeat some.
@@ -220,17 +224,19 @@ public record Scrolls(Searcher searcher) {
         && matches.meaningIn(index) != id.meaning()) {
       throw ended(id, "given a field or an analyzer that changes what the search means");
     }
-    return answer(request, id, shown, page);
+    return answer(request, id, place, page);
   }
 
   /**
    * Many clients stop at the page that reaches the total. Listings that have come to match since
-   * the first page have taken others' places by then, so that page has all that are left.
+   * the first page have taken others' places by then, so that page has all that are left, up to its
+   * {@link ScrollEnd}.
    */
   private static SearchResult withTheRest(
-      RestRequest request, MatchPages matches, ScrollId id, SearchResult page) {
+      RestRequest request, MatchPages matches, ScrollId id, ObjectNode place, SearchResult page) {
     List<SearchResult.Shown> all = new ArrayList<>(page.page());
-    for (SearchResult last = page; last.page().size() == last.request().size(); ) {
+    for (SearchResult last = page;
+        last.page().size() == last.request().size() && !reachesTheEnd(place, last); ) {
       MatchPages further =
           matches.withSize(Math.min(FURTHER_HITS_AT_ONCE, matches.index().schema().resultWindow()));
       SearchEndpoints.reserved(request, further.check());
@@ -245,6 +251,10 @@ public record Scrolls(Searcher searcher) {
       }
     }
     return page.withPage(all);
+  }
+
+  private static boolean reachesTheEnd(ObjectNode place, SearchResult page) {
+    return !place.has("end") || ScrollEnd.isOn(page, place.get("end").asText());
   }
 
   private OpenIndex indexOf(ScrollId id) {
@@ -265,10 +275,10 @@ public record Scrolls(Searcher searcher) {
   }
 
   private RestResponse answer(
-      RestRequest request, ScrollId id, long shownBefore, SearchResult page) {
+      RestRequest request, ScrollId id, ObjectNode before, SearchResult page) {
     SearchResponse.Style style = SearchResponse.Style.of(request.params());
     String nextId =
-        ids().spell(page.page().isEmpty() ? id : id.next(id.total(), place(shownBefore, page)));
+        ids().spell(page.page().isEmpty() ? id : id.next(id.total(), place(before, page)));
     var answer =
         new SearchResponse(
             id.index(), page, new SearchResponse.Scrolled(id.total(), id.shownSorts()), List.of());
@@ -281,11 +291,10 @@ public record Scrolls(Searcher searcher) {
         });
   }
 
-  private static String place(long shownBefore, SearchResult page) {
-    return Json.object()
-        .put("shown", shownBefore + page.page().size())
-        .set("sort", sortValues(page))
-        .toString();
+  private static String place(ObjectNode before, SearchResult page) {
+    ObjectNode after = reachesTheEnd(before, page) ? Json.object() : before.deepCopy();
+    after.put("shown", before.path("shown").asLong() + page.page().size());
+    return after.set("sort", sortValues(page)).toString();
   }
 
   private static ArrayNode sortValues(SearchResult page) {
