@@ -9,7 +9,7 @@ Kind: crash or hang
 
 **Cause.** The limit counted a plan's packed bytes. Decoded, it was twenty times that, on each search thread.
 
-**Fix.** `ByteReader` tells a meter what decoded values take, as it makes them. `PlanReader` decodes a large plan alone, and charges it to the new heap share `LARGE_PLANS`.
+**Fix.** `ByteReader` tells a meter what decoded values take, as it makes them. `PlanReader` decodes a large plan alone, and charges it to the new heap share `LARGE_PLANS`. A router charges its request for the buffers in which it packs a plan, as they grow: four such searches once ended a router of 256 MiB.
 
 **Test.** `LimitsIT`, the search `repeated query`.
 

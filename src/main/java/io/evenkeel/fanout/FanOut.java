@@ -132,7 +132,14 @@ public final class FanOut {
     List<PackedJob> packed = new ArrayList<>(jobs.size());
     long bytes = 0;
     for (Job job : jobs) {
-      packed.add(jobs.size() == 1 ? PackedJob.of(job) : PackedJob.unshared(job));
+      var taken = new AtomicLong(bytes);
+      LongConsumer meter =
+          more -> {
+            if (taken.addAndGet(more) > LARGE_BYTES) {
+              pay.accept(taken.get());
+            }
+          };
+      packed.add(jobs.size() == 1 ? PackedJob.of(job, meter) : PackedJob.unshared(job, meter));
       bytes += packed.getLast().heapBytes();
       if (bytes > LARGE_BYTES) {
         PlanCodec.checkSize(bytes);

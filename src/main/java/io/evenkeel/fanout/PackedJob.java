@@ -8,6 +8,7 @@ import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
  * A {@link Job} as it travels: its {@link Likeness}, how many hits a merge keeps, and then the
@@ -33,16 +34,21 @@ final class PackedJob {
   }
 
   static PackedJob of(Job job) {
-    return of(job, Likeness.of(job.plan()));
+    return of(job, _ -> {});
+  }
+
+  /** The meter hears of the buffers that packing takes. */
+  static PackedJob of(Job job, LongConsumer meter) {
+    return of(job, Likeness.of(job.plan()), meter);
   }
 
   /** One that equals no other, so that it keeps its {@linkplain Frame#jobIds id} all the way. */
-  static PackedJob unshared(Job job) {
-    return of(job, Platform.random().nextInt(Integer.MAX_VALUE));
+  static PackedJob unshared(Job job, LongConsumer meter) {
+    return of(job, Platform.random().nextInt(Integer.MAX_VALUE), meter);
   }
 
-  private static PackedJob of(Job job, int likeness) {
-    ByteWriter out = PlanCodec.written(job.plan().withTopN(job.hitsPerOwner()));
+  private static PackedJob of(Job job, int likeness, LongConsumer meter) {
+    ByteWriter out = PlanCodec.written(job.plan().withTopN(job.hitsPerOwner()), meter);
     return new PackedJob(likeness, job.plan().topN(), out.view().array(), 0, out.size());
   }
 

@@ -8,6 +8,7 @@ import java.nio.BufferOverflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** A growing buffer. Fixed-width numbers are big-endian; {@link ByteReader} reads it all back. */
 public final class ByteWriter {
@@ -17,8 +18,12 @@ public final class ByteWriter {
   private static final int LONGEST_NUMBER = 10;
 
   private final int mostBytes;
+  private LongConsumer meter = _ -> {};
   private byte[] bytes;
   private int size;
+
+  /** Whether the meter has thrown, which is no fault of the value. */
+  boolean refused;
 
   /** Decides which components that are marked {@link Since} are written. */
   int format = Integer.MAX_VALUE;
@@ -35,6 +40,11 @@ public final class ByteWriter {
   public ByteWriter(int capacity, int mostBytes) {
     this.mostBytes = mostBytes;
     bytes = new byte[capacity];
+  }
+
+  /** From now on, reports each larger array before it is made. The meter may refuse by throwing. */
+  public void meterWith(LongConsumer moreBytes) {
+    meter = moreBytes;
   }
 
   public void writeByte(int value) {
@@ -144,6 +154,10 @@ public final class ByteWriter {
       throw new BufferOverflowException();
     }
     int wanted = Math.max(Math.addExact(size, more + 64), bytes.length * 2);
-    bytes = Arrays.copyOf(bytes, Math.min(wanted, mostBytes));
+    int capacity = Math.min(wanted, mostBytes);
+    refused = true;
+    meter.accept(capacity);
+    refused = false;
+    bytes = Arrays.copyOf(bytes, capacity);
   }
 }

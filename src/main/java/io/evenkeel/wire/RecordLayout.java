@@ -33,7 +33,9 @@ final class RecordLayout implements Layout {
     } catch (BufferOverflowException e) {
       throw e;
     } catch (RuntimeException e) {
-      throw new IllegalArgumentException("cannot write a " + type.getSimpleName(), e);
+      throw out.refused
+          ? e
+          : new IllegalArgumentException("cannot write a " + type.getSimpleName(), e);
     }
   }
 

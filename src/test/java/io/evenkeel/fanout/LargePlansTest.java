@@ -16,6 +16,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,9 +84,17 @@ class LargePlansTest {
 
   private CompletableFuture<Answer> begin(Job job, MemoryBudget budget) {
     long deadlineNanos = rig.router.nowNanos() + FanOut.LONGEST_WAIT.toNanos();
+    MemoryBudget.Claim claim = budget.new Claim();
+    var paid = new AtomicLong();
+    // As for a real search, each figure takes the place of the one before.
     return rig.cheap
         .search(
-            List.of(job), rig.indexId, rig.map, Scope.ALL, deadlineNanos, budget.new Claim()::add)
+            List.of(job),
+            rig.indexId,
+            rig.map,
+            Scope.ALL,
+            deadlineNanos,
+            bytes -> claim.add(bytes - paid.getAndSet(bytes)))
         .thenApply(List::getFirst);
   }
 

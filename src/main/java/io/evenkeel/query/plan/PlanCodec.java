@@ -10,6 +10,7 @@ import io.evenkeel.wire.MalformedException;
 import java.nio.BufferOverflowException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,14 +52,14 @@ public final class PlanCodec {
   private PlanCodec() {}
 
   public static byte[] encode(Plan plan) {
-    return written(plan).toByteArray();
+    return written(plan, _ -> {}).toByteArray();
   }
 
-  /** Throws a 400 if it is too large to send. */
-  public static ByteWriter written(Plan plan) {
+  /** Throws a 400 if it is too large to send. The meter hears of the buffers that it takes. */
+  public static ByteWriter written(Plan plan, LongConsumer meter) {
     try {
-      ByteWriter out = newWriter(512);
-      write(out, plan);
+      ByteWriter out = newWriter(512, meter);
+      write(out, plan, meter);
       return out;
     } catch (BufferOverflowException _) {
       throw tooLarge();
@@ -78,18 +79,20 @@ public final class PlanCodec {
             .formatted(MOST_MIB));
   }
 
-  private static ByteWriter newWriter(int capacity) {
-    return new ByteWriter(capacity, MOST_MIB << 20);
+  private static ByteWriter newWriter(int capacity, LongConsumer meter) {
+    var out = new ByteWriter(capacity, MOST_MIB << 20);
+    out.meterWith(meter);
+    return out;
   }
 
   public static Plan decode(byte[] bytes) {
     return read(bytes, new ByteReader(bytes));
   }
 
-  private static void write(ByteWriter out, Plan plan) {
+  private static void write(ByteWriter out, Plan plan, LongConsumer meter) {
     writeNode(out, TermPacking.packed(plan.query()));
     out.writeSigned(plan.topN());
-    ByteWriter page = newWriter(128);
+    ByteWriter page = newWriter(128, meter);
     PAGES.write(page, new Page(plan.sort(), plan.scored(), plan.aggs()));
     out.writeBytes(page);
     Node postFilter = plan.postFilter();
