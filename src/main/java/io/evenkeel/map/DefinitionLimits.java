@@ -15,10 +15,12 @@ public final class DefinitionLimits {
   public static @Nullable String problem(Stream<String> definitions) {
     IntSummaryStatistics chars = definitions.mapToInt(String::length).summaryStatistics();
     if (chars.getMax() > MOST_CHARS) {
-      return "settings and mappings may have at most " + MOST_CHARS + " characters";
+      return "the settings, mappings and aliases of an index may have at most "
+          + MOST_CHARS
+          + " characters";
     }
     return chars.getSum() > MOST_CHARS_IN_ALL
-        ? "all indexes' settings and mappings together may have at most "
+        ? "all indexes' settings, mappings and aliases together may have at most "
             + MOST_CHARS_IN_ALL
             + " characters"
         : null;

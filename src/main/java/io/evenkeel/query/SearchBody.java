@@ -28,24 +28,37 @@ final class SearchBody {
   /** The same for lists, whose entries have commas between them. */
   static final Set<String> LIST_PARAMETERS = Set.of("stored_fields", "docvalue_fields");
 
+  /** Those that are true if they have no value. */
+  private static final Set<String> FLAGS =
+      Set.of("track_scores", "version", "seq_no_primary_term", "explain");
+
   private SearchBody() {}
 
   static ObjectNode ofSearch(byte[] body, Map<String, String> parameters) {
-    ObjectNode json = ofQuery(body, parameters);
+    ObjectNode json = withQuery(read(body), parameters);
     parameters.forEach(
         (name, value) -> {
           if (PLAIN_PARAMETERS.contains(name)) {
-            json.put(name, value);
-          } else if (LIST_PARAMETERS.contains(name)) {
+            json.put(name, value.isEmpty() && FLAGS.contains(name) ? "true" : value);
+          } else if (name.equals("stored_fields")) {
             Stream.of(value.split(",", -1)).forEach(json.putArray(name)::add);
+          } else if (name.equals("docvalue_fields")) {
+            Stream.of(value.split(",", -1)).forEach(asArray(json, name)::add);
           } else if (name.equals("sort")) {
-            json.set(name, sortParameter(value));
+            asArray(json, name).addAll(sortParameter(value));
           }
         });
     return json;
   }
 
-  private static JsonNode sortParameter(String text) {
+  /** Makes an array of what the body has under a name, to add to. */
+  private static ArrayNode asArray(ObjectNode json, String name) {
+    JsonNode given = json.get(name);
+    ArrayNode all = json.putArray(name);
+    return given == null || given.isNull() ? all : all.addAll(StrictJson.oneOrMany(given));
+  }
+
+  private static ArrayNode sortParameter(String text) {
     ArrayNode sort = StrictJson.MAPPER.createArrayNode();
     for (String entry : text.split(",", -1)) {
       int colon = entry.lastIndexOf(':');
@@ -60,6 +73,14 @@ final class SearchBody {
 
   /** Of the parameters, it heeds only those that make a query. */
   static ObjectNode ofQuery(byte[] body, Map<String, String> parameters) {
+    ObjectNode json = read(body);
+    if (json.has("query") && parameters.containsKey("q")) {
+      throw ApiException.badRequest("give either the parameter [q] or a [query] in the body");
+    }
+    return withQuery(json, parameters);
+  }
+
+  private static ObjectNode read(byte[] body) {
     if (body.length > SearchParser.MAX_BODY_BYTES) {
       throw ApiException.badRequest(
           "a search body is limited to " + SearchParser.MAX_BODY_BYTES + " bytes");
@@ -68,6 +89,10 @@ final class SearchBody {
     if (json.path("query").isNull()) {
       throw new ApiException(400, "parsing_exception", "[query] is null");
     }
+    return json;
+  }
+
+  private static ObjectNode withQuery(ObjectNode json, Map<String, String> parameters) {
     if (!Collections.disjoint(SearchParser.QUERY_PARAMETERS, parameters.keySet())) {
       json.putObject("query")
           .putObject("query_string")

@@ -193,7 +193,8 @@ public record SearchParser(
     var parser =
         new AggregationParser(
             context,
-            query,
+            asked.ofFacets(),
+            asked.counted(),
             (own, scoring) -> {
               topHits.add(hits(context, own, scoring, Hits.TOP));
               return topHits.getLast().plan();
@@ -223,7 +224,7 @@ public record SearchParser(
     Suggestions suggestions =
         options.get("suggest") == null
             ? null
-            : Suggestions.parse(context, options.object("suggest"), source);
+            : Suggestions.parse(context, options.object("suggest"));
     List<Preliminaries.Premise> premises = context.preliminaries().premises();
     return new SearchRequest(
         new Plan(plan.query(), postFilter, plan.sort(), after, plan.topN(), plan.scored(), aggs),
@@ -387,7 +388,7 @@ public record SearchParser(
     boolean total =
         track.equals("true")
             || COUNT.matcher(track).matches()
-            || options.flag("track_total_hits", true);
+            || (!track.equals("-1") && options.flag("track_total_hits", true));
     return new SearchRequest.Shown(
         total,
         maxScore,

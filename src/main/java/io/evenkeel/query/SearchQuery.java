@@ -19,14 +19,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What decides a search's hits and their scores: its {@code query}, with its {@code min_score} and
  * {@code rescore}, and its {@code post_filter}. Its alias's filter becomes the context's scope.
+ *
+ * @param ofFacets the query as it would be without the {@code post_filter}, which has a part in
+ *     choosing the hits that {@code hybrid} and {@code rescore} score
+ * @param counted the matches of that, if they may not be the query's
  */
-record SearchQuery(Node query, @Nullable Node postFilter, ScoreBasis basis) {
+record SearchQuery(
+    Node query,
+    Node ofFacets,
+    @Nullable Node counted,
+    @Nullable Node postFilter,
+    ScoreBasis basis) {
   /** So many of each part's hits score in a hybrid query, unless its page is larger. */
   private static final int HYBRID_DEPTH = 100;
 
@@ -84,31 +94,43 @@ record SearchQuery(Node query, @Nullable Node postFilter, ScoreBasis basis) {
         hybrid || search.get("search_pipeline") != null
             ? fusion(context, search, circumstances)
             : null;
-    Node query;
-    if (json == null) {
-      boolean onlySuggests =
-          search.has("suggest") && !search.has("aggs") && !search.has("aggregations");
-      query = onlySuggests ? Node.NONE : Nodes.constant(Node.ALL, 1);
-    } else if (hybrid && fusion != null) {
+    JsonNode aggs = search.get(search.has("aggs") ? "aggs" : "aggregations");
+    UnaryOperator<Node> scoring;
+    if (hybrid && fusion != null) {
       if (search.has("search_after")
           && sort(context, search).anyMatch(SortKey.Score.class::isInstance)) {
         throw ApiException.badRequest(
             "[hybrid] does not support [search_after] by [_score], since writes move its scores");
       }
       Options options = search.object("query").object("hybrid");
-      query = fusion.hybrid(context, options, postFilter, defaultDepth(context, search, options));
+      scoring = fusion.hybrid(context, options, defaultDepth(context, search, options));
     } else {
-      query = new QueryParser(context).parse(json, 1);
+      Node unasked =
+          search.has("suggest") && aggs == null ? Node.NONE : Nodes.constant(Node.ALL, 1);
+      Node plain = json == null ? unasked : new QueryParser(context).parse(json, 1);
+      scoring = _ -> plain;
     }
-    query = context.withMinScore(query, search);
-    if (!search.list("rescore").isEmpty()) {
-      if (search.has("collapse") || sort(context, search).findAny().isPresent()) {
-        throw ApiException.badRequest("[rescore] cannot be used with [sort] or [collapse]");
-      }
-      query = Rescorers.apply(context, search, query, postFilter);
+    if (!search.list("rescore").isEmpty()
+        && (search.has("collapse") || sort(context, search).findAny().isPresent())) {
+      throw ApiException.badRequest("[rescore] cannot be used with [sort] or [collapse]");
+    }
+    var rescorers = new Rescorers(context, search);
+    Node query =
+        rescorers.apply(context.withMinScore(scoring.apply(postFilter), search), postFilter);
+    Node ofFacets = query;
+    Node counted = null;
+    boolean matchesDiffer = hybrid && search.has("min_score");
+    if (postFilterJson != null
+        && aggs != null
+        && (matchesDiffer || aggs.findValue("top_hits") != null)) {
+      Node unfiltered = context.withMinScore(scoring.apply(Node.ALL), search);
+      ofFacets = rescorers.apply(unfiltered, Node.ALL);
+      counted = matchesDiffer ? Nodes.unscored(Nodes.filtered(unfiltered, scope)) : null;
     }
     return new SearchQuery(
         query,
+        ofFacets,
+        counted,
         postFilterJson == null ? null : postFilter,
         new ScoreBasis(context.newestField(), context.weighsTerms(), period.get()));
   }

@@ -163,7 +163,13 @@ final class ListingReader {
       spent = !budget.renew();
     }
     for (Mapped.Leaf subField : field.subFields()) {
-      readValue(subField, given);
+      if (field.type() instanceof FieldType.Completion
+          && !(subField.type() instanceof FieldType.Completion)
+          && given.isObject()) {
+        Suggestion.inputs(given).forEach(input -> readValue(subField, input));
+      } else {
+        readValue(subField, given);
+      }
     }
   }
 

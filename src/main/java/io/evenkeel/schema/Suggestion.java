@@ -48,6 +48,11 @@ public record Suggestion(String text, int weight) {
     return HexFormat.of().toHexDigits(Integer.MAX_VALUE - weight) + spelling + '\0' + text;
   }
 
+  /** The texts of a value that is an object. */
+  static List<JsonNode> inputs(JsonNode object) {
+    return object.hasNonNull("input") ? StrictJson.oneOrMany(object.get("input")) : List.of();
+  }
+
   /** Indexes a text, or an object with {@code input}, {@code weight} and {@code contexts}. */
   static void read(String path, FieldType.Completion type, JsonNode value, ValueSink sink) {
     try {

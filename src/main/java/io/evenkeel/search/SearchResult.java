@@ -12,7 +12,6 @@ import io.evenkeel.store.Listing;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeSet;
 
 /**
@@ -43,14 +42,7 @@ public record SearchResult(
 
   /** What it has found, if it is of a preliminary search. */
   public Preliminaries.Finding finding() {
-    return new Preliminaries.Finding(
-        merged,
-        page.stream()
-            .map(
-                shown ->
-                    new Preliminaries.Source(
-                        shown.hit.id(), Objects.requireNonNull(shown.listing.source())))
-            .toList());
+    return new Preliminaries.Finding(merged, page.stream().map(Shown::listing).toList());
   }
 
   /** What it has found, if it is of the preliminary search for expansions. */

@@ -30,6 +30,8 @@ class JobBoardsIT {
             "suggest",
             "facets",
             "aliases",
+            "combinations",
+            "completions",
             "templates")
         .flatMap(
             name -> Fixture.withAnswers("boards/" + name + ".txt", "boards/" + name + ".jsonl"));

@@ -3,14 +3,12 @@ package io.evenkeel.index.facet;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
-import io.evenkeel.query.lucene.Patterns;
+import io.evenkeel.query.aggs.KeyFilter;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.result.FacetValue;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,22 +24,12 @@ final class KeyChoice {
   private final Comparator<FacetValue> order;
 
   KeyChoice(AggPlan.ChosenTerms plan) {
-    wanted = has(plan.include(), true).and(has(plan.exclude(), false).negate());
+    wanted = KeyFilter.of(plan.include(), plan.exclude());
     missing = plan.missing() == null ? null : FacetValue.of(plan.missing());
     order =
         plan.terms().numeric()
             ? Comparator.comparingLong(key -> Long.parseLong(key.toString()))
             : Comparator.comparing(FacetValue::utf8, Arrays::compareUnsigned);
-  }
-
-  private static Predicate<FacetValue> has(AggPlan.@Nullable Keys keys, boolean ifAbsent) {
-    if (keys == null) {
-      return _ -> ifAbsent;
-    } else if (keys.pattern() == null) {
-      return keys.listed().stream().map(FacetValue::of).collect(Collectors.toSet())::contains;
-    }
-    ByteRunAutomaton pattern = Patterns.regularExpression(keys.pattern());
-    return key -> pattern.run(key.utf8(), 0, key.utf8().length);
   }
 
   /** The wanted buckets, with that many listings more under the key for those without a value. */

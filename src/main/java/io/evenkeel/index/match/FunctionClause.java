@@ -98,6 +98,9 @@ final class FunctionClause extends Scoring {
         double value = functions[part].applyAsDouble(slot) * weight;
         weights += weight;
         result = Double.isNaN(result) ? value : combine(result, value);
+        if (rescoring.scoreMode() == Rescoring.ScoreMode.FIRST) {
+          break; // A later function may refuse this listing.
+        }
       }
     }
     return switch (rescoring.scoreMode()) {

@@ -7,6 +7,7 @@ import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -41,6 +42,7 @@ final class NestedClause extends Clause {
   private final Node.Nested node;
   private final List<Children> parts;
   private final boolean hasRadius;
+  private final boolean mayFail;
   private final Compiler compiler;
   private final Scratch scratch;
 
@@ -49,6 +51,7 @@ final class NestedClause extends Clause {
     Node.Distance radius = radius(node.query());
     super(radius == null ? READS_SOME_VALUES : cost(radius, parts, compiler), ceiling);
     hasRadius = radius != null;
+    mayFail = Nodes.mayFail(node.query());
     this.node = node;
     this.parts = parts;
     this.compiler = compiler;
@@ -97,7 +100,7 @@ final class NestedClause extends Clause {
     holders.clear();
     int candidates = in.count() * (scored || hasRadius ? FEWER_IF_SELECTIVE : 1);
     forEachPart(
-        part -> part.isQuickToFollow(candidates) ? in : null,
+        part -> mayFail || part.isQuickToFollow(candidates) ? in : null,
         scored,
         (part, query, objects, batch) -> {
           narrowing.accept(query, objects);

@@ -10,6 +10,7 @@ import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
 import java.util.ArrayList;
@@ -23,8 +24,10 @@ final class ByChildren extends Measure {
   /** Measuring a match costs as much as ruling out this many objects. */
   private static final int MEASURING_COST = 1000;
 
-  /** Some of the objects, those of them that pass the filter, and how the key is read in them. */
-  private record Part(Children children, Slots passing, Measure measure, IntPredicate hasValue) {}
+  /**
+   * Some of the objects, those of them that may pass the filter, and how the key is read in them.
+   */
+  private record Part(Children children, Slots passing, Measure measure, IntPredicate counts) {}
 
   private final SortKey.Nested key;
   private final List<Part> parts = new ArrayList<>();
@@ -36,8 +39,12 @@ final class ByChildren extends Measure {
     this.scratch = scratch;
     for (Children children : Children.under(segment, key.paths())) {
       Measure measure = Measure.of(key.key(), children.segment(), query, scratch);
+      IntPredicate counts = hasValue(measure, children.segment());
       parts.add(
-          new Part(children, passing(children), measure, hasValue(measure, children.segment())));
+          Nodes.mayFail(key.filter())
+              ? new Part(
+                  children, children.all(), measure, counts.and(passesAlone(children.segment())))
+              : new Part(children, passing(children), measure, counts));
     }
   }
 
@@ -50,13 +57,25 @@ final class ByChildren extends Measure {
       return children.all();
     }
     var passing = new Slots(children.segment().size());
-    var mark = scratch.mark();
-    new Compiler(scratch)
-        .compile(key.filter(), children.segment(), false)
-        .match(children.all(), passing);
-    scratch.release(mark);
+    filter(children.segment(), children.all(), passing);
     scratch.budget.spend(children.segment().size() / Long.SIZE);
     return passing;
+  }
+
+  private IntPredicate passesAlone(Segment objects) {
+    var alone = new Slots(objects.size());
+    return object -> {
+      alone.clear();
+      alone.add(object >>> 6, 1L << object);
+      filter(objects, alone, alone);
+      return !alone.isEmpty();
+    };
+  }
+
+  private void filter(Segment objects, Slots in, Slots out) {
+    var mark = scratch.mark();
+    new Compiler(scratch).compile(key.filter(), objects, false).match(in, out);
+    scratch.release(mark);
   }
 
   private IntPredicate hasValue(Measure measure, Segment objects) {
@@ -81,7 +100,7 @@ final class ByChildren extends Measure {
 
   private void consider(Part part, int object) {
     scratch.budget.spend(1);
-    if (part.passing().has(object) != 0 && part.hasValue().test(object)) {
+    if (part.passing().has(object) != 0 && part.counts().test(object)) {
       var value = new SortValue(part.measure().number(object, 0), part.measure().text(object));
       // The key compares in the order shown, in which the greatest comes first if it descends.
       if (picked == null || key.compare(value, picked) < 0 == (key.useMax() == key.descending())) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code aggs} of a search. */
 public final class AggregationParser {
@@ -26,6 +27,7 @@ public final class AggregationParser {
   private final ParseContext context;
   private final BiFunction<Options, Node, Plan> hitLists;
   private final List<AggPlan> hidden = new ArrayList<>(0);
+  private final @Nullable Node counted;
   private Node query;
   private int count;
   private int hitListCount;
@@ -34,11 +36,16 @@ public final class AggregationParser {
   /**
    * For one search, whose scored query is given.
    *
+   * @param counted the listings to aggregate, if they are not the matches of the search's plan
    * @param hitLists reads the options of a {@code top_hits}, and plans it with a query for its
    *     scores
    */
   public AggregationParser(
-      ParseContext context, Node query, BiFunction<Options, Node, Plan> hitLists) {
+      ParseContext context,
+      Node query,
+      @Nullable Node counted,
+      BiFunction<Options, Node, Plan> hitLists) {
+    this.counted = counted;
     this.context = context;
     this.query = query;
     this.hitLists = hitLists;
@@ -112,7 +119,11 @@ public final class AggregationParser {
               .at(NestedBuckets.levelsWithin(context, options), () -> children(options, depth + 1));
       query = outer;
       String type = options.soleRemaining("aggregation type");
-      all.add(new Aggregations.Named(name, aggregation(type, options.require(type), subs), meta));
+      Aggregation aggregation = aggregation(type, options.require(type), subs);
+      if (counted != null && depth == 0 && !type.equals("global")) {
+        aggregation = new ScopedAggregation(counted, aggregation);
+      }
+      all.add(new Aggregations.Named(name, aggregation, meta));
     }
     return new Aggregations(all);
   }

@@ -1,19 +1,15 @@
 package io.evenkeel.query.aggs;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.parse.QueryParser;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
-import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code filters} aggregation, and makes those of one bucket. */
 final class FilterBuckets {
@@ -31,27 +27,7 @@ final class FilterBuckets {
 
   /** One bucket of every listing that an alias's filter leaves, whatever the query. */
   static Aggregation global(Node scope, Aggregations subs) {
-    return scope instanceof Node.All
-        ? single("global", new AggPlan.Global(subs.plans()), subs)
-        : new NarrowedGlobal("global", single("filter", scope, subs));
-  }
-
-  private record NarrowedGlobal(String typeName, Aggregation filter) implements Aggregation {
-    @Override
-    public AggPlan plan() {
-      return new AggPlan.Global(List.of(filter.plan()));
-    }
-
-    @Override
-    public void write(@Nullable AggPartial result, Rendering rendering, JsonGenerator json)
-        throws IOException {
-      filter.write(
-          result instanceof AggPartial.Buckets all && all.counts()[0] > 0
-              ? all.subs().getFirst().getFirst()
-              : null,
-          rendering,
-          json);
-    }
+    return new ScopedAggregation(scope, single("global", Node.ALL, subs));
   }
 
   static Aggregation parse(QueryParser queries, Options options, Aggregations subs) {

@@ -33,7 +33,7 @@ record MetricAggregation(String typeName, FacetField field) implements Aggregati
   public @Nullable ToDoubleFunction<@Nullable AggPartial> metric(String name) {
     boolean several = typeName.equals("stats");
     return name.matches(several ? "count|min|max|avg|sum" : "|value")
-        ? result -> value(several ? name : typeName, stats(result))
+        ? result -> rank(several ? name : typeName, stats(result))
         : null;
   }
 
@@ -58,6 +58,15 @@ record MetricAggregation(String typeName, FacetField field) implements Aggregati
     } else {
       field.writeValue(name, value(metric, stats), json);
     }
+  }
+
+  /** In an order, the least of no values is above every number, and the greatest is below. */
+  private static double rank(String metric, AggPartial.Stats stats) {
+    return switch (stats.count() == 0 ? metric : "") {
+      case "min" -> Double.POSITIVE_INFINITY;
+      case "max" -> Double.NEGATIVE_INFINITY;
+      default -> value(metric, stats);
+    };
   }
 
   private static double value(String metric, AggPartial.Stats stats) {

@@ -6,6 +6,7 @@ import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.AggPartial;
+import io.evenkeel.query.result.FacetValue;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.json.Options;
@@ -49,6 +50,9 @@ final class TermsAggregation implements Aggregation {
    */
   private final int everyKey;
 
+  /** A keyword's {@code missing}, if it has a bucket even when no listing lacks the field. */
+  private final @Nullable String alwaysShown;
+
   TermsAggregation(AggregationParser parser, Options options, Aggregations subs) {
     this.subs = subs;
     countsObjects = !parser.context().nesting().levels().isEmpty();
@@ -72,6 +76,14 @@ final class TermsAggregation implements Aggregation {
     int usual = anyKey ? MAX_SIZE : Math.max(parser.exactValues(), size * 3 / 2 + 10);
     int limit = Math.max(size, options.integer("shard_size", usual, 1, 2 * MAX_SIZE));
     plan = new AggPlan.Terms(field.name(), field.isNumeric(), limit, order, subs.plans());
+    String missing = field.missing();
+    alwaysShown =
+        minCount == 0
+                && missing != null
+                && field.type() instanceof FieldType.Keyword
+                && KeyFilter.of(include, exclude).test(FacetValue.of(missing))
+            ? missing
+            : null;
     everyKey =
         minCount > 0
             ? -1
@@ -172,7 +184,7 @@ final class TermsAggregation implements Aggregation {
   }
 
   /** Adds an empty bucket for each of the index's first keys that no match has. */
-  private static AggPartial.Terms withEmpty(AggPartial.Terms terms, @Nullable AggPartial global) {
+  private AggPartial.Terms withEmpty(AggPartial.Terms terms, @Nullable AggPartial global) {
     if (!(global instanceof AggPartial.Buckets index) || index.counts()[0] == 0) {
       return terms;
     }
@@ -181,6 +193,9 @@ final class TermsAggregation implements Aggregation {
     }
     Set<String> keys = new LinkedHashSet<>(terms.keys());
     keys.addAll(first.keys());
+    if (alwaysShown != null) {
+      keys.add(alwaysShown);
+    }
     List<List<AggPartial>> within = new ArrayList<>(terms.subs());
     within.addAll(Collections.nCopies(keys.size() - within.size(), List.of()));
     return new AggPartial.Terms(

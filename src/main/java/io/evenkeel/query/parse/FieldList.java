@@ -56,7 +56,7 @@ record FieldList(Map<Mapped.Leaf, Float> boosts, boolean everyField) {
     return boosts.size() == 1 && boosts.containsValue(1f);
   }
 
-  private static List<Mapped.Leaf> resolve(ParseContext context, Glob glob, boolean lenient) {
+  static List<Mapped.Leaf> resolve(ParseContext context, Glob glob, boolean lenient) {
     if (glob.isLiteral()) {
       Mapped.Leaf field = context.searchable(glob.pattern(), lenient);
       return field == null ? List.of() : List.of(field);

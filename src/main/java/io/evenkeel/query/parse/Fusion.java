@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * How a search pipeline joins the scores of a {@code hybrid} query's parts.
@@ -77,8 +78,9 @@ public record Fusion(Technique technique, List<Double> weights, int rankConstant
    * Reads a {@code hybrid} query. It matches what any part does, and each part's best hits score.
    *
    * @param depth how many of those by default
+   * @return the query, given a filter for the hits that may score
    */
-  public Node hybrid(ParseContext context, Options options, Node postFilter, int depth) {
+  public UnaryOperator<Node> hybrid(ParseContext context, Options options, int depth) {
     List<JsonNode> given = options.list("queries");
     if (given.isEmpty()
         || given.size() > MOST_PARTS
@@ -102,15 +104,25 @@ public record Fusion(Technique technique, List<Double> weights, int rankConstant
     Node common = filter == null ? Node.ALL : queries.filter(filter);
     preliminaries.narrowTo(Nodes.filtered(scope, common));
     List<Node> parts = given.stream().map(json -> queries.parse(json, 1)).toList();
+    preliminaries.narrowTo(scope);
+    return among ->
+        Nodes.bool(
+            List.of(),
+            scores(preliminaries, parts, Nodes.filtered(among, common), count),
+            List.of(Nodes.anyOf(parts), common),
+            List.of(),
+            0);
+  }
+
+  private List<Node> scores(Preliminaries preliminaries, List<Node> parts, Node among, int count) {
     List<Node> scores = new ArrayList<>();
     for (int i = 0; i < parts.size(); i++) {
       double weight =
           !weights.isEmpty() ? weights.get(i) : technique == Technique.RRF ? 1 : 1.0 / parts.size();
       scores.add(
-          normalized(preliminaries.best(Nodes.filtered(parts.get(i), postFilter), count), weight));
+          normalized(preliminaries.best(Nodes.filtered(parts.get(i), among), count), weight));
     }
-    preliminaries.narrowTo(scope);
-    return Nodes.bool(List.of(), scores, List.of(Nodes.anyOf(parts), common), List.of(), 0);
+    return scores;
   }
 
   private Node normalized(List<Preliminaries.Scored> hits, double weight) {

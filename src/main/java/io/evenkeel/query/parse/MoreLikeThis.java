@@ -11,6 +11,7 @@ import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Tokens;
 import io.evenkeel.schema.analysis.Budget;
+import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.Surrogates;
 import java.util.ArrayList;
@@ -124,18 +125,21 @@ final class MoreLikeThis {
     if (options.texts("fields").isEmpty()) {
       throw options.error("requires [fields]");
     }
-    List<Mapped.Leaf> fields = new ArrayList<>();
-    for (String path : new LinkedHashSet<>(options.texts("fields"))) {
-      Mapped.Leaf field = context.searchable(path);
-      if (field != null
-          && (field.type() instanceof FieldType.Text
-              || field.type() instanceof FieldType.Keyword)) {
-        fields.add(field);
-      } else if (field != null && strict) {
-        throw options.error("only supports text and keyword fields, not [" + path + "]");
+    Set<Mapped.Leaf> fields = new LinkedHashSet<>();
+    for (String name : new LinkedHashSet<>(options.texts("fields"))) {
+      var names = new Glob(name);
+      if (!names.isLiteral()) {
+        context.countClause();
+      }
+      for (Mapped.Leaf field : FieldList.resolve(context, names, false)) {
+        if (field.type() instanceof FieldType.Text || field.type() instanceof FieldType.Keyword) {
+          fields.add(field);
+        } else if (strict && names.isLiteral()) {
+          throw options.error("only supports text and keyword fields, not [" + name + "]");
+        }
       }
     }
-    return fields;
+    return List.copyOf(fields);
   }
 
   private Examples examples(String key, List<Mapped.Leaf> fields) {
@@ -163,7 +167,10 @@ final class MoreLikeThis {
       item.finish();
     }
     if (!examples.ids.isEmpty()) {
-      context.preliminaries().read(examples.ids).forEach(listing -> sources.add(listing.json()));
+      context
+          .preliminaries()
+          .read(examples.ids)
+          .forEach(listing -> sources.add(Objects.requireNonNull(listing.source())));
     }
     Set<String> paths = Set.copyOf(Lists.map(fields, Mapped.Leaf::path));
     for (byte[] source : sources) {

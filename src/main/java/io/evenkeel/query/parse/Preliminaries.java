@@ -9,6 +9,7 @@ import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
+import io.evenkeel.store.Listing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -27,10 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Preliminaries {
   /** What one found. {@code listings} are those of its hits, if they were asked for. */
-  public record Finding(Partial merged, List<Source> listings) {}
-
-  /** A listing's id and its whole source. */
-  public record Source(String id, byte[] json) {}
+  public record Finding(Partial merged, List<Listing> listings) {}
 
   /** The next one to run. {@code expands} says that it is the one for {@link Expansions}. */
   public record Wanted(Plan plan, boolean fetches, boolean expands) {}
@@ -86,7 +84,7 @@ public final class Preliminaries {
   }
 
   /** The listings with those ids. As with any read by id, they need not be in the scope. */
-  public List<Source> read(Collection<String> ids) {
+  public List<Listing> read(Collection<String> ids) {
     record Version(String id, long term, long seqNo) {}
     return premised(
             Plan.of(Nodes.ids(ids), ids.size()),

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Builds nodes in their simplest form: flat, and without clauses that change nothing. */
 public final class Nodes {
@@ -139,6 +140,29 @@ public final class Nodes {
       case Node.MinScore n -> weighsWords(n.query());
       case Node.Nested n -> n.mode() != Node.Nested.Mode.NONE && weighsWords(n.query());
       case Node.Blend n -> weighsWords(n.query()) || weighsWords(n.other());
+      default -> false;
+    };
+  }
+
+  /** Whether a listing's values can make it fail, so that it must not run on deleted ones. */
+  public static boolean mayFail(Node node) {
+    return switch (node) {
+      case Node.FunctionScore n ->
+          mayFail(n.query())
+              || n.rescoring().parts().stream()
+                  .anyMatch(
+                      part ->
+                          part.formula() instanceof Rescoring.Formula.FieldValue
+                              || mayFail(part.filter()));
+      case Node.Bool n ->
+          Stream.of(n.must(), n.should(), n.filter(), n.mustNot())
+              .flatMap(List::stream)
+              .anyMatch(Nodes::mayFail);
+      case Node.DisMax n -> n.choices().stream().anyMatch(Nodes::mayFail);
+      case Node.Constant n -> mayFail(n.filter());
+      case Node.MinScore n -> mayFail(n.query());
+      case Node.Nested n -> mayFail(n.query());
+      case Node.Blend n -> mayFail(n.query()) || mayFail(n.other());
       default -> false;
     };
   }

@@ -101,6 +101,9 @@ public final class HitFields {
         }
       }
       for (Wanted each : distinct.values()) {
+        if (form == Form.FIELDS) { // It replaces the other two, which add up.
+          fields.wanted.remove(each.field.path());
+        }
         fields.wanted.computeIfAbsent(each.field.path(), _ -> new ArrayList<>()).add(each);
       }
     }

@@ -1,11 +1,6 @@
 package io.evenkeel.query.suggest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.util.RawValue;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.parse.QueryParser;
 import io.evenkeel.query.plan.AggPlan;
@@ -13,14 +8,17 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortValue;
-import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
+import io.evenkeel.query.suggest.Suggested.Context;
+import io.evenkeel.query.suggest.Suggested.Option;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Suggestion;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.store.Listing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -38,15 +36,6 @@ import java.util.stream.Stream;
  * follows if duplicates have left too few, and the last fetches the listings.
  */
 final class CompletionSuggester {
-  /** One way to be in a wanted context: by a field of the listing, or by the input's own. */
-  private record Context(String name, String value, Node ofListing, Node ofInput) {}
-
-  private record Option(String rank, String id, Context context) {
-    Suggestion suggestion() {
-      return Suggestion.ofRank(rank);
-    }
-  }
-
   /** What one preliminary search adds, and whether another is needed. */
   private record Choice(List<Option> options, boolean more) {}
 
@@ -54,7 +43,6 @@ final class CompletionSuggester {
   private static final int MOST_CONTEXTS = 100;
 
   private final ParseContext search;
-  private final SourceFilter shown;
   private final FieldType.Completion type;
   private final List<String> paths;
   private final List<Context> contexts = new ArrayList<>();
@@ -63,9 +51,8 @@ final class CompletionSuggester {
   private final Set<String> texts = new HashSet<>();
   private final Map<String, Option> chosen = new LinkedHashMap<>();
 
-  CompletionSuggester(ParseContext search, Options options, SourceFilter shown) {
+  CompletionSuggester(ParseContext search, Options options) {
     this.search = search;
-    this.shown = shown;
     String field = options.text("field");
     Mapped.Leaf leaf = search.schema().field(field);
     if (leaf == null || !(leaf.type() instanceof FieldType.Completion completion)) {
@@ -104,12 +91,36 @@ final class CompletionSuggester {
             Node.ALL,
             Nodes.termSet(Suggestion.CONTEXT, List.of(Suggestion.context(name, value)))));
     if (!path.isEmpty()) {
-      JsonNode term = StrictJson.newObject().set("term", StrictJson.newObject().put(path, value));
+      JsonNode term =
+          StrictJson.newObject()
+              .set("term", StrictJson.newObject().put(holdingWhole(path, value), value));
       contexts.add(new Context(name, value, new QueryParser(search).filter(term), Node.ALL));
     }
   }
 
-  void suggest(String prefix, ArrayNode entries) {
+  /** The field in which to find a context's value. A text field has only its words. */
+  private String holdingWhole(String path, String value) {
+    Mapped.Leaf field = search.schema().field(path);
+    if (field == null || !(field.type() instanceof FieldType.Text)) {
+      return path;
+    }
+    return field.subFields().stream()
+        .filter(
+            sub ->
+                sub.searchable()
+                    && sub.type() instanceof FieldType.Keyword keyword
+                    && keyword.normalizer() == null
+                    && value.length() <= keyword.ignoreAbove())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                ApiException.badRequest(
+                    "[contexts] cannot match the text field [%s] as a [path]. Make it a keyword, or give it a keyword sub-field that holds its values unchanged"
+                        .formatted(path)))
+        .path();
+  }
+
+  Suggested suggest(String prefix) {
     Node fits =
         Nodes.anyOf(
             Suggestion.spellings(type, type.searchAnalyzer(), prefix).stream()
@@ -119,21 +130,14 @@ final class CompletionSuggester {
       more = chooseAmong(Nodes.filtered(fits, Nodes.not(Nodes.termSet(Suggestion.TEXT, texts))));
     }
 
-    Map<String, byte[]> sources = new HashMap<>();
+    Map<String, Listing> listings = new HashMap<>();
     if (!chosen.isEmpty()) {
-      search
-          .preliminaries()
-          .read(chosen.keySet())
-          .forEach(listing -> sources.put(listing.id(), listing.json()));
+      search.preliminaries().read(chosen.keySet()).forEach(each -> listings.put(each.id(), each));
     }
-    ArrayNode options = Suggestions.entry(entries, prefix, 0, prefix.length());
-    chosen.forEach(
-        (id, option) -> {
-          byte[] source = sources.get(id);
-          if (source != null) {
-            write(option, source, options.addObject());
-          }
-        });
+    List<Option> options =
+        chosen.values().stream().filter(option -> listings.containsKey(option.id())).toList();
+    return new Suggested.Completions(
+        prefix, paths, fits, contexts, size, distinct, options, listings);
   }
 
   /** Takes the first of some inputs, one for each listing. Returns whether to look for others. */
@@ -155,9 +159,9 @@ final class CompletionSuggester {
             .preliminaries()
             .run(plan, found -> choose(byRank(found.aggs()), room, new HashSet<>(textsBefore)));
     for (Option option : choice.options) {
-      chosen.put(option.id, option);
+      chosen.put(option.id(), option);
       if (distinct) {
-        texts.add(option.suggestion().text());
+        texts.add(Suggestion.ofRank(option.rank()).text());
       }
     }
     return choice.more;
@@ -168,9 +172,9 @@ final class CompletionSuggester {
     // Only the first ranks are sure to be among every server's first.
     for (Option option : byRank.stream().limit(size).flatMap(List::stream).toList()) {
       if (options.size() < room
-          && !options.containsKey(option.id)
-          && (!distinct || usedTexts.add(option.suggestion().text()))) {
-        options.put(option.id, option);
+          && !options.containsKey(option.id())
+          && (!distinct || usedTexts.add(Suggestion.ofRank(option.rank()).text()))) {
+        options.put(option.id(), option);
       }
     }
     return new Choice(
@@ -203,11 +207,17 @@ final class CompletionSuggester {
         new AggPlan.Terms(
             Suggestion.RANK, false, size, AggPlan.Order.KEY_ASCENDING, List.of(listings));
     var fitting =
-        new AggPlan.Filters(List.of(Nodes.filtered(inputs, context.ofInput)), List.of(ranks));
+        new AggPlan.Filters(List.of(Nodes.filtered(inputs, context.ofInput())), List.of(ranks));
     Node others = Nodes.not(Nodes.ids(chosen.keySet()));
+    List<AggPlan> ofHolders =
+        List.of(new AggPlan.Nested(List.of(paths.getLast()), List.of(fitting)));
+    if (paths.size() == 1) {
+      return new AggPlan.Filters(List.of(Nodes.filtered(others, context.ofHolder())), ofHolders);
+    }
+    var holders = new AggPlan.Filters(List.of(context.ofHolder()), ofHolders);
     return new AggPlan.Filters(
-        List.of(Nodes.filtered(others, context.ofListing)),
-        List.of(new AggPlan.Nested(paths, List.of(fitting))));
+        List.of(others),
+        List.of(new AggPlan.Nested(paths.subList(0, paths.size() - 1), List.of(holders))));
   }
 
   /** What lies within lone buckets, or the first of them that is empty. */
@@ -215,18 +225,5 @@ final class CompletionSuggester {
     return result instanceof AggPartial.Buckets lone && lone.counts()[0] > 0
         ? within(lone.subs().getFirst().getFirst())
         : result;
-  }
-
-  private void write(Option option, byte[] source, ObjectNode json) {
-    json.put("text", option.suggestion().text())
-        .put("_index", search.constantOf("_index"))
-        .put("_id", option.id)
-        .put("_score", (float) option.suggestion().weight());
-    if (shown.enabled()) {
-      json.putRawValue("_source", new RawValue(new String(shown.apply(source), UTF_8)));
-    }
-    if (!type.contexts().isEmpty()) {
-      json.putObject("contexts").putArray(option.context.name).add(option.context.value);
-    }
   }
 }

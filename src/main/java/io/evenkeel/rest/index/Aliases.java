@@ -143,7 +143,9 @@ public record Aliases(Indexes indexes, Coordination coordination) {
         found |=
             action.removesIndexes()
                 || action.applyTo(
-                    change.aliasesOf(index),
+                    action.options() == null && change.deletes(index)
+                        ? index.schema().aliases()
+                        : change.aliasesOf(index),
                     alias -> !index.schema().aliasOptions(alias).isMissingNode());
       }
       if (lacking || (!found && Boolean.TRUE.equals(action.mustExist()))) {

@@ -79,6 +79,10 @@ final class CatalogChange {
     aliases.remove(index.name());
   }
 
+  boolean deletes(OpenIndex index) {
+    return !aliases.containsKey(index.name());
+  }
+
   /** The index's aliases, to be edited. Throws a 404 if this change deletes it. */
   ObjectNode aliasesOf(OpenIndex index) {
     ObjectNode found = aliases.get(index.name());

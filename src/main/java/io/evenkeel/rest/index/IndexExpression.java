@@ -121,7 +121,7 @@ public record IndexExpression(
     if (!plain.isEmpty() && plain.getFirst().isWhole()) {
       return plain;
     }
-    var selected = new TreeMap<String, List<OpenIndex>>();
+    var selected = new TreeMap<String, List<Way>>();
     for (String part : parts) {
       boolean excludes = part.startsWith("-");
       boolean wildcard = part.indexOf('*') >= 0;
@@ -129,16 +129,15 @@ public record IndexExpression(
       if (name.isBlank()) {
         throw ApiException.badRequest("[index] has a blank name: " + parts);
       }
-      List<OpenIndex> matched =
-          expands || !wildcard ? matching(new Glob(name), catalog) : List.of();
+      List<Way> matched = expands || !wildcard ? matching(new Glob(name), catalog) : List.of();
       boolean barredAlias =
           matched.isEmpty() && catalog.resolve(name).stream().anyMatch(OpenIndex::isWhole);
       if (excludes && !barredAlias) {
         matched.forEach(
-            index -> selected.computeIfPresent(index.name(), (_, ways) -> without(index, ways)));
+            way -> selected.computeIfPresent(way.index.name(), (_, ways) -> without(way, ways)));
       } else if (!excludes && ((wildcard ? allowNone : ignoreUnavailable) || !matched.isEmpty())) {
         matched.forEach(
-            index -> selected.computeIfAbsent(index.name(), _ -> new ArrayList<>()).add(index));
+            way -> selected.computeIfAbsent(way.index.name(), _ -> new ArrayList<>()).add(way));
       } else {
         throw barredAlias
             ? ApiException.badRequest(
@@ -151,20 +150,29 @@ public record IndexExpression(
     if (selected.isEmpty() && !allowNone) {
       throw ApiException.noSuchIndex(String.join(",", parts));
     }
-    return selected.values().stream().map(OpenIndex::throughAny).toList();
+    return selected.values().stream()
+        .map(ways -> OpenIndex.throughAny(ways.stream().map(Way::index).toList()))
+        .toList();
   }
 
+  /** An index as one of its names shows it. */
+  private record Way(String name, OpenIndex index) {}
+
   /** Excluding a filtered alias leaves its index's other filters. Null stands for none. */
-  private static @Nullable List<OpenIndex> without(OpenIndex excluded, List<OpenIndex> ways) {
-    ways.removeIf(way -> excluded.filter() == null || way.filter() == null || way.equals(excluded));
+  private static @Nullable List<Way> without(Way excluded, List<Way> ways) {
+    ways.removeIf(
+        way ->
+            excluded.index.filter() == null
+                || way.index.filter() == null
+                || way.name.equals(excluded.name));
     return ways.isEmpty() ? null : ways;
   }
 
-  private List<OpenIndex> matching(Glob pattern, Catalog catalog) {
+  private List<Way> matching(Glob pattern, Catalog catalog) {
     return catalog.names().stream()
         .filter(name -> pattern.matches(name) && (throughAliases || catalog.index(name) != null))
-        .flatMap(name -> catalog.searched(name).stream())
-        .filter(index -> unrestored || index.isWhole())
+        .flatMap(name -> catalog.searched(name).stream().map(index -> new Way(name, index)))
+        .filter(way -> unrestored || way.index.isWhole())
         .toList();
   }
 

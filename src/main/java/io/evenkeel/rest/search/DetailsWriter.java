@@ -29,20 +29,30 @@ final class DetailsWriter {
       @Nullable Collapse collapse,
       SearchResult.Shown shown)
       throws IOException {
-    byte[] source = requireNonNull(shown.listing().source());
-    int version = shown.listing().mappingVersion();
     ObjectNode group = StrictJson.newObject();
     if (collapse != null) {
       collapse.addGroup(shown.hit(), group);
     }
+    write(json, details, schema, shown.listing(), group);
+  }
+
+  /** Those of a listing, with a group's fields among its own. */
+  static void write(
+      JsonGenerator json,
+      @Nullable HitDetails details,
+      Schema schema,
+      Listing listing,
+      ObjectNode group)
+      throws IOException {
+    byte[] source = requireNonNull(listing.source());
+    int version = listing.mappingVersion();
     if (details != null) {
       details.fields().write(source, version, "", group, json);
     } else if (!group.isEmpty()) {
       RawJson.writeField(json, "fields", StrictJson.MAPPER.writeValueAsBytes(group));
     }
     if (details != null && details.explainer() != null) {
-      writeExplanation(
-          json, details.explainer(), shown.listing().id(), schema.analyse(source, version));
+      writeExplanation(json, details.explainer(), listing.id(), schema.analyse(source, version));
     }
   }
 

@@ -60,6 +60,8 @@ public record Explanations(Searcher searcher) {
     Invalid.refuseUnknownFields("[_explain]", body, Set.of("query"));
     if (!body.has("query") && !params.has("q")) {
       throw Invalid.request("query is missing");
+    } else if (body.has("query") && params.has("q")) {
+      throw Invalid.request("give either the parameter [q] or a [query] in the body");
     }
     if (Searcher.onlyServers(params, searcher.coordination().map()) != null) {
       throw ApiException.badRequest("[_only_nodes] is not supported in [_explain]");

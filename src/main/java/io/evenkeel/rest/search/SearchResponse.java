@@ -133,7 +133,8 @@ record SearchResponse(
               (number, found) -> writeList(json, result, lists.get(number), found, style),
               json);
       if (extras != null && extras.suggestions() != null) {
-        extras.suggestions().write(json, style.typedKeys());
+        new SuggestionsWriter(json, this, result.request(), extras)
+            .write(extras.suggestions(), style.typedKeys());
       }
     }
   }
