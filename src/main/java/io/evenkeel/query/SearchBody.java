@@ -28,7 +28,7 @@ final class SearchBody {
   /** The same for lists, whose entries have commas between them. */
   static final Set<String> LIST_PARAMETERS = Set.of("stored_fields", "docvalue_fields");
 
-  /** Those that are true if they have no value. */
+  /** As in OpenSearch, these count as absent if they have no value. */
   private static final Set<String> FLAGS =
       Set.of("track_scores", "version", "seq_no_primary_term", "explain");
 
@@ -39,7 +39,9 @@ final class SearchBody {
     parameters.forEach(
         (name, value) -> {
           if (PLAIN_PARAMETERS.contains(name)) {
-            json.put(name, value.isEmpty() && FLAGS.contains(name) ? "true" : value);
+            if (!value.isEmpty() || !FLAGS.contains(name)) {
+              json.put(name, value);
+            }
           } else if (name.equals("stored_fields")) {
             Stream.of(value.split(",", -1)).forEach(json.putArray(name)::add);
           } else if (name.equals("docvalue_fields")) {

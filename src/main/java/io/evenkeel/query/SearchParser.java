@@ -158,10 +158,8 @@ public record SearchParser(
   }
 
   /** Reads a body that has only a query, as that of {@code _count} has, and keeps its scores. */
-  public Node query(byte[] body, Map<String, String> parameters) {
-    return Budget.run(Budget.For.QUERY, beforeAutomaton, () -> readQuery(body, parameters, 1))
-        .plan()
-        .query();
+  public SearchRequest query(byte[] body, Map<String, String> parameters) {
+    return Budget.run(Budget.For.QUERY, beforeAutomaton, () -> readQuery(body, parameters, 1));
   }
 
   private ParseContext newContext() {

@@ -84,6 +84,11 @@ public record SearchRequest(
     return extras != null && extras.preliminary() != null;
   }
 
+  /** Whether that other search asks every server, whichever this one is limited to. */
+  public boolean awaitsAllServers() {
+    return extras != null && extras.preliminary() != null && extras.preliminary().everywhere();
+  }
+
   /** What must hold in the view that answers it. */
   public List<Preliminaries.Premise> premises() {
     return extras == null ? List.of() : extras.premises();

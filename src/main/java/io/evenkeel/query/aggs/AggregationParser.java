@@ -1,6 +1,7 @@
 package io.evenkeel.query.aggs;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.query.parse.Circumstances;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.parse.QueryParser;
 import io.evenkeel.query.plan.AggPlan;
@@ -57,7 +58,10 @@ public final class AggregationParser {
     if (all == null) {
       return Aggregations.NONE;
     }
-    exactValues = termsLevels(all) > MOST_EXACT_LEVELS ? 0 : exactValues;
+    exactValues =
+        context.circumstances().sparesBuckets() || termsLevels(all) > MOST_EXACT_LEVELS
+            ? 0
+            : exactValues;
     return children(search, 0);
   }
 
@@ -120,6 +124,13 @@ public final class AggregationParser {
       query = outer;
       String type = options.soleRemaining("aggregation type");
       Aggregation aggregation = aggregation(type, options.require(type), subs);
+      if (aggregation instanceof TermsAggregation terms
+          && depth == 0
+          && context.circumstances().sparesBuckets()
+          && !context.isAmongOthers()
+          && context.circumstances().purpose() == Circumstances.Purpose.SEARCH) {
+        aggregation = terms.withKeysFoundFirst(context.preliminaries(), query);
+      }
       if (counted != null && depth == 0 && !type.equals("global")) {
         aggregation = new ScopedAggregation(counted, aggregation);
       }

@@ -2,6 +2,7 @@ package io.evenkeel.query.aggs;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.parse.ParseContext;
+import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.schema.json.Options;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,19 @@ record MetricOrder(List<Level> levels) {
       levels.add(new Level(sub, metric, direction.equals("desc")));
     }
     return new MetricOrder(levels);
+  }
+
+  /**
+   * The plans of the sub-aggregations, with one that does nothing for each that is not compared.
+   */
+  List<AggPlan> onlyCompared(List<AggPlan> subs) {
+    return IntStream.range(0, subs.size())
+        .mapToObj(
+            sub ->
+                levels.stream().anyMatch(level -> level.sub == sub)
+                    ? subs.get(sub)
+                    : new AggPlan.Filters(List.of(), List.of()))
+        .toList();
   }
 
   /** Compares buckets by their places. One without a number comes last in either direction. */

@@ -3,7 +3,11 @@ package io.evenkeel.query.aggs;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.parse.ParseContext;
+import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.FacetValue;
@@ -156,10 +160,21 @@ final class TermsAggregation implements Aggregation {
   @Override
   public void write(@Nullable AggPartial result, Rendering rendering, JsonGenerator json)
       throws IOException {
-    var terms = result == null ? AggPartial.Terms.NONE : (AggPartial.Terms) result;
+    AggPartial.Terms terms = termsOf(result);
     terms = everyKey < 0 ? terms : withEmpty(terms, rendering.hidden(everyKey));
-    long[] counts = terms.counts();
     List<Integer> shown = first(terms);
+    write(terms, shown, rest(terms, shown), rendering, json);
+  }
+
+  private static AggPartial.Terms termsOf(@Nullable AggPartial result) {
+    return result == null ? AggPartial.Terms.NONE : (AggPartial.Terms) result;
+  }
+
+  /** What is said of the buckets that are not shown. */
+  private record Rest(long count, long errorBound) {}
+
+  private Rest rest(AggPartial.Terms terms, List<Integer> shown) {
+    long[] counts = terms.counts();
     long others = terms.otherCount();
     for (long count : counts) {
       others += count >= minCount ? count : 0;
@@ -167,20 +182,77 @@ final class TermsAggregation implements Aggregation {
     for (int bucket : shown) {
       others -= counts[bucket];
     }
+    return new Rest(others, errorBound(terms, shown));
+  }
+
+  private void write(
+      AggPartial.Terms terms,
+      List<Integer> shown,
+      Rest rest,
+      Rendering rendering,
+      JsonGenerator json)
+      throws IOException {
     long inherited = rendering.lacking();
-    long bound = withInherited(errorBound(terms, shown), inherited);
+    long bound = withInherited(rest.errorBound, inherited);
     json.writeNumberField("doc_count_error_upper_bound", bound);
     rendering.lacking(bound);
-    json.writeNumberField("sum_other_doc_count", others);
+    json.writeNumberField("sum_other_doc_count", rest.count);
     json.writeArrayFieldStart("buckets");
     for (int bucket : shown) {
       json.writeStartObject();
       writeKey(terms.keys().get(bucket), json);
-      subs.writeBucket(counts[bucket], terms.subs(), bucket, rendering, json);
+      subs.writeBucket(terms.counts()[bucket], terms.subs(), bucket, rendering, json);
       json.writeEndObject();
     }
     json.writeEndArray();
     rendering.lacking(inherited);
+  }
+
+  /**
+   * In order of a metric, servers make a bucket for every key. So a preliminary search finds the
+   * keys to show, and only those get the other sub-aggregations.
+   */
+  Aggregation withKeysFoundFirst(Preliminaries preliminaries, Node query) {
+    if (byMetric == null || minCount == 0) {
+      return this;
+    }
+    var metrics =
+        new AggPlan.Terms(
+            plan.field(),
+            plan.numeric(),
+            plan.limit(),
+            plan.order(),
+            byMetric.onlyCompared(plan.subs()));
+    return preliminaries.run(
+        new Plan(
+            Nodes.unscored(query), null, List.of(), List.of(), 0, false, List.of(chosen(metrics))),
+        found -> {
+          AggPartial.Terms terms = termsOf(found.aggs().isEmpty() ? null : found.aggs().getFirst());
+          List<Integer> shown = first(terms);
+          return new OfKeys(
+              this, shown.stream().map(terms.keys()::get).toList(), rest(terms, shown));
+        });
+  }
+
+  private record OfKeys(TermsAggregation whole, List<String> keys, Rest rest)
+      implements Aggregation {
+    @Override
+    public String typeName() {
+      return whole.typeName();
+    }
+
+    @Override
+    public AggPlan plan() {
+      return new AggPlan.ChosenTerms(
+          whole.plan, whole.field.missing(), new AggPlan.Keys(keys, null), null);
+    }
+
+    @Override
+    public void write(@Nullable AggPartial result, Rendering rendering, JsonGenerator json)
+        throws IOException {
+      AggPartial.Terms terms = termsOf(result);
+      whole.write(terms, whole.first(terms), rest, rendering, json);
+    }
   }
 
   /** Adds an empty bucket for each of the index's first keys that no match has. */

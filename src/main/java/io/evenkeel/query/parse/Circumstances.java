@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param findings those of the {@link Preliminaries} that have run so far
  * @param expansions those of its words that are known
  * @param featureLevel the cluster's, which says what its servers can read in a plan
+ * @param onSomeServers whether it searches the listings of only some servers
+ * @param sparesBuckets whether an earlier try made too many buckets on a server
  */
 public record Circumstances(
     @Nullable JsonNode filter,
@@ -23,7 +25,9 @@ public record Circumstances(
     List<Preliminaries.Finding> findings,
     List<Expansions.Known> expansions,
     Purpose purpose,
-    int featureLevel) {
+    int featureLevel,
+    boolean onSomeServers,
+    boolean sparesBuckets) {
 
   /** What the matches are for. */
   public enum Purpose {
@@ -41,10 +45,13 @@ public record Circumstances(
           List.of(),
           List.of(),
           Purpose.SEARCH,
-          FeatureLevel.NEWEST);
+          FeatureLevel.NEWEST,
+          false,
+          false);
 
   public Circumstances withPurpose(Purpose other) {
-    return new Circumstances(filter, pipelines, findings, expansions, other, featureLevel);
+    return new Circumstances(
+        filter, pipelines, findings, expansions, other, featureLevel, onSomeServers, sparesBuckets);
   }
 
   public Circumstances withEarlier(Preliminaries.Finding finding) {
@@ -54,7 +61,9 @@ public record Circumstances(
         Stream.concat(Stream.of(finding), findings.stream()).toList(),
         expansions,
         purpose,
-        featureLevel);
+        featureLevel,
+        onSomeServers,
+        sparesBuckets);
   }
 
   public Circumstances withExpansions(List<Expansions.Known> more) {
@@ -64,6 +73,18 @@ public record Circumstances(
         findings,
         Stream.concat(more.stream(), expansions.stream()).toList(),
         purpose,
-        featureLevel);
+        featureLevel,
+        onSomeServers,
+        sparesBuckets);
+  }
+
+  public Circumstances withSomeServers() {
+    return new Circumstances(
+        filter, pipelines, findings, expansions, purpose, featureLevel, true, sparesBuckets);
+  }
+
+  public Circumstances withFewerBuckets() {
+    return new Circumstances(
+        filter, pipelines, findings, expansions, purpose, featureLevel, onSomeServers, true);
   }
 }

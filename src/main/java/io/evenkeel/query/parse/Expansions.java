@@ -71,7 +71,7 @@ public final class Expansions {
 
   /** The search for those that are not known. As in OpenSearch, no alias's filter narrows it. */
   Preliminaries.@Nullable Wanted wanted() {
-    return unknown.isEmpty() ? null : new Preliminaries.Wanted(search(unknown), false, true);
+    return unknown.isEmpty() ? null : new Preliminaries.Wanted(search(unknown), false, true, false);
   }
 
   /** What that search found. */

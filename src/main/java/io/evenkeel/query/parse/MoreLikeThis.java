@@ -169,7 +169,7 @@ final class MoreLikeThis {
     if (!examples.ids.isEmpty()) {
       context
           .preliminaries()
-          .read(examples.ids)
+          .readAnywhere(examples.ids)
           .forEach(listing -> sources.add(Objects.requireNonNull(listing.source())));
     }
     Set<String> paths = Set.copyOf(Lists.map(fields, Mapped.Leaf::path));

@@ -61,7 +61,7 @@ public final class ParseContext {
       Iterable<String> aliases,
       Circumstances circumstances) {
     var expansions = new Expansions(schema, circumstances);
-    this.preliminaries = new Preliminaries(circumstances.findings(), expansions);
+    this.preliminaries = new Preliminaries(circumstances, expansions);
     this.circumstances = circumstances;
     this.aliases = aliases;
     this.beside = beside;
@@ -136,7 +136,12 @@ public final class ParseContext {
     return automata.count(new Node.Prefix(field, ValueQueries.limitedPattern(prefix)));
   }
 
-  Circumstances circumstances() {
+  /** Whether its results are merged with those of other indexes. */
+  public boolean isAmongOthers() {
+    return !beside.isEmpty();
+  }
+
+  public Circumstances circumstances() {
     return circumstances;
   }
 

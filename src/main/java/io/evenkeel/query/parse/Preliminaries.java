@@ -30,8 +30,11 @@ public final class Preliminaries {
   /** What one found. {@code listings} are those of its hits, if they were asked for. */
   public record Finding(Partial merged, List<Listing> listings) {}
 
-  /** The next one to run. {@code expands} says that it is the one for {@link Expansions}. */
-  public record Wanted(Plan plan, boolean fetches, boolean expands) {}
+  /**
+   * The next one to run. {@code expands} says that it is the one for {@link Expansions}, and {@code
+   * everywhere} that all servers are asked even if the search is of only some.
+   */
+  public record Wanted(Plan plan, boolean fetches, boolean expands, boolean everywhere) {}
 
   /** What a search was planned by: that the plan's answer passes the test. */
   public record Premise(Plan plan, Predicate<Partial> holds) {}
@@ -42,15 +45,17 @@ public final class Preliminaries {
 
   private final List<Finding> known;
   private final Expansions expansions;
+  private final boolean onSomeServers;
   private final List<Premise> premises = new ArrayList<>(0);
   private Node scope = Node.ALL;
   private int asked;
   private long hits;
   private @Nullable Wanted next;
 
-  Preliminaries(List<Finding> known, Expansions expansions) {
+  Preliminaries(Circumstances circumstances, Expansions expansions) {
+    onSomeServers = circumstances.onSomeServers();
     this.expansions = expansions;
-    this.known = known;
+    known = circumstances.findings();
   }
 
   /** Narrows them all, as an alias does the search itself. */
@@ -93,12 +98,19 @@ public final class Preliminaries {
         .listings();
   }
 
+  /** The same from any server. A last search of only some servers cannot check these. */
+  List<Listing> readAnywhere(Collection<String> ids) {
+    return onSomeServers
+        ? find(Plan.of(Nodes.ids(ids), ids.size()), true, true).listings()
+        : read(ids);
+  }
+
   /**
    * Statistics of the whole index, whatever the scope. There are none until it has run. Like the
    * terms' weights, they need not be of the last search's view.
    */
   List<AggPartial> aggregate(List<AggPlan> aggs) {
-    return find(new Plan(Node.ALL, null, List.of(), List.of(), 0, false, aggs), false)
+    return find(new Plan(Node.ALL, null, List.of(), List.of(), 0, false, aggs), false, true)
         .merged()
         .aggs();
   }
@@ -115,13 +127,13 @@ public final class Preliminaries {
   }
 
   private Finding premised(Plan plan, boolean fetches, Function<Partial, ?> reading) {
-    Finding finding = find(plan, fetches);
+    Finding finding = find(plan, fetches, false);
     premises.add(
         new Premise(plan, again -> reading.apply(again).equals(reading.apply(finding.merged()))));
     return finding;
   }
 
-  private Finding find(Plan plan, boolean fetches) {
+  private Finding find(Plan plan, boolean fetches, boolean everywhere) {
     hits += plan.topN();
     if (asked == MOST || hits > MOST_HITS) {
       throw ApiException.badRequest(
@@ -132,7 +144,7 @@ public final class Preliminaries {
       return known.get(asked - 1);
     }
     if (next == null) {
-      next = new Wanted(plan, fetches, false);
+      next = new Wanted(plan, fetches, false, everywhere);
     }
     return NOTHING;
   }

@@ -13,6 +13,9 @@ public sealed interface AggPlan {
   /** The most buckets in a response, or in one server's answer. */
   int MAX_BUCKETS = 65_535;
 
+  /** The type of the error for more. */
+  String TOO_MANY_BUCKETS = "too_many_buckets_exception";
+
   /** What runs on each bucket's listings. */
   default List<AggPlan> subs() {
     return List.of();
@@ -41,7 +44,7 @@ public sealed interface AggPlan {
     if (made > MAX_BUCKETS) {
       throw new ApiException(
           400,
-          "too_many_buckets_exception",
+          TOO_MANY_BUCKETS,
           "Trying to create too many buckets. Must be less than or equal to: [%d] but was [%d]. Lower [size] or [shard_size], or widen the interval."
               .formatted(MAX_BUCKETS, made));
     }

@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.apache.lucene.search.Explanation;
 
 /** {@code _explain} and {@code _validate/query}. Every method blocks. */
@@ -137,10 +138,7 @@ public record Explanations(Searcher searcher) {
           explains ? answer.withArrayProperty("explanations").addObject() : Json.object();
       verdict.put("index", index.name());
       try {
-        Node query =
-            searcher
-                .parser(index, new NoStatistics(), searcher.clock().millis())
-                .query(request.body(), params.values());
+        Node query = query(request, index, explains);
         verdict.put("valid", true).put("explanation", new NodeText(index.schema()).of(query));
       } catch (ApiException e) {
         if (e.status() != 400) {
@@ -154,5 +152,32 @@ public record Explanations(Searcher searcher) {
       }
     }
     return RestResponse.ok(answer);
+  }
+
+  /** If it is to be shown, its preliminary searches are run first. */
+  private Node query(RestRequest request, OpenIndex index, boolean shown) {
+    Function<SearchParser, SearchRequest> parse =
+        parser -> parser.query(request.body(), request.params().values());
+    long nowMillis = searcher.clock().millis();
+    SearchRequest parsed = parse.apply(searcher.parser(index, new NoStatistics(), nowMillis));
+    if (!shown || !parsed.awaitsPreliminary()) {
+      return parsed.plan().query();
+    }
+    SearchResult result =
+        searcher
+            .paidBy(request)
+            .search(
+                index,
+                nowMillis,
+                null,
+                null,
+                parse,
+                searcher.service().nowNanos(),
+                request.workers())
+            .join();
+    if (!result.missing().isEmpty()) {
+      throw Searcher.incomplete(result);
+    }
+    return result.request().plan().query();
   }
 }

@@ -215,8 +215,17 @@ record MatchPages(
         .run(
             used -> {
               CompletableFuture<SearchResult> found =
-                  searcher.search(
-                      used.getFirst(), nowMillis, fixed, null, parse, startNanos, Runnable::run);
+                  Steps.withinTheBucketLimit(
+                      parse,
+                      each ->
+                          searcher.search(
+                              used.getFirst(),
+                              nowMillis,
+                              fixed,
+                              null,
+                              each,
+                              startNanos,
+                              Runnable::run));
               found
                   .exceptionally(_ -> null)
                   .join(); // So the next try is parsed on this thread too.

@@ -66,10 +66,18 @@ public record Searcher(
 
   CompletableFuture<SearchResponse> search(
       Params params, Function<SearchParser, SearchRequest> parse, Executor caller) {
+    long startNanos = service.nowNanos();
+    return Steps.withinTheBucketLimit(parse, each -> search(params, each, startNanos, caller));
+  }
+
+  private CompletableFuture<SearchResponse> search(
+      Params params,
+      Function<SearchParser, SearchRequest> parse,
+      long startNanos,
+      Executor caller) {
     boolean partialAllowed = params.flag("allow_partial_search_results", true);
     Set<Integer> only = onlyServers(params, coordination.map());
     var expression = IndexExpression.of(params);
-    long startNanos = service.nowNanos();
     Function<List<OpenIndex>, CompletableFuture<SearchResponse>> run =
         selected ->
             switch (selected.size()) {
@@ -203,7 +211,13 @@ public record Searcher(
                   charge)
               .thenCompose(result -> newer.check(result, caller));
         };
-    return new Steps(step, parse, payer).run();
+    return new Steps(
+            step,
+            only == null
+                ? parse
+                : parser -> parse.apply(parser.under(parser.circumstances().withSomeServers())),
+            payer)
+        .run();
   }
 
   private Function<TermStatistics, SearchRequest> on(
@@ -220,7 +234,9 @@ public record Searcher(
                 List.of(),
                 List.of(),
                 Circumstances.Purpose.SEARCH,
-                coordination.map().featureLevel()));
+                coordination.map().featureLevel(),
+                false,
+                false));
   }
 
   /** There is nothing to find, but a search that could never work is still refused. */
