@@ -43,8 +43,8 @@ class CombinedOptionsIT {
       List.of(
           new Detail("'version':true", "_version"),
           new Detail("'seq_no_primary_term':true", "_seq_no"),
-          new Detail("'fields':['pay']", "fields"),
-          new Detail("'docvalue_fields':['pay']", "fields"),
+          new Detail("'fields':['pay']", "fields/pay"),
+          new Detail("'docvalue_fields':['pay']", "fields/pay"),
           new Detail("'_source':['city']", "_source"));
 
   private static TestCluster cluster;
@@ -140,10 +140,10 @@ class CombinedOptionsIT {
       for (Detail detail : details) {
         JsonNode alone =
             search(List.of(detail.option), "'query':{'ids':{'values':[" + hit.get("_id") + "]}}");
-        assertThat(hit.get(detail.field))
+        assertThat(hit.requiredAt("/" + detail.field))
             .as("%s of %s", detail.field, all)
             .isNotNull()
-            .isEqualTo(alone.at("/hits/hits/0").get(detail.field));
+            .isEqualTo(alone.at("/hits/hits/0/" + detail.field));
       }
     }
   }
@@ -187,7 +187,7 @@ class CombinedOptionsIT {
   @Test
   void anExampleIsReadFromAServerThatIsNotSearched() {
     int total = 0;
-    for (int server = 1; server <= 4; server++) {
+    for (int server = 0; server < 4; server++) {
       total +=
           send("POST", "/jobs/_count?preference=_only_nodes:server-" + server, "{" + SIMILAR + "}")
               .orThrow()
