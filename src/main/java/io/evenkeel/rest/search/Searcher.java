@@ -199,12 +199,15 @@ public record Searcher(
                   coordination,
                   index,
                   mapped -> on(mapped, nowMillis, next).apply(new NoStatistics()).plan());
+          boolean everywhere =
+              only == null
+                  || on(index, nowMillis, next).apply(new NoStatistics()).awaitsAllServers();
           return service
               .search(
                   index.info(),
                   on(index, nowMillis, next),
                   fixed,
-                  only,
+                  everywhere ? null : only,
                   view,
                   startNanos,
                   caller,

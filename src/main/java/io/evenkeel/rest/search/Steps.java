@@ -78,8 +78,7 @@ final class Steps {
       charge.requireWanted();
       charges.add(charge);
     }
-    return runner
-        .run(parse, view, charge)
+    return Futures.attempt(() -> runner.run(parse, view, charge))
         .thenCompose(
             result -> {
               if (!result.request().awaitsPreliminary()) {
