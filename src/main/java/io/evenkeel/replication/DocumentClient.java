@@ -5,7 +5,6 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Stamps;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -96,14 +95,11 @@ public interface DocumentClient {
   CompletableFuture<ScanPage> scan(long indexId, long fromHash, long lastHash, int limit);
 
   /**
-   * Waits until every acknowledged write to these ids is searchable at every in-sync member.
+   * Waits until every acknowledged write is searchable at every in-sync member.
    *
    * @param indexes the names of those that matter, or none for all. Any other is passed over while
    *     it is being rebuilt
    * @return the names of the servers that did not confirm in time; usually none
    */
-  CompletableFuture<List<String>> awaitSearchable(Collection<String> ids, List<String> indexes);
-
-  /** As {@link #awaitSearchable}, for every id. */
   CompletableFuture<List<String>> refreshAll(List<String> indexes);
 }

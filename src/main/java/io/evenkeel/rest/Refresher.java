@@ -7,7 +7,6 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.store.Stamps;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,11 +17,6 @@ public record Refresher(
   /** Every write, now. It waits for an index that is being rebuilt if that is named, or none is. */
   public CompletableFuture<Shards> all(List<String> indexes) {
     return finish(documents.refreshAll(indexes));
-  }
-
-  /** The writes to these ids. */
-  public CompletableFuture<Shards> ids(Collection<String> ids, List<String> indexes) {
-    return finish(documents.awaitSearchable(ids, indexes));
   }
 
   /**

@@ -342,8 +342,7 @@ class RejoinTest {
       each.run(0.1);
       for (int write = 1; !each.canAnswer(joiner, 0); write++) {
         each.put("id" + write, "text");
-        assertThat(each.await(each.router.awaitSearchable(List.of("id" + write), List.of())))
-            .isEmpty();
+        assertThat(each.await(each.router.refreshAll(List.of()))).isEmpty();
         each.run(each.world.random().nextDouble(0.02));
         if (each.canAnswer(joiner, 0)) {
           assertThat(each.server(joiner).index().searchable(0)).hasSize(write);

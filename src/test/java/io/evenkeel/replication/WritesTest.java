@@ -384,10 +384,27 @@ class WritesTest {
   }
 
   @Test
+  void aRefreshWaitsForAnEarlierWriteToAnotherGroup() {
+    var wide = new Rig(6, 8, 1);
+    var others = new ArrayList<>(wide.map().groupOf(Hashes.of("earlier")).inSyncServers());
+    others.removeAll(wide.map().groupOf(Hashes.of("a")).inSyncServers());
+    var lagging = wide.server(others.getFirst()).index();
+    lagging.stall(false);
+    wide.put("earlier", "one");
+    wide.put("a", "two");
+    var refreshed = wide.router.refreshAll(List.of());
+
+    wide.run(0.5);
+    assertThat(refreshed).isNotDone();
+    lagging.resume();
+    assertThat(wide.await(refreshed)).isEmpty();
+  }
+
+  @Test
   void aRefreshWaitsForEveryMember() {
     rig.server(1).index().stall(false);
     rig.put("a", "one");
-    var refreshed = rig.router.awaitSearchable(List.of("a"), List.of());
+    var refreshed = rig.router.refreshAll(List.of());
 
     rig.run(1);
     assertThat(refreshed).isNotDone();

@@ -262,12 +262,6 @@ abstract class LopsidedCluster {
     }
 
     @Override
-    public CompletableFuture<List<String>> awaitSearchable(
-        Collection<String> ids, List<String> indexes) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
     public CompletableFuture<List<String>> refreshAll(List<String> indexes) {
       throw new UnsupportedOperationException();
     }

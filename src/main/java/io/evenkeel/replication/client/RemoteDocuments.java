@@ -22,13 +22,10 @@ import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Stamps;
-import io.evenkeel.wire.Hashes;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -194,18 +191,6 @@ public final class RemoteDocuments implements DocumentClient {
               }
             },
             loop);
-  }
-
-  @Override
-  public CompletableFuture<List<String>> awaitSearchable(
-      Collection<String> ids, List<String> indexes) {
-    ClusterMap map = maps.current();
-    if (!map.laidOut()) {
-      return completedFuture(List.of());
-    }
-    var groups = new TreeSet<Integer>();
-    ids.forEach(id -> groups.add(map.groupOf(Hashes.of(id)).id()));
-    return refreshes.await(map.ranges(), groups, indexes);
   }
 
   @Override

@@ -123,8 +123,7 @@ public final class WriteEndpoints {
                     each instanceof ActionResult.Done one ? Stream.of(one.index()) : Stream.empty())
             .distinct()
             .toList();
-    return new WriteResponse(
-        actions, outcomes, forced, refresher.ids(done, written).join().failures());
+    return new WriteResponse(actions, outcomes, forced, refresher.all(written).join().failures());
   }
 
   /** Checks the parameters that clients send with any write, and that change nothing here. */
