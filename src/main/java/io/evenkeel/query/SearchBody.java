@@ -29,8 +29,7 @@ final class SearchBody {
   static final Set<String> LIST_PARAMETERS = Set.of("stored_fields", "docvalue_fields");
 
   /** As in OpenSearch, these count as absent if they have no value. */
-  private static final Set<String> FLAGS =
-      Set.of("track_scores", "version", "seq_no_primary_term", "explain");
+  private static final Set<String> FLAGS = Set.of("version", "seq_no_primary_term", "explain");
 
   private SearchBody() {}
 
@@ -38,7 +37,9 @@ final class SearchBody {
     ObjectNode json = withQuery(read(body), parameters);
     parameters.forEach(
         (name, value) -> {
-          if (PLAIN_PARAMETERS.contains(name)) {
+          if (name.equals("track_scores") && value.isEmpty()) {
+            json.put(name, true);
+          } else if (PLAIN_PARAMETERS.contains(name)) {
             if (!value.isEmpty() || !FLAGS.contains(name)) {
               json.put(name, value);
             }
