@@ -352,6 +352,7 @@ public final class FanOut {
     long oldestNanos =
         out.stream()
             .filter(gather -> gather.medianNanos() < 0 && !gather.isOvertaken())
+            .filter(gather -> gather.cut.owners().size() > 1) // A lone server may just be frozen.
             .mapToLong(Gather::ageNanos)
             .findFirst()
             .orElse(0);
