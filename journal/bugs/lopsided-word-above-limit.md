@@ -1,6 +1,6 @@
 # A word added to one server's listings went above 1.3x
 
-Status: not a bug
+Status: fixed
 Kind: balance
 
 **Found by** `bin/measure-balance two-choice 6 60000 purge lopsided-word`, on an overloaded machine.
@@ -21,6 +21,6 @@ For two words that were still above it at the end, we took the listings' groups 
 **Wrong guess.** Servers count at different moments, so a report can overstate a word that grows fast. The pauses produced no such reading.
 The readings of 1.309x on 288 servers and 1.32x on 2,000 remain unexplained. The first missed a server and the second was at yellow health, so the promise covered neither.
 
-**Why it stays.** A listing can move only within its group. A word can also be excused half-way through a bulk, since the edits that have found room so far may be in fewer groups than the whole. Admitting them group by group in turn might avoid that, and was not tried.
+**Fix.** Groups now [swap members](outage-leaves-words-above-limit.md), and small clusters are laid out evenly.
 
 The scenarios now say whether health named a word that they found above 1.3x. Reading the code for this found [a real gap](excused-word-loses-its-name-early.md).

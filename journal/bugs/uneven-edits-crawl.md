@@ -1,6 +1,6 @@
 # Edits crawl if their word can only just be levelled
 
-Status: not a bug
+Status: fixed
 Kind: balance
 
 **Found by** a tester of the fixes to balance.
@@ -9,4 +9,4 @@ Kind: balance
 
 **Cause.** Not established. Those listings can reach four servers, so the best spread is 1.25x, just under the cap. Probably the moves that make room need a second hop, for which a listing waits 6 s.
 
-**Why it stays.** No promise is broken: a write waits for room, and [gets a 429 after 10 s](../../docs/guarantees.md) without it. No fix was tried. The manual lists it among [placement's limits](../../docs/placement.md#limits).
+**Fix.** See [the refusals that a later tester found](uneven-edits-are-refused.md).

@@ -3,6 +3,7 @@ package io.evenkeel.coordinator;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.EvenLayout;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ServerInfo.State;
@@ -120,6 +121,7 @@ final class GroupPlanner {
     return List.of(
         map.lineage().founding() == 0
             ? new Command.Found(random.nextLong() | 1)
-            : FirstAssignment.initial(map, cluster.groups(), cluster.groupSize(), random));
+            : EvenLayout.of(
+                map, FirstAssignment.initial(map, cluster.groups(), cluster.groupSize(), random)));
   }
 }

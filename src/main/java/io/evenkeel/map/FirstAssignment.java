@@ -22,7 +22,6 @@ public final class FirstAssignment {
   public static Command.LayOut initial(
       ClusterMap map, int groups, int groupSize, RandomGenerator random) {
     var chooser = new MemberChooser(map, random);
-    int[] led = new int[map.servers().size()];
     var layout = new ArrayList<List<Integer>>();
     for (int group = 0; group < groups; group++) {
       var members = new ArrayList<Integer>();
@@ -30,6 +29,17 @@ public final class FirstAssignment {
         members.add(requireNonNull(chooser.choose(members, _ -> true)).id());
       }
       chooser.count(List.of(), members);
+      layout.add(members);
+    }
+    return led(map, layout);
+  }
+
+  /** Puts first in each group the member that leads the fewest so far. */
+  static Command.LayOut led(ClusterMap map, List<List<Integer>> groups) {
+    int[] led = new int[map.servers().size()];
+    var layout = new ArrayList<List<Integer>>();
+    for (List<Integer> group : groups) {
+      var members = new ArrayList<>(group);
       Integer leader = Collections.min(members, Comparator.comparingInt(member -> led[member]));
       Collections.swap(members, 0, members.indexOf(leader));
       led[leader]++;

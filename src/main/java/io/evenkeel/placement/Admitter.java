@@ -135,7 +135,12 @@ final class Admitter implements Placer {
     PartPlacement plan = plans.get(waiter.part());
     if (plan != null && plan.isUsed()) {
       plans.remove(waiter.part());
-      plan.end();
+      for (Unplaced write : plan.end()) {
+        Listing before = write.step().before();
+        if (before != null && !before.deleted() && write.step().op().source() != null) {
+          moves.editWaits(write.group(), before, write.change(), waiter);
+        }
+      }
     }
   }
 

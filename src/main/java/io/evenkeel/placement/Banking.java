@@ -39,7 +39,15 @@ final class Banking {
     loop = host.threads().loop("bank");
     post = new Courier(host.server(), host.network(), host.maps(), loop);
     office = new Office(host.server(), loop, post);
-    steward = new Steward(loop, host.tree(), host.maps(), host.coordinators(), office, steers);
+    steward =
+        new Steward(
+            loop,
+            host.tree(),
+            host.maps(),
+            host.coordinators(),
+            office,
+            host.withAmpleDisks(),
+            steers);
   }
 
   Optional<Lapse> lapse() {

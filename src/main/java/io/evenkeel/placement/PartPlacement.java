@@ -243,12 +243,19 @@ final class PartPlacement {
     return intent;
   }
 
-  /** Gives back what was not taken. If that is all, the part waits for what stopped it. */
-  synchronized void end() {
+  /**
+   * Gives back what was not taken. If that is all, the part waits for what stopped it.
+   *
+   * @return the writes that wait
+   */
+  synchronized List<Unplaced> end() {
     giveUp(entries.values());
-    if (!logged && waiter != null && !waiter.isOver()) {
-      placing.park(entries.values().stream().map(entry -> entry.write).toList(), cutShort, waiter);
+    if (logged || waiter == null || waiter.isOver()) {
+      return List.of();
     }
+    List<Unplaced> writes = entries.values().stream().map(entry -> entry.write).toList();
+    placing.park(writes, cutShort, waiter);
+    return writes;
   }
 
   private void giveUp(Collection<Entry> some) {

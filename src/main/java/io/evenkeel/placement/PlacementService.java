@@ -50,10 +50,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Collectors;
 
@@ -84,6 +88,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       Tree tree,
       RecordReader records,
       ShareCounter.Holdings holdings,
+      Function<Set<Integer>, CompletableFuture<Set<Integer>>> withAmpleDisks,
       Path scratchFolder) {}
 
   private final Host host;
@@ -118,12 +123,14 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   private final AtomicBoolean reconsidering = new AtomicBoolean();
   private volatile long reconsideredAtNanos;
+  private final AtomicLong advances = new AtomicLong();
 
   // For the counting thread.
   private final OwnGroups ownGroups;
   private ClusterMap lastMap = ClusterMap.EMPTY;
   private List<Integer> up = List.of();
   private int filling;
+  private long movedWhenSteered;
 
   private PlacementService(ClusterConfig cluster, Host host) {
     this.host = host;
@@ -236,6 +243,11 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   @Override
+  public long advances() {
+    return advances.get();
+  }
+
+  @Override
   public boolean choosesAnew() {
     return steers;
   }
@@ -295,6 +307,12 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   private void steered(Means means) {
     boolean newList = means.words().id() != loads.means().words().id();
+    long moved = moves.moved();
+    boolean forced = means.aims().values().stream().anyMatch(Aim::forcesMoves);
+    if ((forced && moved != movedWhenSteered) || means.stuckCapsDifferFrom(loads.means())) {
+      advances.incrementAndGet();
+    }
+    movedWhenSteered = moved;
     loads.steer(means);
     if (!steers) {
       return;

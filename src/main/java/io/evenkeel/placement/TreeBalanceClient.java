@@ -227,8 +227,18 @@ public final class TreeBalanceClient implements BalanceClient {
   private CompletableFuture<Survey> surveyAll() {
     return tree.gather(new Describe(), TIMEOUT)
         .thenApply(TreeBalanceClient::answerOf)
-        .thenCompose(about -> survey(about, new SteeredWords(about.words()), List.of()))
+        .thenCompose(about -> survey(about, withPinned(new SteeredWords(about.words())), List.of()))
         .thenCompose(this::withOverlooked);
+  }
+
+  /** A word is tracked from its pin on, which is before the bank lists it. */
+  private SteeredWords withPinned(SteeredWords listed) {
+    long[] unlisted =
+        Steward.pinnedIn(maps.current()).stream()
+            .mapToLong(word -> word)
+            .filter(word -> listed.slotOf(word) < 0)
+            .toArray();
+    return listed.revised(unlisted, new long[0]);
   }
 
   /** The list trails the counts a little, and for longer while a server is late. */

@@ -24,10 +24,10 @@ import java.util.function.Supplier;
 /**
  * Tells a router's health whether the words are level again after writes that claimed no room for
  * them. There are such writes while a server is away or filling, and before a redefinition's
- * switch. The start of a drain has the same effect, since its server leaves the means. After any
- * sign of these in the map, the words are unchecked until one whole count has found them level, or
- * as level as they can be. Claims keep them so from then on. A router's first map is such a sign,
- * since it cannot know what came before. Thread-safe.
+ * switch. The start of a drain has the same effect, since its server leaves the means, and so has a
+ * pin. After any sign of these in the map, the words are unchecked until one whole count has found
+ * them level, or as level as they can be. Claims keep them so from then on. A router's first map is
+ * such a sign, since it cannot know what came before. Thread-safe.
  */
 public final class UncheckedWords {
   private static final double PROMISED_RATIO = 1.3;
@@ -39,7 +39,7 @@ public final class UncheckedWords {
   private static final Duration LANDING = Duration.ofMillis(500);
 
   private static final String UNCOUNTED =
-      "The words have yet to be counted since a server or an index changed. They may be uneven.";
+      "The words have yet to be counted since a server, an index or a pin changed. They may be uneven.";
 
   private record CountUneven() implements Question<Balance> {}
 
@@ -119,6 +119,7 @@ public final class UncheckedWords {
       changedAtNanos = Platform.nanoTime();
     }
     if (serversChanged
+        || !map.pinnedWords().equals(last.pinnedWords())
         || changed.stream().anyMatch(group -> map.serving(group).size() < group.members().size())) {
       uncheckedAt = map.version();
     }
@@ -168,7 +169,7 @@ public final class UncheckedWords {
       return Optional.empty();
     }
     return Optional.of(
-        "Moves have yet to level these words since a server or an index changed: %s."
+        "Moves have yet to level these words since a server, an index or a pin changed: %s."
             .formatted(Health.names(over)));
   }
 }

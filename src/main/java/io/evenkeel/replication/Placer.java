@@ -108,6 +108,14 @@ public interface Placer {
   /** Hears that a try has offered its last write. */
   default void tried(Waiter waiter) {}
 
+  /**
+   * A number that rises while moves work on a word for which writes wait, or writes at any leader
+   * change it.
+   */
+  default long advances() {
+    return 0;
+  }
+
   /** Whether it would choose a server again for an id that was deleted, once that is safe. */
   default boolean choosesAnew() {
     return false;

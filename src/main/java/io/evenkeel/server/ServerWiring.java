@@ -33,6 +33,7 @@ import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.RollCalls;
 import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
+import io.evenkeel.vitals.DiskReport;
 import io.evenkeel.vitals.Logbook;
 import io.evenkeel.vitals.Resources;
 import io.evenkeel.vitals.Troubles;
@@ -118,6 +119,7 @@ public final class ServerWiring implements AutoCloseable {
                 tree,
                 host.store,
                 index.held,
+                some -> DiskReport.ample(host.calls, host.maps.current(), some),
                 host.folder));
     serveHealth();
     replication =

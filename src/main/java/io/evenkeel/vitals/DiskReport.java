@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,19 @@ public record DiskReport(
   private static Stream<ServerInfo> servers(ClusterMap map, Predicate<ServerInfo> chosen) {
     return map.servers().stream()
         .filter(server -> server.state() != ServerInfo.State.GONE && chosen.test(server));
+  }
+
+  /** Those of the servers that say that they have ample room. */
+  public static CompletableFuture<Set<Integer>> ample(
+      Calls calls, ClusterMap map, Set<Integer> servers) {
+    return ofWaiting(calls, map, each -> servers.contains(each.id()))
+        .thenApply(
+            reports ->
+                reports.stream()
+                    .filter(report -> report.space().level() == DiskSpace.Level.AMPLE)
+                    .flatMap(report -> Stream.ofNullable(map.serverNamed(report.server())))
+                    .map(ServerInfo::id)
+                    .collect(Collectors.toSet()));
   }
 
   /** Asks the first few of the chosen servers whether they are running, and how their disks are. */

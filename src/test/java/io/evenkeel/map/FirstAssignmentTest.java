@@ -47,6 +47,25 @@ class FirstAssignmentTest {
   }
 
   @Test
+  void aSmallClustersServersShareAsManyGroupsWithEachPartner() {
+    for (int seed = 0; seed < 50; seed++) {
+      ClusterMap map = FirstAssignment.example(6, 24, 3, seed);
+      var drawn = new Command.LayOut(map.groups().stream().map(Group::members).toList());
+
+      List<List<Integer>> even = EvenLayout.of(map, drawn).members();
+
+      for (int one = 0; one < 6; one++) {
+        for (int other = 0; other < one; other++) {
+          List<Integer> pair = List.of(one, other);
+          assertThat(even.stream().filter(members -> members.containsAll(pair)))
+              .as("the groups of %s with seed %d", pair, seed)
+              .hasSize(one % 3 == other % 3 ? 0 : 6);
+        }
+      }
+    }
+  }
+
+  @Test
   void serversOnOneMachineNeverShareAGroup() {
     ClusterMap map = layOut(16, i -> "machine-" + i / 4, _ -> "one-zone");
 

@@ -90,7 +90,7 @@ class LeavingServersIT {
    * is green from 1.3x, and moves go on until the servers hold about as many listings.
    */
   @Test
-  void afterALossHealthIsGreenOnlyOnceAWordThatCameMeanwhileIsLevelOrNamed() {
+  void afterALossHealthIsGreenOnlyOnceAWordThatCameMeanwhileIsLevel() {
     try (TestCluster cluster = TestCluster.start(SERVERS.size(), 1)) {
       cluster.send("PUT", "/jobs", MAPPING).orThrow();
       int groups = status(cluster).at("/groups/total").asInt();
@@ -109,24 +109,12 @@ class LeavingServersIT {
       write(cluster, ofOneGroup.subList(30, 330), "late");
 
       cluster.send("POST", "/_evenkeel/lost/" + lost, "").orThrow();
-      Request green = Request.get("/_cluster/health?wait_for_status=green&timeout=5s");
-      JsonNode[] health = new JsonNode[1];
-      assertThat(
-              Wait.until(
-                  Duration.ofMinutes(2),
-                  () -> {
-                    health[0] = cluster.client().send(green).json();
-                    return health[0].path("status").asText().equals("green");
-                  }))
-          .isTrue();
+      awaitGreen(cluster);
 
       var living = SERVERS.stream().filter(each -> !each.equals(lost)).toList();
       var late = new ServerCounts(cluster, living, LATE);
       assertThat(late.together()).as("served by the living").isEqualTo(300);
-      List<Integer> counts = late.inTurn();
-      if (!health[0].path("unlevelable_words").toString().contains("tag=late")) {
-        assertThat(counts).as("with a mean of 100, at %s", health[0]).allMatch(each -> each <= 130);
-      }
+      assertThat(late.inTurn()).as("with a mean of 100").allMatch(each -> each <= 130);
       assertThat(late.sumAtRest()).isEqualTo(300);
     }
   }
@@ -137,7 +125,7 @@ class LeavingServersIT {
    * 1.33x.
    */
   @Test
-  void aWordThatADrainMustPutAboveTheLimitIsNamedBeforeItStarts() {
+  void aWordThatADrainMustPutAboveTheLimitIsNamedBeforeItStartsAndLevelAfterIt() {
     try (TestCluster cluster = TestCluster.start(5, 1)) {
       cluster.send("PUT", "/jobs", MAPPING).orThrow();
       int groups = status(cluster).at("/groups/total").asInt();
@@ -162,11 +150,11 @@ class LeavingServersIT {
       assertThat(late).as("100 for each of four servers").hasSize(400);
       write(cluster, late, "late");
       cluster.send("POST", "/jobs/_refresh", "").orThrow();
-      // It can be excused part-way through the bulk, and moves are then tried again each minute.
-      assertThat(
-              Wait.until(Duration.ofMinutes(3), () -> !unlevelable(cluster).contains("tag=late")))
-          .as("the word is not named before the drain")
-          .isTrue();
+      assertThat(unlevelable(cluster)).as("before the drain").doesNotContain("tag=late");
+      List<String> all = IntStream.range(0, 5).mapToObj(id -> "server-" + id).toList();
+      assertThat(new ServerCounts(cluster, all, LATE).inTurn())
+          .as("with a mean of 80")
+          .allMatch(each -> each <= 104);
       List<String> others = List.of("server-1", "server-2", "server-3", "server-4");
       String drained =
           Collections.max(others, Comparator.comparingInt(each -> count(cluster, each, LATE)));
@@ -174,7 +162,23 @@ class LeavingServersIT {
       cluster.send("POST", "/_evenkeel/drain/" + drained, "").orThrow();
 
       assertThat(unlevelable(cluster)).contains("tag=late");
+      assertThat(Wait.until(Duration.ofMinutes(2), () -> hasLeft(cluster, drained))).isTrue();
+      awaitGreen(cluster);
+      var rest =
+          new ServerCounts(
+              cluster, all.stream().filter(each -> !each.equals(drained)).toList(), LATE);
+      assertThat(rest.inTurn()).as("with a mean of 100").allMatch(each -> each <= 130);
+      assertThat(rest.sumAtRest()).isEqualTo(400);
     }
+  }
+
+  private static void awaitGreen(TestCluster cluster) {
+    Request green = Request.get("/_cluster/health?wait_for_status=green&timeout=5s");
+    assertThat(
+            Wait.until(
+                Duration.ofMinutes(2),
+                () -> cluster.client().send(green).json().path("status").asText().equals("green")))
+        .isTrue();
   }
 
   private static String unlevelable(TestCluster cluster) {

@@ -109,15 +109,10 @@ class RedefinedWordIT {
   }
 
   @Test
-  void ifItCannotBeLevelHealthIsGreenOnlyOnceItIsNamedAndNearItsBest() {
+  void ifItsGroupsReachTooFewServersTheirMembersChangeBeforeTheSwitch() {
     redefine(serverOfHalfTheGroups());
 
-    JsonNode health = awaitGreen();
-
-    int most = most();
-    int best = Math.ceilDiv(tagged.together(), 3);
-    assertThat(most).isLessThanOrEqualTo(best + 2 + best / 20);
-    assertThat(health.path("unlevelable_words").toString()).contains("tag=late");
+    assertThat(ratio()).isLessThanOrEqualTo(PROMISE);
   }
 
   @Test

@@ -60,6 +60,16 @@ class UncheckedWordsTest {
   }
 
   @Test
+  void aPinnedWordIsCountedUntilItIsLevel() {
+    apply(new Command.ChangePins(List.of("nurse"), List.of()));
+
+    counts.most = 131;
+    assertThat(problem()).get().asString().contains("nurse in [jobs]");
+    counts.most = 130;
+    assertThat(problem()).isEmpty();
+  }
+
+  @Test
   void afterALossTheWordsAreCountedUntilTheyAreLevel() {
     apply(new Command.DeclareLost(member));
 

@@ -10,7 +10,6 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.WordKeys;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -74,6 +73,7 @@ public final class Bank {
   private boolean listWanted;
   private long roundEdition;
   private volatile @Nullable Lapse lapse;
+  private volatile @Nullable Lapse ordered;
 
   Bank(Open open, ChildTotals children, Loop loop, @Nullable Bank last) {
     this.open = open;
@@ -89,6 +89,7 @@ public final class Bank {
         space -> new Policy(space, children, oldCaps, last == null ? null : last.policies[space]));
     children.order(last == null ? Orders.NONE : last.children.orders());
     lapse = last == null ? null : last.lapse;
+    ordered = children.orders().lapse();
     listedAtNanos = loop.nowNanos() - LISTED_EVERY_NANOS;
     calmAtNanos = loop.nowNanos();
     rounds = new Beat(loop, Beat.SLOW, this::round);
@@ -288,14 +289,14 @@ public final class Bank {
   public void order(Orders given) {
     loop.requireInLoop();
     Orders before = children.orders();
-    var names = new HashMap<>(before.unlevelable());
-    names.keySet().removeIf(this::isHeldToItsLimit);
-    names.putAll(given.unlevelable());
-    Orders orders = given.naming(names);
+    Orders orders = given.stillNaming(before, word -> !isHeldToItsLimit(word));
+    ordered = orders.lapse();
     if (!orders.equals(before)) {
       children.order(orders);
     }
-    if (!orders.aims().equals(before.aims()) || !orders.pinned().equals(before.pinned())) {
+    if (!orders.aims().equals(before.aims())
+        || !orders.pinned().equals(before.pinned())
+        || !orders.waivers().equals(before.waivers())) {
       ordersAreNew = true;
       roundSoon();
       children.tellNow();
@@ -334,7 +335,8 @@ public final class Bank {
 
   /** Any thread may ask. */
   @Nullable Lapse lapse() {
-    return lapse;
+    Lapse late = lapse;
+    return late != null ? late : ordered;
   }
 
   void close() {

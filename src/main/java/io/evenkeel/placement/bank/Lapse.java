@@ -2,17 +2,36 @@ package io.evenkeel.placement.bank;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
+import io.evenkeel.wire.Since;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A time in which the bank cannot vouch for the promise, though the map shows nothing wrong. It
- * lasts from when a server is late until all are counted again and every word is within its bounds.
+ * lasts from when a server is late until all are counted again and every word is within its bounds,
+ * or while a tracked word is excused and may yet be levelled, or while moves may pass caps.
  *
  * @param laggards some of the servers that are late, or were last
+ * @param words those excused words, if no server is late
  */
-public record Lapse(List<Integer> laggards) {
+public record Lapse(List<Integer> laggards, @Since(16) List<String> words) {
+  public Lapse {
+    words = Objects.requireNonNullElse(words, List.of());
+  }
+
+  Lapse(List<Integer> laggards) {
+    this(laggards, List.of());
+  }
+
   /** What health says of it. */
   public String problem(ClusterMap map) {
+    if (!words.isEmpty()) {
+      return "These words are in groups that reach too few servers, and are being levelled: %s."
+          .formatted(Health.names(words));
+    }
+    if (laggards.isEmpty()) {
+      return "Many words are over their limits, and moves are levelling them.";
+    }
     List<String> names =
         laggards.stream()
             .filter(id -> id < map.servers().size())

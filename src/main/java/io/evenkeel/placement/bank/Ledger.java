@@ -3,6 +3,7 @@ package io.evenkeel.placement.bank;
 import com.carrotsearch.hppc.IntLongHashMap;
 import com.carrotsearch.hppc.LongHashSet;
 import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.placement.steering.Waivers;
 import io.evenkeel.schema.WordKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -65,6 +66,7 @@ public final class Ledger {
   int[] caps = {0};
   int[] credit = {0};
   int[] unlistedCaps = new int[WordKeys.SPACES];
+  Waivers waivers = Waivers.NONE;
   final LongHashSet closed = new LongHashSet();
 
   /** The words that are short of room on some server, and are not lent. */
@@ -87,14 +89,14 @@ public final class Ledger {
 
   /** Grants a write's claim, or returns all its {@linkplain Needs needs} that cannot be met. */
   public List<Long> claim(Claim claim) {
-    return claim(claim, /* heedsClosed= */ true);
+    return claim(claim, /* isWrite= */ true);
   }
 
-  private List<Long> claim(Claim claim, boolean heedsClosed) {
+  private List<Long> claim(Claim claim, boolean isWrite) {
     if (!hasTerms) {
       return List.of(Needs.ANY);
     }
-    List<Long> obstacles = claim.needs(need -> !meets(need, heedsClosed));
+    List<Long> obstacles = claim.needs(need -> !meets(need, isWrite));
     if (obstacles.isEmpty()) {
       hold(claim, 1);
       addBySlot(credit, list, claim.lost(), -1);
@@ -108,16 +110,20 @@ public final class Ledger {
 
   /** The same for a move, which raises no mean and so may carry a closed word. */
   public List<Long> claimForMove(Claim claim) {
-    return claim(claim, /* heedsClosed= */ false);
+    return claim(claim, /* isWrite= */ false);
   }
 
   /** Whether a write with that need alone would be granted. */
   public boolean meets(long need) {
-    return hasTerms && (need == Needs.ANY || meets(need, /* heedsClosed= */ true));
+    return hasTerms && (need == Needs.ANY || meets(need, /* isWrite= */ true));
   }
 
-  private boolean meets(long need, boolean heedsClosed) {
-    return hasRoom(need, 1) && !(heedsClosed && !closed.isEmpty() && closed.contains(need));
+  private boolean meets(long need, boolean isWrite) {
+    long word = Needs.wordOf(need);
+    if (isWrite ? waivers.freesWrites(word) : waivers.freesMoves(word)) {
+      return true;
+    }
+    return hasRoom(need, 1) && !(isWrite && !closed.isEmpty() && closed.contains(need));
   }
 
   /** Whether there is room for so many more claims with that need. */

@@ -212,6 +212,7 @@ public final class Teller {
     ledger.settle(outlook.settledBy());
     Orders ordersBefore = orders;
     orders = Objects.requireNonNullElse(bulletin.orders(), orders);
+    ledger.waivers = orders.waivers();
     boolean newTerms =
         outlook.version() != before.version() || outlook.listsAll() != before.listsAll();
     boolean newList = ledger.list.id() != listBefore || before.version() == 0;
@@ -233,7 +234,9 @@ public final class Teller {
       meansAreNew = false;
       var means = Means.of(ledger.list, account.means(), Set.copyOf(orders.pinned()));
       floors = means.floors();
-      host.steer(means.withAims(orders.aims()), orders);
+      host.steer(
+          means.withAims(orders.aims()).withRising(orders.rising()).withWaivers(orders.waivers()),
+          orders);
     }
   }
 

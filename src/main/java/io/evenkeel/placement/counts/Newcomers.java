@@ -17,10 +17,12 @@ final class Newcomers {
   private static final int MOST_SKETCHED = 500;
 
   /**
-   * While one listing in so many is written each second, words are soon listed by their counts. The
-   * root's time is then better spent on the caps.
+   * While one in so many of a small server's listings is written each second, words are soon listed
+   * by their counts. The root's time is then better spent on the caps.
    */
   private static final int LOADING_ONE_IN = 50;
+
+  private static final int SMALL_SERVER = 5_000;
 
   private final Supplier<SteeredWords> steered;
   private long turn;
@@ -45,7 +47,7 @@ final class Newcomers {
 
   /** Takes what has happened since the last call, on a server that now has so many listings. */
   News take(int listings) {
-    boolean told = sketched > 0 && writes * LOADING_ONE_IN <= listings;
+    boolean told = sketched > 0 && Math.min(writes * LOADING_ONE_IN, SMALL_SERVER) <= listings;
     News news = told ? new News(sketched, Sketch.of(written), List.of()) : News.NONE;
     turn++;
     writes = 0;

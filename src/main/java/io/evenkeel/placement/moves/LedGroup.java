@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** One group that this server leads: it gives the planner the group's listings. */
 final class LedGroup {
@@ -37,6 +38,7 @@ final class LedGroup {
 
   final KnownListings known;
   final Analyses analyses = new Analyses();
+  final WaitingEdits edits = new WaitingEdits();
   final Holds holds;
   final Planner<Known> planner;
 
@@ -78,9 +80,17 @@ final class LedGroup {
             headroom);
     long now = tools.loop().nowNanos();
     var batch = new ArrayList<Planned<Known>>();
-    if (tools.steers()) {
-
+    batch.addAll(
+        planner.makeWay(
+            situation,
+            edited(),
+            each -> isOffered(each.placed(), group.members()::contains, settled),
+            now));
+    if (tools.steers() && batch.isEmpty()) {
       batch.addAll(planner.level(situation, new Search(map.indexes(), settled, headroom), now));
+      if (!planner.barring().isEmpty()) {
+        tools.stuck().accept(planner.barring());
+      }
     }
     if (!situation.leaving().isEmpty()) {
       Planner.Replacer<Known> replacer =
@@ -95,6 +105,16 @@ final class LedGroup {
       analyses.clear();
     }
     return batch;
+  }
+
+  private List<Planner.Edited<Known>> edited() {
+    return edits.current().stream()
+        .flatMap(
+            edit ->
+                Stream.ofNullable(known.from(edit.id(), edit.seqNo()))
+                    .filter(listing -> listing.seqNo() == edit.seqNo())
+                    .map(listing -> new Planner.Edited<>(listing, edit.change())))
+        .toList();
   }
 
   /**

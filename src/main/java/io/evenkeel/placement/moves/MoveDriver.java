@@ -5,6 +5,7 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.OwnGroups;
+import io.evenkeel.map.Publications;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.gate.GateProtocol.Subject;
 import io.evenkeel.placement.gate.Tickets;
@@ -12,9 +13,11 @@ import io.evenkeel.placement.gate.Tickets.Ticket;
 import io.evenkeel.placement.moves.KnownListings.Known;
 import io.evenkeel.placement.moves.Planner.Planned;
 import io.evenkeel.placement.rule.Loads;
+import io.evenkeel.placement.rule.WordChange;
 import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Mover;
+import io.evenkeel.replication.Placer;
 import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.Change;
@@ -167,6 +170,13 @@ public final class MoveDriver {
     return groupOf(group).holds.has(logged);
   }
 
+  /** Notes that an edit of this listing waits for room. Any thread may call it. */
+  public void editWaits(int group, Listing logged, WordChange change, Placer.Waiter waiter) {
+    groupOf(group)
+        .edits
+        .add(new WaitingEdits.Edit(logged.fullId(), logged.seqNo(), change, waiter));
+  }
+
   /**
    * Learns the words of a listing, and of the stored ones with the ids that follow it in a request.
    * Any thread may ask.
@@ -306,6 +316,13 @@ public final class MoveDriver {
                 count -> {
                   group.holds.only(List.of());
                   moved(id, tickets, count);
+                  if (count > 0
+                      && group.edits.hasAny(moves.stream().map(each -> each.listing().id()))) {
+                    // Until the move has passed, an edit needs room on the old server too.
+                    Duration passed =
+                        Publications.namedWithin(map.servers().size()).multipliedBy(2);
+                    tools.loop().schedule(passed, group.edits::wake);
+                  }
                 },
                 tools.loop());
   }

@@ -1,12 +1,19 @@
 package io.evenkeel.placement.moves;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.placement.rule.Choice;
+import io.evenkeel.placement.rule.EditJudge;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.MoveJudge;
+import io.evenkeel.placement.rule.WordChange;
 import io.evenkeel.replication.Mover;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
@@ -33,6 +40,11 @@ public final class Planner<M extends Movable> {
    * of its groups. A larger listing moves alone.
    */
   private static final int MOST_BYTES = 1 << 20;
+
+  /** Moves that no cap stops wait for the reports to show the other leaders' last ones. */
+  private static final long UNCAPPED_GAP_NANOS = Duration.ofMillis(400).toNanos();
+
+  private static final int MOST_COMPARED = 200;
 
   private static final long FIRST_REST_NANOS = Duration.ofMillis(20).toNanos();
   private static final long SHORT_REST_NANOS = Duration.ofMillis(200).toNanos();
@@ -83,7 +95,10 @@ public final class Planner<M extends Movable> {
   private final int group;
   private long pacedAtNanos;
   private boolean content;
+  private Set<Long> barring = Set.of();
 
+  private long refusedAtNanos;
+  private long uncappedAtNanos;
   private long restNanos;
   private long restingSinceNanos;
 
@@ -91,6 +106,8 @@ public final class Planner<M extends Movable> {
     this.loads = loads;
     choice = new Choice(loads);
     this.group = group;
+    uncappedAtNanos = nowNanos - UNCAPPED_GAP_NANOS;
+    refusedAtNanos = nowNanos - SHORT_REST_NANOS;
     pacedAtNanos = nowNanos - PACED_EVERY_NANOS;
     restingSinceNanos = nowNanos;
   }
@@ -100,6 +117,11 @@ public final class Planner<M extends Movable> {
     return content;
   }
 
+  /** The words whose caps kept the last look from making a move that is overdue. */
+  public Set<Long> barring() {
+    return barring;
+  }
+
   /** Cuts a rest short, because writes are waiting. */
   public void hurry() {
     restNanos = Math.min(restNanos, FIRST_REST_NANOS);
@@ -107,13 +129,16 @@ public final class Planner<M extends Movable> {
 
   /** Notes that no move of the last batch was made. The same would be planned again at once. */
   public void refused(long nowNanos) {
+    refusedAtNanos = nowNanos;
     restNanos = SHORT_REST_NANOS;
     restingSinceNanos = nowNanos;
   }
 
   /** Plans moves for balance. It reads nothing if all is level. */
   public List<Planned<M>> level(Situation now, Stock<M> stock, long nowNanos) {
-    if (nowNanos - restingSinceNanos < restNanos) {
+    barring = Set.of();
+    if (nowNanos - restingSinceNanos < restNanos
+        || nowNanos - uncappedAtNanos < UNCAPPED_GAP_NANOS) {
       return List.of();
     }
     int mostLevelling = now.leaving().isEmpty() ? allowance(now, nowNanos) : 0;
@@ -129,12 +154,56 @@ public final class Planner<M extends Movable> {
     }
     var batch = new Batch<M>(listing -> relief.relieve(listing.owner(), listing.words()));
     Stock<M> searched = stock.in(relief::isWantedIn, relief.isPressing());
-    searched.offer(relief::isWantedFrom, listing -> batch.plan(listing) && relief.isWanted());
+    Stock<M> offered = relief.isUncapped() ? bestFirst(searched, relief) : searched;
+    offered.offer(relief::isWantedFrom, listing -> batch.plan(listing) && relief.isWanted());
+    barring = batch.moves.isEmpty() ? relief.barring() : Set.of();
     // An excess that no move can cure must not be searched for without end.
     long least = relief.isPressing() ? FIRST_REST_NANOS : SHORT_REST_NANOS;
     long longest = searched.hasUnread() ? least : LONGEST_REST_NANOS;
     restNanos = batch.moves.isEmpty() ? Math.clamp(2 * restNanos, least, longest) : 0;
+    if (relief.isUncapped()) {
+      uncappedAtNanos = nowNanos;
+    }
     restingSinceNanos = nowNanos;
+    return batch.moves;
+  }
+
+  /** The stock's next listings whose forced moves would help, those that help most first. */
+  private Stock<M> bestFirst(Stock<M> stock, MoveJudge judge) {
+    record Weighed<M>(M listing, double gain) {}
+    return (wantedFrom, visitor) -> {
+      var helpful = new ArrayList<Weighed<M>>();
+      stock.offer(
+          wantedFrom,
+          listing -> {
+            double gain = judge.gain(listing.owner(), listing.words());
+            if (gain > 0) {
+              helpful.add(new Weighed<>(listing, gain));
+            }
+            return helpful.size() < MOST_COMPARED;
+          });
+      helpful.sort(Comparator.comparingDouble(each -> -each.gain()));
+      var _ = helpful.stream().map(Weighed::listing).allMatch(visitor);
+    };
+  }
+
+  /** A listing, and what an edit that waits would change in it. */
+  public record Edited<M>(M listing, WordChange change) {}
+
+  /** Plans moves that take listings to the room that their edits wait for. */
+  public List<Planned<M>> makeWay(
+      Situation now, List<Edited<M>> edits, Predicate<M> freeToMove, long nowNanos) {
+    if (edits.isEmpty() || nowNanos - refusedAtNanos < SHORT_REST_NANOS) {
+      return List.of();
+    }
+    var judge = new EditJudge(loads, group, now.generation(), now.candidates());
+    edits.forEach(edit -> judge.waitsOn(edit.listing().owner()));
+    var changes = new IdentityHashMap<M, WordChange>();
+    edits.forEach(edit -> changes.put(edit.listing(), edit.change()));
+    var batch =
+        new Batch<M>(
+            each -> judge.serverFor(each.owner(), each.words(), requireNonNull(changes.get(each))));
+    var _ = edits.stream().map(Edited::listing).filter(freeToMove).allMatch(batch::plan);
     return batch.moves;
   }
 

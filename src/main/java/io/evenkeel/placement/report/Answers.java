@@ -162,7 +162,7 @@ public final class Answers {
         .aims()
         .forEach(
             (word, aim) -> {
-              if (aim.excused()) {
+              if (aim.excused() && !orders.pending().contains(word)) {
                 excusedCaps.put(word, aim.cap());
               }
             });

@@ -92,7 +92,7 @@ public final class Questions {
    * What one server was last told.
    *
    * @param ageMillis how long ago that was
-   * @param excusedCaps the caps of the words that moves cannot keep within their limits
+   * @param excusedCaps the caps of the words that neither moves nor other members can level
    */
   public record Description(
       long[] words, List<History.Sample> history, long ageMillis, Map<Long, Integer> excusedCaps) {

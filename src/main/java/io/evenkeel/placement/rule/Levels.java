@@ -8,6 +8,7 @@ import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,8 @@ final class Levels {
   /** The steward's aims, or null. */
   final @Nullable Aim[] aims;
 
+  private final BitSet rising = new BitSet();
+
   /** One over the mean number of listings. */
   float perListing;
 
@@ -66,15 +69,22 @@ final class Levels {
     aims = new Aim[size];
   }
 
-  /** The mean that the word's cap is taken from. */
+  /** The mean that moves level the word against. */
   float scale(int slot) {
-    return Math.max(mean[slot], floor[slot]);
+    return Math.max(mean[slot], rising.get(slot) ? LEAST_FLOOR : floor[slot]);
+  }
+
+  /** The least mean among the words that are levelled as this one is. */
+  float rarestLike(int slot) {
+    return rising.get(slot) ? LEAST_FLOOR : usualFloor;
   }
 
   /** The most that a server is likely to be allowed. */
   int cap(int slot) {
     Aim aim = aims[slot];
-    return aim != null ? aim.cap() : Caps.at(Math.max(scale(slot), Means.FLOOR));
+    return aim != null
+        ? aim.cap()
+        : Caps.at(Math.max(Math.max(mean[slot], floor[slot]), Means.FLOOR));
   }
 
   @SuppressWarnings("ReferenceEquality") // The bank's means come as a new object each time.
@@ -91,9 +101,14 @@ final class Levels {
     perListing = 1 / Math.max(1, mean[TOTAL]);
     setUsualFloors(told);
     setFloor(told, told.pinned(), LEAST_FLOOR);
+    rising.clear();
+    told.rising().stream()
+        .mapToInt(told.words()::slotOf)
+        .filter(slot -> slot > TOTAL)
+        .forEach(rising::set);
     for (int slot = 0; slot < mean.length; slot++) {
       float scale = Math.max(mean[slot], Means.FLOOR);
-      float distance = Math.min(Math.max(floor[slot] - mean[slot], 0), scale);
+      float distance = Math.min(scale(slot) - mean[slot], scale);
       level[slot] = mean[slot] + UNTRACKED_ALLOWANCE * distance;
       step[slot] = 1 / scale;
     }

@@ -236,13 +236,18 @@ public final class Loads {
   /** Whether the server is likely to grant room for a listing with these words. */
   boolean mayFit(ServerView view, int[] slots) {
     for (int slot : slots) {
-      if (promised
-          && slot != SteeredWords.TOTAL
-          && view.counts[slot] + view.gains[slot] >= levels.cap(slot)) {
+      if (room(view, slot) <= 0) {
         return false;
       }
     }
     return true;
+  }
+
+  /** How many more listings with the word the server is likely to take. */
+  int room(ServerView view, int slot) {
+    return promised && slot != SteeredWords.TOTAL
+        ? levels().cap(slot) - view.counts[slot] - view.gains[slot]
+        : Integer.MAX_VALUE;
   }
 
   /** Whether the writes being taken now have the word far more often than listings do. */

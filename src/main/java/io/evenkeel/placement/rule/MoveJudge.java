@@ -7,8 +7,11 @@ import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.schema.WordKeys;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>That caution can leave a word stuck at its limit. The steward then gives it an {@link Aim},
  * which forces moves off its full servers: every leader makes one, to any member with fewer and
- * with room.
+ * with room, if {@link Crowding} finds it worth the room that it takes. Where other words' caps bar
+ * every such move, those words are stuck in turn, which makes a chain of moves.
  */
 public final class MoveJudge {
   /** A common word is hot this far over its mean. */
@@ -47,6 +51,12 @@ public final class MoveJudge {
   /** A move must cut the listing's cost to this part, so that it does not come back. */
   private static final double MARGIN = 0.6;
 
+  /** Servers that differ by less would only pass a hot word to and fro. */
+  private static final float CLEARLY_LESS = 0.015f;
+
+  /** It may add this much {@link Crowding}. */
+  private static final double SPARE_ROOM = 0.5;
+
   /** The most of the gap between two servers that all leaders together close at once. */
   private static final float CLOSED_AT_ONCE = 1 / 3f;
 
@@ -58,8 +68,17 @@ public final class MoveJudge {
 
   private static final int BATCH_ONE_IN = 600;
 
+  /** While no cap stops them, many moves at once undo each other's work. */
+  private static final int LEAST_UNCAPPED_BATCH = 1;
+
   /** When fewer moves are wanted than there are leaders, the duty passes on this often. */
   private static final long TURN_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** The words that bar a full server's moves are stuck too after this long. */
+  private static final long BARRED_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Unless it is over its cap they are so only until then, or two would keep each other stuck. */
+  private static final long LONGEST_BARRED_NANOS = Duration.ofMinutes(2).toNanos();
 
   /**
    * The batch to be planned.
@@ -81,6 +100,7 @@ public final class MoveJudge {
 
   private final Loads loads;
   private final Choice choice;
+  private final Crowding caps;
   private final int group;
   private final long generation;
   private final long turn;
@@ -88,10 +108,12 @@ public final class MoveJudge {
   private final List<Source> sources = new ArrayList<>();
   private final BitSet spaces = new BitSet();
   private final long listId;
+  private final boolean uncapped;
   private int levellingLeft;
   private int reliefLeft;
   private boolean allLevel = true;
   private boolean pressing;
+  private Set<Long> barring = Set.of();
 
   /** Looks for what needs relief. */
   public MoveJudge(Loads loads, Batch batch, long nowNanos) {
@@ -103,16 +125,23 @@ public final class MoveJudge {
     levellingLeft = batch.rebuilding() ? 0 : batch.mostLevelling();
     synchronized (loads) {
       listId = loads.means().words().id();
-      reliefLeft = Math.max(LEAST_BATCH, (int) loads.levels().mean[TOTAL] / BATCH_ONE_IN);
       for (int server : batch.candidates()) {
         ServerView view = loads.view(server);
         if (view != null && view.known) {
           targets.add(view);
         }
       }
+      caps = new Crowding(loads, targets, nowNanos);
       boolean loading = loads.isLoading(nowNanos) || batch.rebuilding();
       allLevel = !loading;
       targets.forEach(view -> survey(view, loading));
+      // While a server fills, words are over for that reason, and levelling the totals cures it.
+      uncapped =
+          loads.isPromised()
+              && targets.stream().noneMatch(this::hasTooManyListings)
+              && loads.means().waivers().forMoves().stream().anyMatch(spaces::get);
+      int least = uncapped ? LEAST_UNCAPPED_BATCH : LEAST_BATCH;
+      reliefLeft = Math.max(least, (int) loads.levels().mean[TOTAL] / BATCH_ONE_IN);
     }
   }
 
@@ -124,6 +153,11 @@ public final class MoveJudge {
   /** Whether a wanted word is so near its limit that writes wait for it, or soon will. */
   public boolean isPressing() {
     return pressing;
+  }
+
+  /** The fewest words whose caps have barred a move that is overdue. */
+  public Set<Long> barring() {
+    return barring;
   }
 
   /** Whether any more moves would help. */
@@ -142,6 +176,29 @@ public final class MoveJudge {
         || sources.stream().anyMatch(source -> source.wanted().containsKey(TOTAL));
   }
 
+  /** Whether wanted moves may pass caps. Only the best of them then do more good than harm. */
+  public boolean isUncapped() {
+    return uncapped;
+  }
+
+  /** By how much the best forced move of a listing would lessen the crowding, or 0. */
+  public double gain(int server, long[] words) {
+    Source source = sourceOf(server);
+    if (source == null || !mayHold(source, words)) {
+      return 0;
+    }
+    synchronized (loads) {
+      if (loads.means().words().id() != listId) {
+        return 0;
+      }
+      int[] slots = WordChange.adding(words).resolve(loads.means().words()).gained;
+      ServerView target = loads.view(forcedTarget(source, slots));
+      return target == null || target.server == server
+          ? 0
+          : caps.freed(source.view(), slots) - caps.taken(target, slots);
+    }
+  }
+
   /** Returns where the listing should go, or its own server if it should stay. */
   public int relieve(int server, long[] words) {
     Source source = sourceOf(server);
@@ -154,7 +211,8 @@ public final class MoveJudge {
         return server;
       }
       WordChange listing = WordChange.adding(words).resolve(loads.means().words());
-      int target = bestTarget(source, listing);
+      int forced = forcedTarget(source, listing.gained);
+      int target = forced != server ? forced : bestTarget(source, listing);
       if (target == server) {
         return server;
       }
@@ -164,24 +222,64 @@ public final class MoveJudge {
     }
   }
 
+  private int forcedTarget(Source source, int[] slots) {
+    int best = source.view().server;
+    double least = Double.POSITIVE_INFINITY;
+    for (ServerView target : targets) {
+      if (!isForced(source, target, slots)) {
+        continue;
+      }
+      if (Arrays.stream(slots).noneMatch(slot -> caps.bars(target, slot))) {
+        double taken = caps.taken(target, slots);
+        best = taken < least ? target.server : best;
+        least = Math.min(least, taken);
+      } else if (Arrays.stream(slots).anyMatch(slot -> isOverdue(source.view(), slot))) {
+        noteBarring(target, slots);
+      }
+    }
+    boolean found = best != source.view().server;
+    return found && least < caps.freed(source.view(), slots) ? best : source.view().server;
+  }
+
+  private boolean isOverdue(ServerView view, int slot) {
+    long nanos = caps.isFull(view, slot) ? caps.fullForNanos(view, slot) : 0;
+    return nanos >= BARRED_NANOS
+        && (nanos < LONGEST_BARRED_NANOS || view.counts[slot] > loads.levels().cap(slot));
+  }
+
+  private void noteBarring(ServerView target, int[] slots) {
+    int[] capped = Arrays.stream(slots).filter(slot -> caps.bars(target, slot)).toArray();
+    if (barring.isEmpty() || capped.length < barring.size()) {
+      long[] words = loads.means().words().hashes();
+      barring = Arrays.stream(capped).mapToObj(slot -> words[slot]).collect(Collectors.toSet());
+    }
+  }
+
   private int bestTarget(Source source, WordChange listing) {
     double least = Double.POSITIVE_INFINITY;
     double worthwhile = Double.NaN;
     int best = source.view().server;
     for (ServerView target : targets) {
-      boolean forced = isForced(source, target, listing.gained);
-      if (forced || relieves(source, target, listing.gained)) {
+      if (relieves(source, target, listing.gained)) {
         if (Double.isNaN(worthwhile)) {
           worthwhile = MARGIN * choice.costOfKeeping(source.view(), listing.gained);
         }
         double cost = choice.costOfAdding(target, listing.gained);
-        if (cost < least && (forced || cost < worthwhile) && loads.mayFit(target, listing.gained)) {
+        if (cost < least && cost < worthwhile && leavesRoom(source, target, listing.gained)) {
           least = cost;
           best = target.server;
         }
       }
     }
     return best;
+  }
+
+  /** Relief that can wait must not take the last places that writes need. Totals come first. */
+  private boolean leavesRoom(Source source, ServerView target, int[] slots) {
+    return loads.mayFit(target, slots)
+        && (!loads.isPromised()
+            || source.wanted().containsKey(TOTAL)
+            || caps.taken(target, slots) < caps.freed(source.view(), slots) + SPARE_ROOM);
   }
 
   private void survey(ServerView view, boolean loading) {
@@ -192,7 +290,6 @@ public final class MoveJudge {
     // totals cures that at a measured pace, so only what is over on top of it is hot.
     float fullness = (view.counts[TOTAL] + 1) / (levels.mean[TOTAL] + 1);
     float crowding = loads.isPromised() ? 1 : Math.max(1, fullness - UNEVEN);
-    float mostHot = Math.clamp(RAREST_EXCESS / levels.usualFloor, LEAST_HOT, MOST_HOT);
     boolean adding = loads.isAdding();
     for (int slot : loading ? levels.aimed : levels.warm(loads.watched())) {
       float scale = levels.scale(slot);
@@ -200,13 +297,14 @@ public final class MoveJudge {
           && view.counts[slot] + view.gains[slot] <= crowding * scale * (1 + LEAST_HOT)) {
         continue;
       }
+      float mostHot = Math.clamp(RAREST_EXCESS / levels.rarestLike(slot), LEAST_HOT, MOST_HOT);
       float part = Math.clamp(HOT_DEVIATIONS / (float) Math.sqrt(scale), LEAST_HOT, mostHot);
       float hot = crowding * scale * (1 + part);
       // The moves for a burst are decided with its writes, before any report shows them.
       boolean bursting = loads.isBursting(slot);
       float over = view.counts[slot] + (bursting ? view.gains[slot] : 0) - hot;
       boolean beingPlaced = loading || (bursting && adding);
-      if (((over > 0 && !beingPlaced) || isFull(view, slot))
+      if (((over > 0 && !beingPlaced) || caps.isFull(view, slot))
           && want(
               source,
               slot,
@@ -217,10 +315,12 @@ public final class MoveJudge {
         spaces.set(WordKeys.spaceOf(words[slot]));
         pressing |=
             loads.isPromised()
-                && (bursting || isFull(view, slot) || view.counts[slot] > (1 + PRESSING) * scale);
+                && (bursting
+                    || caps.isFull(view, slot)
+                    || view.counts[slot] > (1 + PRESSING) * scale);
       }
     }
-    if (gap(view, TOTAL) > UNEVEN * levels.mean[TOTAL] + 2 * RAREST_EXCESS) {
+    if (hasTooManyListings(view)) {
       want(source, TOTAL, levellingLeft > 0 ? CLOSED_AT_ONCE * gap(view, TOTAL) : 0);
       allLevel = false;
     }
@@ -234,7 +334,7 @@ public final class MoveJudge {
    */
   private boolean want(Source source, int slot, float listings) {
     ServerView view = source.view();
-    int forced = isFull(view, slot) && gap(view, slot) > 0 ? 1 : 0;
+    int forced = caps.isFull(view, slot) && gap(view, slot) > 0 ? 1 : 0;
     int byAll = gap(view, slot) < 2 ? 0 : (int) Math.ceil(listings);
     allLevel &= byAll <= 0 && forced == 0;
     long word = loads.means().words().hashes()[slot];
@@ -246,6 +346,10 @@ public final class MoveJudge {
     return here > 0;
   }
 
+  private boolean hasTooManyListings(ServerView view) {
+    return gap(view, TOTAL) > UNEVEN * loads.levels().mean[TOTAL] + 2 * RAREST_EXCESS;
+  }
+
   /** How much more of the word the server has than the member with the least. */
   private float gap(ServerView view, int slot) {
     float least = Float.MAX_VALUE;
@@ -255,17 +359,11 @@ public final class MoveJudge {
     return view.counts[slot] - least;
   }
 
-  /** While a server is away or far from full, writes claim nothing and no move is forced. */
-  private boolean isFull(ServerView view, int slot) {
-    Aim aim = loads.levels().aims[slot];
-    return aim != null && loads.isPromised() && view.counts[slot] >= aim.full();
-  }
-
   /** Whether the listing has a wanted word of which the source is full and the target has less. */
   private boolean isForced(Source source, ServerView target, int[] slots) {
     ServerView view = source.view();
     for (int slot : slots) {
-      if (isFull(view, slot)
+      if (caps.isFull(view, slot)
           && source.wanted().containsKey(slot)
           && target.counts[slot] + target.gains[slot] < view.counts[slot]) {
         return true;
@@ -279,7 +377,8 @@ public final class MoveJudge {
     ServerView view = source.view();
     for (int slot : slots) {
       if (source.wanted().containsKey(slot)
-          && choice.estimate(target, slot) + 1 < view.counts[slot]) {
+          && choice.estimate(target, slot) + Math.max(1, CLEARLY_LESS * view.counts[slot])
+              < view.counts[slot]) {
         return true;
       }
     }

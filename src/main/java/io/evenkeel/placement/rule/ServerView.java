@@ -4,6 +4,7 @@ import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -27,6 +28,9 @@ final class ServerView {
 
   /** This leader's place among them. */
   int seat;
+
+  /** By stuck word, since when the server has been full of it. */
+  Map<Long, Long> fullSinceNanos = Map.of();
 
   private final List<Charge> inFlight = new ArrayList<>();
   private SteeredWords list;

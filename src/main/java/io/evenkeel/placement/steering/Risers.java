@@ -43,6 +43,13 @@ final class Risers {
     return terms.keySet();
   }
 
+  /** Starts a term for a word that has none, if there is room. */
+  void add(long word, long nowNanos) {
+    if (terms.size() < MAX_RISERS) {
+      terms.putIfAbsent(word, new Stint(nowNanos, 0));
+    }
+  }
+
   /** Takes one round's writes. */
   void note(News news, long nowNanos) {
     boolean due = window.isEmpty() || nowNanos - pooledAtNanos >= POOLED_EVERY_NANOS;

@@ -3,8 +3,11 @@ package io.evenkeel.placement.steering;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Tells whether moves could level a word. A listing can go only to a member of its own group, so a
@@ -26,6 +29,8 @@ public final class Spread {
   private final int most;
   private final Map<Integer, Integer> totals = new HashMap<>();
   private final Map<Integer, Map<Integer, Integer>> byServerAndGroup = new HashMap<>();
+  private final Set<Integer> bottleneck = new HashSet<>();
+  private long leftOver;
 
   private Spread(List<Holding> groups, int most) {
     this.groups = groups;
@@ -35,14 +40,39 @@ public final class Spread {
   /** Whether the listings can be spread so that no server has more than {@code most}. */
   public static boolean fits(List<Holding> groups, int most) {
     var spread = new Spread(groups, most);
-    for (int group = 0; group < groups.size(); group++) {
-      for (int left = groups.get(group).listings(); left > 0; ) {
-        int placed = spread.placeSome(group, left);
-        if (placed == 0) {
-          return false;
-        }
-        left -= placed;
+    return IntStream.range(0, groups.size()).allMatch(spread::place);
+  }
+
+  /** Spreads as many of the listings as fit. */
+  public static Spread upTo(List<Holding> groups, int most) {
+    var spread = new Spread(groups, most);
+    IntStream.range(0, groups.size()).forEach(spread::place);
+    return spread;
+  }
+
+  /** How many listings found no room. */
+  public long leftOver() {
+    return leftOver;
+  }
+
+  /** Whether more room on that server would let some of those in. */
+  public boolean isBottleneck(int server) {
+    return bottleneck.contains(server);
+  }
+
+  public int listingsOn(int server) {
+    return totals.getOrDefault(server, 0);
+  }
+
+  /** Returns whether all of the group's listings found room. */
+  private boolean place(int group) {
+    for (int left = groups.get(group).listings(); left > 0; ) {
+      int placed = placeSome(group, left);
+      if (placed == 0) {
+        leftOver += left;
+        return false;
       }
+      left -= placed;
     }
     return true;
   }
@@ -74,12 +104,13 @@ public final class Spread {
       }
       held(server).keySet().forEach(other -> reach(new Step(other, server), reached, queue));
     }
+    bottleneck.addAll(reached.keySet());
     return 0;
   }
 
   private void reach(Step step, Map<Integer, Step> reached, ArrayDeque<Integer> queue) {
     for (int member : groups.get(step.group()).members()) {
-      if (reached.putIfAbsent(member, step) == null) {
+      if (!bottleneck.contains(member) && reached.putIfAbsent(member, step) == null) {
         queue.add(member);
       }
     }

@@ -1,6 +1,7 @@
 package io.evenkeel.placement.steering;
 
 import io.evenkeel.schema.WordKeys;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -27,12 +28,40 @@ public final class WordList {
   /** The indexes share this many nearly tracked words. Each costs every server about 400 bytes. */
   private static final int MOST_UNTRACKED = 100_000;
 
+  /**
+   * A word has piled up unseen if a server has this many times its mean. Chance seldom does that.
+   */
+  private static final double PILED_UP = 1.6;
+
   private final Risers risers = new Risers();
 
   /** Takes the servers' news, and returns the words that are steered whatever their counts. */
   public LongStream wanted(News news, Set<Long> pinned, long nowNanos) {
     risers.note(news, nowNanos);
     return Stream.concat(pinned.stream().sorted(), risers.words().stream()).mapToLong(word -> word);
+  }
+
+  /**
+   * The risers that are not tracked yet, and that some server has enough of to be worth moves,
+   * ascending. A word that has piled up becomes a riser, since the samples may have missed it.
+   */
+  public List<Long> rising(Means means, WordTally tally, long nowNanos) {
+    long[] words = means.words().hashes();
+    var rising = new ArrayList<Long>();
+    // While servers fill, every word of a full one is over its mean.
+    double piledUp = PILED_UP * Math.max(1, tally.ratio(SteeredWords.TOTAL));
+    for (int slot = 1; slot < words.length; slot++) {
+      int most = tally.max()[slot];
+      if (most > Means.FLOOR && tally.mean(slot) < means.floors().trackedFrom(words[slot])) {
+        if (most > piledUp * Math.max(tally.mean(slot), Means.FLOOR)) {
+          risers.add(words[slot], nowNanos);
+        }
+        if (risers.words().contains(words[slot])) {
+          rising.add(words[slot]);
+        }
+      }
+    }
+    return rising;
   }
 
   /** The words that need be steered no more, ascending. The tally is by their list. */

@@ -27,7 +27,7 @@ final class Drains {
   /** A router that still wants a drain has asked again within this time. */
   private static final long WANTED_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** A word that moves bring no nearer to its limit is named well within this time. */
+  /** Forced moves bring a word nearer to its limit well within this time, if any can. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
 
   private static final long UNKNOWN = Long.MAX_VALUE;
@@ -93,7 +93,7 @@ final class Drains {
     Arrays.setAll(sums, slot -> all.sums()[slot] - all.max()[slot]);
     return all.servers() < 2
         || state
-            .with(new WordTally(all.servers() - 1, sums, all.max(), all.busiest()))
+            .without(List.of(), new WordTally(all.servers() - 1, sums, all.max(), all.busiest()))
             .overTheirLimits()
             .isEmpty();
   }
@@ -115,7 +115,7 @@ final class Drains {
                   || state.anyRuns(gathered.missing())) {
                 return completedFuture(null);
               }
-              State without = state.with(counted.tally());
+              State without = state.without(leaving, counted.tally());
               return stuck
                   .review(without)
                   .thenRun(() -> waits.forEach(each -> each.see(stuck.excess(without))));

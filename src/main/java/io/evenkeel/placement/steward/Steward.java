@@ -20,6 +20,7 @@ import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.placement.steering.Waivers;
 import io.evenkeel.placement.steering.WordList;
 import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.runtime.Loop;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -97,13 +99,17 @@ public final class Steward {
   private long inquiredAtNanos;
   private long coordinatedAtNanos;
 
-  /** Unless it {@code steers}, as under hash placement, no word is stuck. */
+  /**
+   * Unless it {@code steers}, as under hash placement, no word is stuck. {@code withAmpleDisks}
+   * tells which of some servers can take another group.
+   */
   public Steward(
       Loop loop,
       Tree tree,
       MapSource maps,
       RemoteCoordinators coordinators,
       Office office,
+      Function<Set<Integer>, CompletableFuture<Set<Integer>>> withAmpleDisks,
       boolean steers) {
     this.loop = loop;
     this.tree = tree;
@@ -111,7 +117,14 @@ public final class Steward {
     this.coordinators = coordinators;
     this.office = office;
     this.steers = steers;
-    stuck = new StuckWords(tree, loop, TIMEOUT, this::isCoordinated);
+    var regrouping =
+        new Regrouping(
+            loop,
+            withAmpleDisks,
+            command -> {
+              var _ = coordinators.submit(command);
+            });
+    stuck = new StuckWords(tree, loop, TIMEOUT, this::isCoordinated, regrouping);
     drains = new Drains(tree, loop, TIMEOUT, stuck);
     tree.register(
         LevelWithout.class,
@@ -223,8 +236,18 @@ public final class Steward {
     WordTally tally = state.tally();
     double worst = tally.worstRatio(tally.tracked(means.words().hashes(), means.pinned()));
     List<Long> pinned = means.pinned().stream().sorted().toList();
-    current.order(new Orders(pinned, stuck.aims(), stuck.unlevelable(), (float) worst, moved));
-    if (stuck.holdsWrites()) {
+    Waivers waivers = stuck.waivers(state);
+    current.order(
+        new Orders(
+            pinned,
+            stuck.aims(),
+            stuck.unlevelable(),
+            (float) worst,
+            moved,
+            stuck.pending(state),
+            list.rising(means, tally, loop.nowNanos()),
+            waivers));
+    if (stuck.holdsWrites() || !waivers.equals(Waivers.NONE)) {
       reviews.after(QUICK_NANOS);
     }
     endFillings(current, state, worst);

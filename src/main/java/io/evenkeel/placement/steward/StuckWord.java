@@ -8,45 +8,43 @@ import java.util.List;
 
 /**
  * One word that holds up writes or is over its limit, from review to review. Moves are forced until
- * it has room. It is <b>excused</b> if no spread of its listings has any, or if forced moves get
- * nowhere, as when all its listings have other words that are at their caps. Its cap is then just
- * above the best that can be reached, and health names it until it is level.
+ * it has room, however long that takes. It is <b>excused</b> only if its counts by group prove that
+ * no spread of its listings has any. Its cap is then just above the best spread's, and health names
+ * it until it is level.
  *
- * <p>A write needs room in all of its words at once, and the moves for one word shift the others by
- * a listing either way. So while writes wait, a word that is one under its limit neither loses its
- * excuse nor starts its wait for one again. And once one word is excused, the others of its index
- * wait only briefly: their turns of patience would add up to more than a write has.
+ * <p>If a spread is within the limit and only leaves no room, the writes of other groups may still
+ * make some. So that excuses it only once they have stopped, or another word of its index is
+ * excused: a write needs room in all of its words at once, and their waits would add up. For the
+ * same reason a word that is one under its limit keeps its excuse while writes wait.
  */
 final class StuckWord {
   /** Leaders repeat their complaint well within this time, for as long as a write waits. */
   private static final long HELD_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** A listing that has moved may move again after 6 s, and a write is refused after 10 s. */
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
-
-  /** The same while another word of its index is excused, and holds up writes. */
-  private static final long SHORT_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** Moves that got nowhere are forced again this often, since other words change. */
-  private static final long RETRY_NANOS = Duration.ofMinutes(1).toNanos();
+  /** Its writes have stopped if its sum stands still for this long. They are refused after 10 s. */
+  private static final long STOPPED_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** An excused word's cap leaves writes two listings of room, and this part of its count. */
   private static final int ROOM_ONE_IN = 20;
+
+  /**
+   * Moves in flight count on two servers and are out of the bank, so writes can wait for a word
+   * that is this part under its limit. Moves are forced from there, as far as a spread allows.
+   */
+  private static final int DEPTH_ONE_IN = 50;
 
   private long heldUntilNanos;
   private boolean held;
   private int most;
   private long sum;
   private int limit;
-  private int leastExcess = Integer.MAX_VALUE;
+  private boolean jammed;
   private long stalledNanos;
   private boolean named;
+  private int depth;
 
   /** The least that the busiest server can have, if that leaves no room. Otherwise 0. */
   private int best;
-
-  /** The count at which forced moves got nowhere, or 0. */
-  private int reached;
 
   StuckWord(long nowNanos) {
     heldUntilNanos = nowNanos;
@@ -62,11 +60,12 @@ final class StuckWord {
    *
    * @param newLimit the highest cap that keeps the promise
    * @param movingNanos for how much of the time since the last one listings were free to move
-   * @param jammed whether some word of its index {@linkplain #jams jams}
+   * @param newJammed whether some word of its index {@linkplain #jams jams}
    */
   void see(
-      int newMost, long newSum, int newLimit, long movingNanos, boolean jammed, long nowNanos) {
-    boolean written = newSum != sum;
+      int newMost, long newSum, int newLimit, long movingNanos, boolean newJammed, long nowNanos) {
+    stalledNanos = newSum == sum ? stalledNanos + movingNanos : 0;
+    jammed = newJammed;
     held = heldUntilNanos - nowNanos > 0;
     most = newMost;
     sum = newSum;
@@ -75,34 +74,25 @@ final class StuckWord {
     if (!tight) {
       named = false;
       best = 0;
-      reached = 0;
-    }
-    reached = Math.min(reached, most);
-    int excess = Math.max(0, most - limit);
-    boolean stuck = needsMoves() || (tight && bound() == 0);
-    if (!stuck || excess < leastExcess || (held && written && most <= cap())) {
-      leastExcess = stuck ? excess : Integer.MAX_VALUE;
-      stalledNanos = 0;
-    } else {
-      stalledNanos += movingNanos;
-    }
-    long patience = jammed && held && bound() == 0 ? SHORT_PATIENCE_NANOS : PATIENCE_NANOS;
-    if (stalledNanos >= patience && (reached == 0 || (held && most >= cap()))) {
-      named = true;
-      reached = most;
     }
   }
 
   /**
    * Takes its listings, group by group. They may be more than the bank found, by later writes or by
-   * what a draining server has, and those raise the mean too.
+   * what a draining server has, and those raise the mean too, unless they have stopped coming.
    */
   void judge(List<Spread.Holding> holdings, int servers) {
     double mean = holdings.stream().mapToDouble(Spread.Holding::listings).sum() / servers;
-    int allowed = Math.max(limit, Caps.at(mean));
-    int room = !held ? 0 : best > 0 ? 2 : 1;
+    boolean stalled = held && stalledNanos >= STOPPED_NANOS;
+    int allowed = stalled ? limit : Math.max(limit, Caps.at(mean));
+    boolean stopped = jammed || named || stalled;
+    int room = !held || !stopped ? 0 : best > 0 ? 2 : 1;
     best = Spread.fits(holdings, allowed - room) ? 0 : Spread.best(holdings);
     named |= best > 0;
+    depth = held && best == 0 ? limit / DEPTH_ONE_IN : 0;
+    while (depth > 0 && !Spread.fits(holdings, allowed - depth - 1)) {
+      depth /= 2;
+    }
   }
 
   boolean isHeld() {
@@ -119,27 +109,30 @@ final class StuckWord {
     return named && held;
   }
 
+  boolean isOverItsCap() {
+    return most > cap();
+  }
+
   boolean isNamed() {
     return named;
   }
 
   /** Whether the best that moves can do matters to it. */
   boolean needsJudging() {
-    return most >= limit;
+    return most >= limit - (held ? limit / DEPTH_ONE_IN : 0);
   }
 
-  /** The least that its busiest server is thought to be able to have, if it is excused. */
+  /** The least that its busiest server can have, if it is excused. */
   int bound() {
-    return Math.max(best, reached);
+    return best;
   }
 
   Aim aim() {
-    boolean forces = needsMoves() && (held || stalledNanos % RETRY_NANOS < PATIENCE_NANOS);
-    return new Aim(forces ? full() : Aim.NOBODY, cap(), bound() > 0);
+    return new Aim(needsMoves() ? full() : Aim.NOBODY, cap(), bound() > 0);
   }
 
   private int full() {
-    return best > 0 ? best + 1 : limit;
+    return best > 0 ? best + 1 : limit - (held ? depth : 0);
   }
 
   private boolean needsMoves() {

@@ -3,6 +3,7 @@ package io.evenkeel.placement.steward;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.report.Questions.CountGroups;
 import io.evenkeel.placement.report.Questions.CountsBy;
@@ -10,10 +11,12 @@ import io.evenkeel.placement.report.Questions.Name;
 import io.evenkeel.placement.report.Questions.Names;
 import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.Caps;
+import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.placement.steering.Influx;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.Spread;
 import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.placement.steering.Waivers;
 import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.WordKeys;
@@ -27,6 +30,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -37,8 +42,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one list of the words that hold up writes or are over their limits. Each is levelled or named
- * within a bounded time: see {@link StuckWord}.
+ * The one list of the words that hold up writes or are over their limits. Moves level each {@link
+ * StuckWord}, if need be after a {@link Regrouping}.
  */
 final class StuckWords {
   private static final Logger LOG = LoggerFactory.getLogger(StuckWords.class);
@@ -68,8 +73,13 @@ final class StuckWords {
    *
    * @param tally by slot
    * @param whole whether every running server is counted
+   * @param leaving the servers that are left out, because they are about to be drained
    */
-  record State(WordTally tally, Means means, boolean whole, ClusterMap map) {
+  record State(WordTally tally, Means means, boolean whole, ClusterMap map, List<Integer> leaving) {
+    State(WordTally tally, Means means, boolean whole, ClusterMap map) {
+      this(tally, means, whole, map, List.of());
+    }
+
     SteeredWords counted() {
       return means.words();
     }
@@ -81,8 +91,39 @@ final class StuckWords {
       return Caps.at(Math.max(tally.mean(slot), Math.max(Means.FLOOR, Caps.FLOOR_PART * floor)));
     }
 
-    State with(WordTally other) {
-      return new State(other, Means.of(counted(), other.means(), means.pinned()), whole, map);
+    /** The state without these servers, which has that tally. */
+    State without(List<Integer> servers, WordTally rest) {
+      return new State(
+          rest, Means.of(counted(), rest.means(), means.pinned()), whole, map, servers);
+    }
+
+    boolean isTracked(long word) {
+      float from = means.pinned().contains(word) ? Means.FLOOR : means.floors().trackedFrom(word);
+      int slot = counted().slotOf(word);
+      return slot >= 0 && means.bySlot()[slot] >= from;
+    }
+
+    boolean isUnsearched(int space) {
+      return CountedEdition.of(map.indexes()).stream()
+          .anyMatch(each -> each.wordSpace() == space && !each.searched());
+    }
+
+    /** The members that moves can give the group's listings to, or all if there is none. */
+    List<Integer> reachable(Group group) {
+      List<Integer> able =
+          group.members().stream()
+              .filter(id -> map.server(id).state() == ServerInfo.State.UP)
+              .filter(id -> map.serves(id, group) && !leaving.contains(id))
+              .toList();
+      return able.isEmpty() ? group.members() : able;
+    }
+
+    /** Whether no group is changing hands, or is about to. */
+    boolean isAtRest() {
+      return isSettled()
+          && leaving.isEmpty()
+          && !map.isSplitting()
+          && map.servers().stream().noneMatch(each -> each.state() == ServerInfo.State.DRAINING);
     }
 
     List<Long> overTheirLimits() {
@@ -131,12 +172,14 @@ final class StuckWords {
   private final Loop loop;
   private final Duration timeout;
   private final BooleanSupplier coordinated;
+  private final Regrouping regrouping;
 
   // The one that was judged longest ago is first.
   private final LinkedHashMap<Long, StuckWord> words = new LinkedHashMap<>();
   private final Map<Long, String> names = new HashMap<>();
   private long reviewedAtNanos;
   private long judgedAtNanos;
+  private final Gridlocks gridlocks = new Gridlocks();
   private final Influx growth = new Influx();
   private @Nullable State before;
   private @Nullable State last;
@@ -144,7 +187,9 @@ final class StuckWords {
   private boolean loading;
 
   /** While {@code coordinated} is false nothing can move, which is no fault of any word. */
-  StuckWords(Tree tree, Loop loop, Duration timeout, BooleanSupplier coordinated) {
+  StuckWords(
+      Tree tree, Loop loop, Duration timeout, BooleanSupplier coordinated, Regrouping regrouping) {
+    this.regrouping = regrouping;
     this.tree = tree;
     this.loop = loop;
     this.timeout = timeout;
@@ -166,6 +211,26 @@ final class StuckWords {
   /** The text of the words that are excused, or were and are not level yet, by their hashes. */
   Map<Long, String> unlevelable() {
     return Map.copyOf(names);
+  }
+
+  /** The bounds that must give way, as of this review. */
+  Waivers waivers(State state) {
+    Map<Integer, Long> over =
+        words.entrySet().stream()
+            .filter(each -> state.whole() && each.getValue().isOverItsCap())
+            .collect(
+                Collectors.groupingBy(
+                    each -> WordKeys.spaceOf(each.getKey()), Collectors.counting()));
+    return gridlocks.see(
+        over, state.tally().sums()[SteeredWords.TOTAL], state::isUnsearched, loop.nowNanos());
+  }
+
+  /** The named words that are tracked and may yet be levelled, ascending. */
+  List<Long> pending(State state) {
+    return names.keySet().stream()
+        .filter(word -> state.isTracked(word) && !regrouping.hasGivenUp(word))
+        .sorted()
+        .toList();
   }
 
   /**
@@ -309,15 +374,26 @@ final class StuckWords {
     if (byGroup == null || (state.whole() && state.anyRuns(counts.missing()))) {
       return;
     }
+    var narrow = new LinkedHashMap<Long, SwapSearch.Word>();
+    int servers = state.tally().servers();
     for (int i = 0; i < judged.length; i++) {
       StuckWord stuck = listed(judged[i]);
-      stuck.judge(holdings(byGroup, i, state.map()), state.tally().servers());
+      SortedMap<Integer, Integer> listings = listingsOf(byGroup, i, state.map());
+      stuck.judge(holdings(listings, state), servers);
       words.putLast(judged[i], stuck);
+      int limit = Caps.at(listings.values().stream().mapToDouble(n -> n).sum() / servers);
+      if (stuck.bound() > limit && state.isTracked(judged[i])) {
+        narrow.put(judged[i], new SwapSearch.Word(listings, limit));
+      }
+    }
+    if (!narrow.isEmpty() && state.isAtRest()) {
+      regrouping.see(narrow, state.map());
     }
   }
 
   private CompletableFuture<Void> name(State state) {
     names.keySet().removeIf(word -> !words.containsKey(word) || !listed(word).isNamed());
+    regrouping.retain(word -> words.containsKey(word) && listed(word).isNamed());
     long[] nameless =
         words.entrySet().stream()
             .filter(each -> each.getValue().isNamed() && !names.containsKey(each.getKey()))
@@ -341,10 +417,19 @@ final class StuckWords {
             loop);
   }
 
-  private static List<Spread.Holding> holdings(CountsBy byGroup, int at, ClusterMap map) {
-    return byGroup.byId().entrySet().stream()
-        .filter(each -> each.getKey() < map.groups().size())
-        .map(each -> new Spread.Holding(each.getValue()[at], map.group(each.getKey()).members()))
+  private static SortedMap<Integer, Integer> listingsOf(CountsBy byGroup, int at, ClusterMap map) {
+    var listings = new TreeMap<Integer, Integer>();
+    byGroup.byId().forEach((group, counts) -> listings.put(group, counts[at]));
+    listings.values().removeIf(count -> count == 0);
+    return listings.headMap(map.groups().size());
+  }
+
+  private static List<Spread.Holding> holdings(Map<Integer, Integer> byGroup, State state) {
+    return byGroup.entrySet().stream()
+        .map(
+            each ->
+                new Spread.Holding(
+                    each.getValue(), state.reachable(state.map().group(each.getKey()))))
         .toList();
   }
 }

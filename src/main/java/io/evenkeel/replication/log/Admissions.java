@@ -202,6 +202,11 @@ public final class Admissions {
     return offers;
   }
 
+  /** It rises while waiting writes find room. A server may lead only the group that finds none. */
+  private long progress() {
+    return squeezedIn + host.parts.placer().advances();
+  }
+
   private Placer.Rank rank(Part part) {
     return new Placer.Rank(part.bulk(), kept.waitsSince(part, host.now()));
   }
@@ -364,7 +369,7 @@ public final class Admissions {
     private final StoredVersions stored;
     private final ActiveParts workload;
     private final ActiveParts.Job job;
-    private final long squeezedInBefore = squeezedIn;
+    private final long progressBefore = progress();
     private boolean lackedRoom;
     private final Leader leader;
     private long pauseNanos;
@@ -395,7 +400,7 @@ public final class Admissions {
     @Override
     public void decline(Obstacle obstacle) {
       endJob();
-      boolean queued = obstacle == Obstacle.UNEVEN && part.bulk() && squeezedIn > squeezedInBefore;
+      boolean queued = obstacle == Obstacle.UNEVEN && part.bulk() && progress() > progressBefore;
       Runnable tell = () -> tellDeclined(queued ? Obstacle.QUEUED : obstacle);
       if (pauseNanos > 0) {
         host.loop.schedule(Duration.ofNanos(pauseNanos), tell);

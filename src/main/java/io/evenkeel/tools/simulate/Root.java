@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,7 +49,15 @@ final class Root {
     var absent = List.of(new Address("no-coordinator", 1));
     var cluster = new ClusterConfig("", absent, 2, 1, 2, ClusterConfig.Placement.TWO_CHOICE);
     var coordinators = new RemoteCoordinators(cluster, maps, node, calls);
-    steward = new Steward(node, tree, maps, coordinators, officeOf(0), /* steers= */ true);
+    steward =
+        new Steward(
+            node,
+            tree,
+            maps,
+            coordinators,
+            officeOf(0),
+            _ -> CompletableFuture.completedFuture(Set.of()),
+            /* steers= */ true);
   }
 
   /** What the answer throws ends the simulation. The tree would take it for a missing server. */

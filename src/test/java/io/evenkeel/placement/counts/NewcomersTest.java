@@ -19,6 +19,16 @@ class NewcomersTest {
     assertThat(sampledInASecond(288, 200)).isZero();
   }
 
+  @Test
+  void aBusyServerStillLooksForTrendingWords() {
+    var newcomers = new Newcomers(0, () -> SteeredWords.NONE);
+    for (int write = 0; write < 1_000; write++) {
+      newcomers.written(new long[] {7}, 6);
+    }
+
+    assertThat(newcomers.take(10_000).writes()).isPositive();
+  }
+
   /** Each server has so many listings, and takes 20 writes. */
   private static long sampledInASecond(int servers, int listings) {
     long sampled = 0;

@@ -7,13 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.placement.moves.Planner.Planned;
 import io.evenkeel.placement.moves.Planner.Situation;
 import io.evenkeel.placement.rule.Leaders;
+import io.evenkeel.placement.rule.WordChange;
 import io.evenkeel.placement.steering.Aim;
+import io.evenkeel.placement.steering.Means;
+import io.evenkeel.placement.steering.Waivers;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
@@ -109,6 +115,96 @@ class PlannerTest {
     leader.loads.steer(leader.loads.means().withAims(Map.of(1L, new Aim(129, 129, false))));
 
     assertThat(level(leader)).isNotEmpty().allMatch(move -> move.target() == 2);
+  }
+
+  @Test
+  void aForcedMoveThatFillsMoreCapsThanItFreesWaitsForBetterOnes() {
+    stock(0, 50, 1, 2, 3, 4);
+    var leader =
+        new Leaders(
+            counts(9_000, 41, 10, 10, 10),
+            counts(9_000, 20, 40, 40, 40),
+            counts(9_000, 20, 40, 40, 40));
+    stuckAt41(leader);
+    assertThat(level(leader)).isEmpty();
+
+    assertThat(planner(leader).level(CALM, this::offer, 2 * SECOND)).isNotEmpty();
+  }
+
+  @Test
+  void theWordsThatBarEveryForcedMoveAreStuckInTurn() {
+    stock(0, 50, 1, 2);
+    var leader = new Leaders(counts(9_000, 41, 10), counts(9_000, 20, 41), counts(9_000, 20, 41));
+    stuckAt41(leader);
+    Planner<Listing> planner = planner(leader);
+    planner.level(CALM, this::offer, 0);
+    assertThat(planner.barring()).isEmpty();
+
+    assertThat(planner.level(CALM, this::offer, 2 * SECOND)).isEmpty();
+    assertThat(planner.barring()).containsExactly(2L);
+  }
+
+  @Test
+  void inAGridlockTheMoveThatHelpsMostMayPassACap() {
+    stock(0, 5, 1, 2);
+    stock(0, 1, 1, 2, 3);
+    var leader =
+        new Leaders(
+            counts(9_000, 50, 10, 45), counts(9_000, 20, 41, 20), counts(9_000, 20, 41, 20));
+    stuckAt41(leader);
+    assertThat(level(leader)).isEmpty();
+
+    leader.loads.steer(leader.loads.means().withWaivers(new Waivers(List.of(0), List.of())));
+
+    assertThat(level(leader).getFirst().listing().words()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void aWaiverDoesNotStopAServerFromFilling() {
+    stock(0, 500, 1);
+    var leader = new Leaders(counts(9_000, 90), counts(9_000, 90), counts(0, 0));
+    leader.loads.steer(leader.loads.means().withWaivers(new Waivers(List.of(0), List.of())));
+
+    assertThat(level(leader)).hasSizeGreaterThan(16);
+  }
+
+  @Test
+  void listingsWhoseEditsWaitMoveToTheRoomThatThereIs() {
+    var leader = new Leaders(counts(9_000, 41), counts(9_000, 41), counts(9_000, 36));
+    stuckAt41(leader);
+    WordChange adding = WordChange.between(new long[0], new long[] {1});
+    List<Planner.Edited<Listing>> edits =
+        IntStream.range(0, 50)
+            .mapToObj(
+                i -> new Planner.Edited<>(new Listing(i < 48 ? 0 : 2, new long[0], 0), adding))
+            .toList();
+
+    assertThat(planner(leader).makeWay(CALM, edits, _ -> true, 0))
+        .hasSize(3)
+        .allMatch(move -> move.target() == 2);
+  }
+
+  @Test
+  void aRisingWordIsLevelledAgainstItsOwnMeanThoughTrackedOnesAreFarCommoner() {
+    stock(0, 100, 1);
+    int[][] counts = new int[3][5_002];
+    for (int server = 0; server < 3; server++) {
+      Arrays.fill(counts[server], 200);
+      counts[server][1] = server == 0 ? 100 : 20;
+    }
+    var leader = new Leaders(counts);
+    float[] means = new float[5_002];
+    Arrays.fill(means, 200);
+    leader.loads.steer(Means.of(leader.loads.means().words(), means, Set.of()));
+    assertThat(level(leader)).isEmpty();
+
+    leader.loads.steer(leader.loads.means().withRising(List.of(1L)));
+
+    assertThat(level(leader)).isNotEmpty();
+  }
+
+  private static void stuckAt41(Leaders leader) {
+    leader.loads.steer(leader.loads.means().withAims(Map.of(1L, new Aim(41, 41, false))));
   }
 
   @Test

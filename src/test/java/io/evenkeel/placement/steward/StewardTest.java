@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,7 @@ class StewardTest {
         maps,
         new RemoteCoordinators(cluster, maps, node, node.calls()),
         new Office(0, node, (_, message, _) -> terms.add(((BankMessage.Open) message).term())),
+        CompletableFuture::completedFuture,
         /* steers= */ true);
   }
 }

@@ -46,31 +46,34 @@ class StuckWordTest {
   }
 
   @Test
-  void aWordThatForcedMovesDoNotHelpGetsRoomBeforeItsWritesAreRefused() {
-    see(LIMIT, true, 8);
-    assertThat(word.isNamed()).isFalse();
+  void noTimeExcusesAWordThatSomeSpreadHasRoomFor() {
+    jammed = true;
+    for (int second = 0; second < 120; second++) {
+      see(LIMIT, true, 1);
+      word.judge(onThreeServers(100), 3);
 
-    see(LIMIT, true, 1);
-    assertThat(word.isNamed()).isTrue();
-    assertThat(word.aim().cap()).isEqualTo(45);
-
-    see(45, true, 9);
-    assertThat(word.aim().cap()).isEqualTo(49);
+      assertThat(word.aim()).isEqualTo(new Aim(LIMIT, LIMIT, false));
+      assertThat(word.isNamed()).isFalse();
+    }
   }
 
   @Test
-  void movesThatShiftItByOneEitherWayDoNotPutOffItsExcuse() {
-    for (int second = 0; second < 9; second++) {
+  void aWordThatOnlyLacksRoomIsNotExcusedWhileOtherGroupsWritesMakeSome() {
+    for (int second = 0; second < 20; second++) {
       word.holds(now += SECOND);
-      word.see(LIMIT - second % 2, 128, LIMIT, SECOND, false, now);
+      word.see(LIMIT, 100 + second, LIMIT, SECOND, false, now);
+      word.judge(onThreeServers(3 * LIMIT), 4);
     }
+    assertThat(word.isNamed()).isFalse();
 
-    assertThat(word.aim().excused()).isTrue();
+    see(LIMIT, true, 4);
+    word.judge(onThreeServers(3 * LIMIT), 4);
+    assertThat(word.aim().cap()).isEqualTo(45);
   }
 
   @Test
   void whileWritesWaitItsExcuseLastsUntilItHasRoomForMoreThanOne() {
-    see(LIMIT, true, 1);
+    see(LIMIT, true, 4);
     word.judge(onThreeServers(3 * LIMIT), 4);
     see(LIMIT - 1, true, 1);
     word.judge(onThreeServers(3 * (LIMIT - 1)), 4);
@@ -83,44 +86,40 @@ class StuckWordTest {
   @Test
   void aWriteThatHasOutwaitedOneWordDoesNotWaitAsLongForTheNext() {
     jammed = true;
-    see(LIMIT, true, 2);
+    see(LIMIT, true, 1);
+    word.judge(onThreeServers(3 * LIMIT), 4);
 
     assertThat(word.aim().excused()).isTrue();
   }
 
   @Test
-  void aWordThatHoldsNoWriteKeepsItsWholeTimeInAJam() {
-    jammed = true;
-    see(50, false, 8);
-
-    assertThat(word.isNamed()).isFalse();
-  }
-
-  @Test
-  void aWordThatKeepsImprovingIsNeverExcused() {
-    for (int most = 60; most > LIMIT; most--) {
-      see(most, false, 7);
-    }
-
-    assertThat(word.isNamed()).isFalse();
-  }
-
-  @Test
   void timeInWhichNothingCouldMoveIsNotHeldAgainstIt() {
     for (int i = 0; i < 60; i++) {
-      word.see(50, 200, LIMIT, 0, false, now += SECOND);
+      word.holds(now += SECOND);
+      word.see(LIMIT, 3 * LIMIT, LIMIT, 0, false, now);
     }
+    word.judge(onThreeServers(3 * LIMIT), 4);
 
     assertThat(word.isNamed()).isFalse();
   }
 
   @Test
-  void aNamedWordIsTriedAgainEachMinuteAndLosesItsNameOnceLevel() {
+  void aCommonWordThatHoldsWritesIsForcedWellUnderItsLimit() {
+    word.holds(now);
+    word.see(495, 2_330, 500, SECOND, false, now);
+    assertThat(word.needsJudging()).isTrue();
+    word.judge(List.of(new Holding(2_330, List.of(0, 1, 2, 3, 4))), 6);
+
+    assertThat(word.aim()).isEqualTo(new Aim(490, 500, false));
+  }
+
+  @Test
+  void movesAreForcedUntilItIsLevelAndItThenLosesItsName() {
+    see(60, false, 1);
+    word.judge(onThreeServers(180), 6);
+    word.judge(List.of(new Holding(180, List.of(0, 1, 2, 3, 4))), 6);
     see(50, false, 30);
     assertThat(word.isNamed()).isTrue();
-    assertThat(word.aim().forcesMoves()).isFalse();
-
-    see(50, false, 32);
     assertThat(word.aim().forcesMoves()).isTrue();
 
     see(LIMIT, false, 1);

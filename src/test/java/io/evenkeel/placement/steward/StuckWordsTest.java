@@ -37,7 +37,13 @@ class StuckWordsTest {
   private final LocalCoordinator maps =
       new LocalCoordinator(FirstAssignment.example(5, 5, 3, 1), nodes.getFirst());
   private final Tree tree = IntStream.range(0, 5).mapToObj(this::counting).toList().getFirst();
-  private final StuckWords stuck = new StuckWords(tree, nodes.getFirst(), TIMEOUT, () -> true);
+  private final StuckWords stuck =
+      new StuckWords(
+          tree,
+          nodes.getFirst(),
+          TIMEOUT,
+          () -> true,
+          new Regrouping(nodes.getFirst(), CompletableFuture::completedFuture, maps::apply));
   private final Drains drains = new Drains(tree, nodes.getFirst(), TIMEOUT, stuck);
   private int[] counts = {};
 

@@ -1,0 +1,18 @@
+# A redefinition refused single writes, and switched at 1.45x
+
+Status: fixed
+Kind: balance
+
+**Found by** a tester of balance.
+
+**How it showed.** Making a field of 500 words searchable on four servers refused up to five single writes, and named over 300 words.
+
+**Cause.** Chance put hundreds of the new words over their caps. No listing then fitted anywhere, as a write or as a move, until the words were excused. The switch took excused for level.
+
+**Fix.** `Gridlocks` waives the new edition's bounds until under four words are over them. Each group then makes only its best move, every 400 ms. A searched edition that stands still gets the same waiver for moves alone, on yellow.
+
+**Failed attempts.** Within the caps, moves stopped for good after 123, with 250 words stuck. With the waiver and any move that helped, leaders undid each other at 200 moves a second, and as many stayed stuck. Best moves level it in about 700.
+
+**Test.** `GridlocksTest`, `PlannerTest.inAGridlockTheMoveThatHelpsMostMayPassACap` and `RedefinedWordIT`.
+
+**Cost.** The switch waits for real levelling, and still goes ahead on yellow after 2 minutes. Around it many words are near their caps, and a single write can wait some seconds. `Orders.waivers` is new at feature level 16.
