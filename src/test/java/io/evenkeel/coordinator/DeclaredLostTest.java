@@ -85,10 +85,10 @@ class DeclaredLostTest extends RestorableCluster {
   }
 
   @Test
-  @KnownBug("declared-lost-behind-a-complete-partition")
+  @KnownBug(value = "declared-lost-behind-a-complete-partition", failsAt = "the merged entries")
   void bothSidesChangesToOnePartOfTheMapAreKept() {
     forkAndHeal(new Command.SetEntry("near", null, "1"), new Command.SetEntry("far", null, "1"));
 
-    assertThat(rig.leadersMap().registry()).containsKeys("near", "far");
+    assertThat(rig.leadersMap().registry()).as("the merged entries").containsKeys("near", "far");
   }
 }

@@ -46,7 +46,7 @@ class DamagedIndexTest extends OneIndexedServer {
   }
 
   @Test
-  @KnownBug(value = "damaged-mapped-page", sometimes = true)
+  @KnownBug(value = "damaged-mapped-page", failsAt = "the nurses found", sometimes = true)
   void aBaseThatHasJustBeenDamagedGivesNoWrongHit() throws IOException {
     server.start();
     writeMany(FOLDED, "nurse");
@@ -55,7 +55,9 @@ class DamagedIndexTest extends OneIndexedServer {
 
     try (View view = server.index().open(server.current(), everything())) {
       Plan nurses = Plan.of(new Node.Term("title", "nurse", 1, 1), 0);
-      assertThat(IndexedServer.search(view, nurses).total()).isEqualTo(FOLDED);
+      assertThat(IndexedServer.search(view, nurses).total())
+          .as("the nurses found")
+          .isEqualTo(FOLDED);
     }
   }
 

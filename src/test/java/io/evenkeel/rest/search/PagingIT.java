@@ -111,7 +111,7 @@ class PagingIT {
   }
 
   @Test
-  @KnownBug("paging-by-from")
+  @KnownBug(value = "paging-by-from", failsAt = "the second page")
   void pagesByFromShowEachUnchangedMatchOnce() {
     jobs.load("jobs", "", 2, i -> i == 0 ? "{'title': 'nurse'}" : "{'title': 'cook'}");
     jobs.load("jobs", "cooks", 1, _ -> "{'title': 'cook', 'open': false}");
@@ -122,7 +122,9 @@ class PagingIT {
     List<String> first = jobs.search("jobs", page.formatted(0)).findValuesAsText("_id");
     jobs.load("jobs", "nurses", 5, _ -> "{'title': 'nurse', 'open': false}");
 
-    assertThat(jobs.search("jobs", page.formatted(1)).findValuesAsText("_id")).isNotEqualTo(first);
+    assertThat(jobs.search("jobs", page.formatted(1)).findValuesAsText("_id"))
+        .as("the second page")
+        .isNotEqualTo(first);
   }
 
   @Test

@@ -43,7 +43,7 @@ class MoreWaitingTest {
   }
 
   @Test
-  @KnownBug("first-load-crawls")
+  @KnownBug(value = "first-load-crawls", failsAt = "copies written/s")
   void aFirstLoadIsNearlyAsQuickAsHashing() {
     new Growth(loadedBy(12, "HASH"), pressed).keeps("copies written/s");
   }

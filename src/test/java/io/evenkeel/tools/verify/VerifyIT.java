@@ -64,8 +64,8 @@ class VerifyIT {
   }
 
   @Test
-  @KnownBug(value = "unlevel-at-a-return", sometimes = true)
+  @KnownBug(value = "unlevel-at-a-return", failsAt = "every violation", sometimes = true)
   void noHealthyLookIsAboveTheLimitEvenAtAServersReturn() {
-    assertThat(FINDINGS.violations()).isEmpty();
+    assertThat(FINDINGS.violations()).as("every violation").isEmpty();
   }
 }
