@@ -46,7 +46,8 @@ record SearchQuery(
     LongSupplier scoreMillis =
         () -> {
           // Other purposes keep the first page's time themselves.
-          if (circumstances.purpose() == Circumstances.Purpose.SEARCH) {
+          if (circumstances.purpose() == Circumstances.Purpose.SEARCH
+              && !scoresDecideMatches(search)) {
             period.set(period(search, nowMillis));
           }
           return period.get() == 0 ? nowMillis : ScoreMarks.endMillis(period.get());
@@ -54,6 +55,11 @@ record SearchQuery(
     return context
         .clock()
         .withScoresAt(scoreMillis, () -> read(context, search, circumstances, period));
+  }
+
+  private static boolean scoresDecideMatches(Options search) {
+    JsonNode query = search.get("query");
+    return search.has("min_score") || (query != null && query.findValue("min_score") != null);
   }
 
   /** That of the search's first page, or 0 if it does not sort by score. */

@@ -14,18 +14,27 @@ final class RecordLayout implements Layout {
   private final Class<?> type;
   private final RecordComponent[] components;
 
+  /** The first format in which it has a component. Before that it is one byte. */
+  private final long emptyUntil;
+
   // Found on first use, because a record may contain its own type.
   private volatile @Nullable Parts parts;
 
   RecordLayout(Class<?> type) {
     this.type = type;
     components = type.getRecordComponents();
+    emptyUntil =
+        Arrays.stream(components)
+            .map(each -> each.getAnnotatedType().getAnnotation(Since.class))
+            .mapToLong(since -> since == null ? Long.MIN_VALUE : since.value())
+            .min()
+            .orElse(Long.MAX_VALUE);
   }
 
   @Override
   public void write(ByteWriter out, @Nullable Object value) {
     RecordCode.Components code = parts().code();
-    if (components.length == 0) {
+    if (out.format < emptyUntil) {
       out.writeByte(0);
     }
     try {
@@ -42,7 +51,7 @@ final class RecordLayout implements Layout {
   @Override
   public Object read(ByteReader in) {
     RecordCode.Components code = parts().code();
-    if (components.length == 0) {
+    if (in.format < emptyUntil) {
       in.readByte();
     }
     in.enter();

@@ -12,11 +12,20 @@ import io.evenkeel.wire.Since;
 import io.evenkeel.wire.Tag;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class FeatureLevelTest {
   record Greeting(String before, @Since(21) String added, String after) implements Message {}
+
+  record Empty() {}
+
+  record Grown(@Since(21) @Nullable Long added) {}
+
+  record Older(Empty inner, String after) implements Message {}
+
+  record Newer(Grown inner, String after) implements Message {}
 
   private static final Greeting WHOLE = new Greeting("a", "b", "c");
 
@@ -27,6 +36,16 @@ class FeatureLevelTest {
   @BeforeAll
   static void accept() {
     Codec.accept(Greeting.class);
+    Codec.accept(Older.class);
+    Codec.accept(Newer.class);
+  }
+
+  @Test
+  void aRecordThatWasEmptyKeepsItsByteUntilTheLevelRises() {
+    var newer = new Newer(new Grown(null), "c");
+
+    assertThat(upgraded.encode(newer)).hasSameSizeAs(old.encode(new Older(new Empty(), "c")));
+    assertThat(old.read(new ByteReader(upgraded.encode(newer)))).isEqualTo(newer);
   }
 
   @Test

@@ -66,7 +66,7 @@ final class FunctionScores {
 
   /** A filter that picks the listings whose scores change. */
   private Node scoring(JsonNode filter) {
-    return context.clock().forScores(() -> queries.filter(filter));
+    return context.clock().forScores(List.of(filter), () -> queries.filter(filter));
   }
 
   Node boosting(Options options, float outer) {

@@ -1,13 +1,14 @@
 package io.evenkeel.query.parse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.ApiException;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the nulls in a query. Each is parsed as an option that was left out, and so can match other
- * listings than were meant, which a write by query must not risk.
+ * Finds the nulls, empty field names and empty choices in a query. Each can match other listings
+ * than were meant, which a write by query must not risk.
  */
 public final class NullOptions {
   private static final Set<String> BOUNDS = Set.of("from", "to", "gt", "gte", "lt", "lte");
@@ -17,7 +18,10 @@ public final class NullOptions {
 
   private NullOptions() {}
 
-  /** The name of an option that is null, if any is. Clients write a range's one open end so. */
+  /**
+   * The name of an option that is null or empty, if any is. Clients write a range's one open end
+   * so.
+   */
   public static @Nullable String first(JsonNode query) {
     return first("query", query);
   }
@@ -25,6 +29,13 @@ public final class NullOptions {
   private static @Nullable String first(String name, JsonNode json) {
     if (json.isNull()) {
       return HARMLESS.contains(name) ? null : name;
+    } else if (json.has("")
+        || (name.equals("exists") && "".equals(json.path("field").textValue()))) {
+      return "field";
+    } else if (name.equals("dis_max") && json.has("queries") && json.get("queries").isEmpty()) {
+      return "queries";
+    } else if (name.equals("wrapper") && json.path("query").isTextual()) {
+      return firstWrapped(json.get("query").asText());
     } else if (json.isArray()) {
       for (JsonNode item : json) {
         String found = first(name, item);
@@ -46,5 +57,13 @@ public final class NullOptions {
       }
     }
     return null;
+  }
+
+  private static @Nullable String firstWrapped(String base64) {
+    try {
+      return first(QueryParser.unwrapped(base64));
+    } catch (IllegalArgumentException | ApiException _) {
+      return null; // It is a field of that name, or else the parser refuses it.
+    }
   }
 }

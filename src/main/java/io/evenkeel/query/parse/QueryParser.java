@@ -84,7 +84,7 @@ public final class QueryParser {
               null,
               (field, own) -> KnnQuery.parse(context, this, field, own, boost));
       case "hybrid" -> throw options.error("must be a search's whole query");
-      case "wrapper" -> parse(unwrapped(options), boost);
+      case "wrapper" -> parse(unwrapped(options.text("query")), boost);
       case "multi_match" -> MultiMatch.parse(context, options, boost);
       case "simple_query_string" -> SimpleQueryString.parse(context, options, boost);
       case "match" -> match(type, options, Match.Kind.WORDS, boost);
@@ -99,14 +99,8 @@ public final class QueryParser {
   }
 
   /** The query that a {@code wrapper} holds in Base64. */
-  private static JsonNode unwrapped(Options options) {
-    JsonNode query =
-        StrictJson.object(Base64.getDecoder().decode(options.text("query")), "parsing_exception");
-    String clause = NullOptions.first(query);
-    if (clause != null) {
-      throw options.error("[" + clause + "] is null");
-    }
-    return query;
+  static JsonNode unwrapped(String base64) {
+    return StrictJson.object(Base64.getDecoder().decode(base64), "parsing_exception");
   }
 
   private Node leaf(String type, Options options, float boost) {
@@ -124,8 +118,7 @@ public final class QueryParser {
       case "match_none" -> constant(options, boost, () -> Node.NONE);
       case "terms" -> constant(options, boost, () -> values.terms(options));
       case "ids" -> constant(options, boost, () -> values.ids(options));
-      case "exists" ->
-          constant(options, boost, () -> values.exists(fieldName(options, options.text("field"))));
+      case "exists" -> constant(options, boost, () -> values.exists(options.text("field")));
       case "geo_distance" -> constant(options, boost, () -> GeoQueries.distance(context, options));
       case "geo_polygon" -> constant(options, boost, () -> GeoQueries.polygon(context, options));
       case "geo_bounding_box" -> constant(options, boost, () -> GeoQueries.box(context, options));
@@ -165,7 +158,7 @@ public final class QueryParser {
       Options outer,
       @Nullable String shortKey,
       BiFunction<String, Options, Node> parser) {
-    String field = fieldName(outer, outer.soleRemaining("field"));
+    String field = outer.soleRemaining("field");
     JsonNode body = outer.require(field);
     boolean whole = body.isObject() || shortKey == null;
     Options options =
@@ -173,13 +166,6 @@ public final class QueryParser {
     Node node = context.named(options.optionalText("_name"), parser.apply(field, options));
     options.finish();
     return node;
-  }
-
-  static String fieldName(Options query, String name) {
-    if (name.isEmpty()) {
-      throw query.error("needs a field's name, but it is empty");
-    }
-    return name;
   }
 
   private Node bool(Options options, float boost) {
@@ -190,7 +176,9 @@ public final class QueryParser {
     boolean optional = minimum == 0 && !(must.isEmpty() && options.list("filter").isEmpty());
     List<Node> should =
         optional
-            ? context.clock().forScores(() -> clauses(options, "should", boost))
+            ? context
+                .clock()
+                .forScores(options.list("should"), () -> clauses(options, "should", boost))
             : clauses(options, "should", boost);
     List<Node> filter = clauses(options, "filter", 1);
     List<Node> mustNot = clauses(options, "must_not", 1);
@@ -205,9 +193,7 @@ public final class QueryParser {
   }
 
   private Node disMax(Options options, float boost) {
-    if (options.list("queries").isEmpty()) {
-      throw options.error("requires [queries], with at least one");
-    }
+    options.require("queries");
     return Nodes.disMax(clauses(options, "queries", boost), tieBreaker(options, 0));
   }
 

@@ -1,5 +1,7 @@
 package io.evenkeel.query.parse;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,13 @@ public final class SearchClock {
     } finally {
       scoring = before;
     }
+  }
+
+  /** The same for clauses, unless one has a name, by which hits show that they match it. */
+  <T> T forScores(List<JsonNode> clauses, Supplier<T> parse) {
+    return clauses.stream().anyMatch(clause -> clause.findValue("_name") != null)
+        ? parse.get()
+        : forScores(parse);
   }
 
   long millis() {

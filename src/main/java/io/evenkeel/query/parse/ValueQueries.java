@@ -76,7 +76,7 @@ final class ValueQueries {
   }
 
   Node terms(Options options) {
-    String path = QueryParser.fieldName(options, options.soleRemaining("field"));
+    String path = options.soleRemaining("field");
     if (!options.require(path).isArray()) {
       throw options.error("needs an array of values for [" + path + "]; lookups are not supported");
     }

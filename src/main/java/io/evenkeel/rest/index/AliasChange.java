@@ -127,7 +127,7 @@ record AliasChange(
       if (text.length() > LONGEST_FILTER || Surrogates.hasHalf(text)) {
         throw ApiException.badRequest("it is limited to " + LONGEST_FILTER + " whole characters");
       } else if (NullOptions.first(filter) != null) {
-        throw ApiException.badRequest("[" + NullOptions.first(filter) + "] is null");
+        throw ApiException.badRequest("[" + NullOptions.first(filter) + "] is null or empty");
       } else if (schema != null
           && readsOtherListings(
               new SearchParser(index, schema, new NoStatistics(), 0), text.getBytes(UTF_8))) {

@@ -127,7 +127,7 @@ record ByQueryRequest(
       Map<String, String> values) {
     String nullClause = NullOptions.first(body.path("query"));
     if (nullClause != null) {
-      throw Invalid.request("[" + nullClause + "] is null");
+      throw Invalid.request("[" + nullClause + "] is null or empty");
     }
     if (body.hasNonNull("size")) {
       values.putIfAbsent("scroll_size", body.get("size").asText()); // It is a page's, not a limit.

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.SmallHeap;
 import java.io.IOException;
 import java.time.Duration;
@@ -62,6 +64,35 @@ class PendingActionTest {
 
     assertThat(sent).allMatch(WriteOp.Arrival::yields);
     assertThat(Duration.ofNanos(sent.getLast().earliestNanos())).hasMillis(millis);
+  }
+
+  /** A leader gives a 429 unless the allowance covers the time that the lost race took. */
+  @Test
+  @KnownBug(value = "retried-updates-get-429", failsAt = "the update's outcome")
+  void anUpdateIsMergedAfterLosingASlowRaceOverOtherFields() {
+    long rivalCameAt = Duration.ofSeconds(1).toNanos();
+    var sent = new ArrayList<WriteOp>();
+    var cluster =
+        new PlayedCluster(
+            op -> {
+              sent.add(op);
+              if (sent.size() == 1) {
+                return new WriteResult.Failed(409, "conflict", "it lost a race");
+              }
+              return op.arrival().yields() && op.arrival().earliestNanos() < rivalCameAt
+                  ? WriteErrors.LATE
+                  : new WriteResult.Written(WriteResult.Effect.UPDATED, 2, 2, 1, 3);
+            },
+            _ -> found("{\"pay\": 1, \"views\": %d}".formatted(sent.size())));
+    cluster.createIndex("jobs", "{}");
+    cluster.define("jobs", "{\"mappings\": {\"dynamic\": false}}");
+    Bytes body = Bytes.of("{\"doc\": {\"pay\": 9}}".getBytes(UTF_8));
+
+    List<ActionResult> results =
+        cluster.apply(
+            List.of(new Action(Action.Type.UPDATE, "jobs", "a", Condition.NONE, body, 5)));
+
+    assertThat(results.getFirst()).as("the update's outcome").isInstanceOf(ActionResult.Done.class);
   }
 
   private static ReadResult found(String source) {

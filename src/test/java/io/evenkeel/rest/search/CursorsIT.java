@@ -38,6 +38,23 @@ class CursorsIT {
     assertThat(ids(third)).containsExactly("6", "7", "8");
   }
 
+  @Test
+  void aClockThatDecidesMatchesIsNotRoundedUp() {
+    jobs.load(
+        "east",
+        "",
+        1,
+        _ -> "{'title': 'nurse', 'posted': '%s'}".formatted(Instant.now().plusSeconds(30)));
+    String search =
+        """
+        {'sort': ['_score', '_id'], %s 'query': {'bool': {'must': {'match_all': {}},
+          'should': {'range': {'posted': {'gt': 'now'%s}}}}}}""";
+
+    assertThat(ids(jobs.search("east", search.formatted("'min_score': 1.5,", "")))).hasSize(1);
+    assertThat(jobs.search("east", search.formatted("", ", '_name': 'open'")).toString())
+        .contains("[\"open\"]");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -8,6 +8,22 @@ import org.junit.jupiter.api.Test;
 
 /** Templates and aliases mean what they say. */
 class StatedDefinitionsTest {
+  /** It holds {@code {"ids":{"values":null}}}. */
+  private static final String WRAPPED_NULL =
+      "{'wrapper': {'query': 'eyJpZHMiOnsidmFsdWVzIjpudWxsfX0='}}";
+
+  @Test
+  void aSearchStillParsesWhatAnEarlierReleaseTookAsAFilter() {
+    play(
+        run -> {
+          run.ok("PUT", "/new", "");
+          for (String filter :
+              List.of(WRAPPED_NULL, "{'dis_max': {'queries': []}}", "{'term': {'': 1}}")) {
+            run.ok("POST", "/new/_count", "{'query': " + filter + "}");
+          }
+        });
+  }
+
   @Test
   void aLaterLayerReplacesAFieldOrASettingInAnySpelling() {
     play(
@@ -90,6 +106,7 @@ class StatedDefinitionsTest {
                   "{'multi_match': {'query': 'nurse', 'fields': null}}",
                   "{'query_string': {'query': 'nurse', 'default_field': null}}",
                   "{'range': {'pay': {'lt': null}}}",
+                  WRAPPED_NULL,
                   "{'bool': {'must_not': {'exists': {'field': ''}}}}",
                   "{'bool': {'must_not': {'term': {'': 1}}}}",
                   "{'bool': {'must_not': {'terms': {'': [1]}}}}",
