@@ -331,6 +331,7 @@ class LongOperationsIT extends SixtyListings {
   @ValueSource(
       strings = {"", "'sort': '_doc',", "'sort': {'n': 'desc'},", "'sort': ['n', '_score'],"})
   void aScrollShowsEachListingOnceInOrderWhileOthersComeAndGo(String sort) {
+    renewWeightsAtEachRouter();
     String search =
         "{"
             + sort

@@ -19,11 +19,12 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class SixtyListings {
   static final int LISTINGS = 60;
   static final String SLOWLY = "?wait_for_completion=false&scroll_size=5&requests_per_second=";
+  private static final int ROUTERS = 2;
   static TestCluster cluster;
 
   @BeforeAll
   static void start() {
-    cluster = TestCluster.start(3, 2);
+    cluster = TestCluster.start(3, ROUTERS);
   }
 
   @AfterAll
@@ -46,6 +47,13 @@ abstract class SixtyListings {
                         .formatted(i, i % 3, " nurse".repeat(1 + i % 4)))
             .collect(Collectors.joining());
     cluster.client().send(Request.ndjson("/jobs/_bulk?refresh", bulk.replace('\'', '"'))).orThrow();
+  }
+
+  /** A refresh waits for the new weights only at its own router. */
+  static void renewWeightsAtEachRouter() {
+    for (int router = 0; router < ROUTERS; router++) {
+      send("POST", "/jobs/_refresh", "");
+    }
   }
 
   static void assertEndedWholeOrSaidWhy(JsonNode task, String count, int all) {

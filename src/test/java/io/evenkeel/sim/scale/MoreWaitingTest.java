@@ -21,7 +21,7 @@ class MoreWaitingTest {
     var overload = new Growth(offered(2_000), offered(8_000)).atRate("searches", 500);
 
     overload.sparesTheMeanServer();
-    overload.spares("searches open");
+    overload.spares("searches mean-open");
     overload.keeps("searches good/s");
   }
 

@@ -2,6 +2,7 @@ package io.evenkeel.sim.scale;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
 
 /** How the requests of one kind have ended since the step began. */
@@ -9,11 +10,37 @@ final class Outcomes {
   /** Answered in full and in time, or acknowledged. */
   static final String GOOD = "good";
 
-  /** How many are unanswered. */
-  long open;
-
+  private final LongSupplier clock;
   private final Map<String, Long> counts = new TreeMap<>();
   private final Histogram micros = new Histogram(2);
+
+  /** How many are unanswered. */
+  private long open;
+
+  /** The time that all have spent unanswered in this step, up to {@link #summedUntilNanos}. */
+  private long openNanos;
+
+  private long summedUntilNanos;
+
+  Outcomes(LongSupplier nowNanos) {
+    clock = nowNanos;
+  }
+
+  void opened(int count) {
+    sumOpenTime();
+    open += count;
+  }
+
+  void closed() {
+    sumOpenTime();
+    open--;
+  }
+
+  private void sumOpenTime() {
+    long nowNanos = clock.getAsLong();
+    openNanos += open * (nowNanos - summedUntilNanos);
+    summedUntilNanos = nowNanos;
+  }
 
   void count(String outcome) {
     counts.merge(outcome, 1L, Long::sum);
@@ -30,6 +57,9 @@ final class Outcomes {
     figures.put(name + " p50-ms", micros.getValueAtPercentile(50) / 1e3);
     figures.put(name + " p99-ms", micros.getValueAtPercentile(99) / 1e3);
     figures.put(name + " open", (double) open);
+    sumOpenTime();
+    figures.put(name + " mean-open", openNanos / 1e9 / seconds);
+    openNanos = 0;
     counts.clear();
     micros.reset();
   }

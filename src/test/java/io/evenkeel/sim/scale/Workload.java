@@ -34,8 +34,8 @@ final class Workload {
   /** How often each router is sent the writes that have come due. */
   private static final int BULKS_PER_SECOND = 10;
 
-  final Outcomes searched = new Outcomes();
-  final Outcomes written = new Outcomes();
+  final Outcomes searched;
+  final Outcomes written;
 
   private final ScaleCluster cluster;
   private final Scheduler scheduler;
@@ -57,6 +57,8 @@ final class Workload {
   Workload(ScaleCluster cluster, Settings settings) {
     this.cluster = cluster;
     scheduler = cluster.scheduler;
+    searched = new Outcomes(scheduler::nowNanos);
+    written = new Outcomes(scheduler::nowNanos);
     random = cluster.world.random();
     index = cluster.preload.index;
     schema = Schema.parse(index.definition());
@@ -95,10 +97,10 @@ final class Workload {
     byte[] body = searches.search(nextSearch++).json().getBytes(UTF_8);
     long startNanos = scheduler.nowNanos();
     var outcome = new CompletableFuture<String>();
-    searched.open++;
+    searched.opened(1);
     outcome.thenAccept(
         how -> {
-          searched.open--;
+          searched.closed();
           if (router.port().node.machine.cutOff) {
             return;
           }
@@ -213,7 +215,7 @@ final class Workload {
       this.router = router;
       this.whenDone = whenDone;
       left = all;
-      written.open += all.size();
+      written.opened(all.size());
     }
 
     void send() {
@@ -233,7 +235,7 @@ final class Workload {
         String outcome = results == null ? statusOf(failure) : outcomeOf(results.get(i));
         written.count(outcome);
         if (outcome.equals(Outcomes.GOOD)) {
-          written.open--;
+          written.closed();
           written.took(scheduler.nowNanos() - startNanos);
         } else {
           again.add(left.get(i));
