@@ -1,6 +1,6 @@
 # An idle cluster refused most of a bulk of uneven edits
 
-Status: fixed
+Status: partly fixed
 Kind: balance
 
 **Found by** a tester of balance.
@@ -14,6 +14,8 @@ Kind: balance
 That was not enough where the edits also took away an earlier word that was as tight: one group's edits starved, and 55 to 257 were refused.
 Moves in flight kept that word's credit out of the bank, so they are now forced from 2% under the limit, and none is made between nearly equal servers.
 And a bulk waited on only while writes at its own leader found room. A stuck word's changing cap now shows that others do.
+
+**Still open.** With both words at best near 1.26x, the last 221 of 2,235 such edits stood still for 15 s and were refused, on green. The cause is not established, and no test shows it.
 
 **Test.** `PlannerTest.listingsWhoseEditsWaitMoveToTheRoomThatThereIs`.
 
