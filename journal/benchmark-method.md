@@ -512,4 +512,4 @@ that `bench` counted as failed. That means a status other than 429, a broken con
 but we had kept only each step's summary, and the nodes' logs went with the machine.
 
 The router's limit of 8,192 connections is not the cause, since `bench` opens about 2,048 at most. To see the failure again, two clusters of `c1f31cd0` with 900,000 listings ran 95 steps
-of 3 s, at 14,000, 20,000 and 16,000 searches a second in turn. No search failed, nor did any of Evenkeel's in the comparison at `030a920f`. Whether the fault is the cluster's or `bench`'s is not known.
+of 3 s, at 14,000, 20,000 and 16,000 searches a second in turn. No search failed, nor did any of Evenkeel's in the comparison at `030a920f`. A [likely cause](bugs/bench-meets-closed-connections.md) was found later.

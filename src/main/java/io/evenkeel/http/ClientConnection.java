@@ -1,6 +1,7 @@
 package io.evenkeel.http;
 
 import io.evenkeel.http.HttpExchange.Phase;
+import io.evenkeel.net.Sockets;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.netty.buffer.ByteBuf;
@@ -191,10 +192,13 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     forWholeResponse.runWhile(!unanswered.isEmpty() && unanswered.getFirst().isBeingSent());
     // A client that does not read must not keep memory from those that do.
     Duration readingPatience = limits.patience().dividedBy(limits.memory().isTight() ? CHECKS : 1);
+    boolean stoppedReading =
+        forAnyReading.exceeds(readingPatience)
+            && !Sockets.hasSentWithin(context.channel(), readingPatience);
     if (forCredentials.exceeds(limits.patience())
         || forHeaders.exceeds(limits.patience())
         || forRequest.exceeds(limits.idle())
-        || forAnyReading.exceeds(readingPatience)
+        || stoppedReading
         || forWholeResponse.exceeds(limits.transfer())) {
       context.close();
     } else if (arriving != null && forBody.exceeds(limits.transfer())) {

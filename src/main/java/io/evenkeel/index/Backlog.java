@@ -14,8 +14,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the record store has reported and the indexer has yet to do. Its size is bounded: a group
- * whose changes do not fit is reset instead, and so read back from the store. Thread-safe.
+ * What the record store has reported and the indexer has yet to do. Its size is bounded in two
+ * ways. Groups that searches need apply no more while it has no room. Any other whose changes do
+ * not fit is reset, and so read back from the store. Thread-safe.
  */
 final class Backlog implements AutoCloseable {
   private static final int BYTES_PER_ENTRY = 200;
@@ -81,17 +82,32 @@ final class Backlog implements AutoCloseable {
     room.backlogs.add(this);
   }
 
+  /** Half of its limit is left for the entries that are already being applied. */
+  boolean hasRoom() {
+    return bytes.get() == 0 || room.allows(2 * bytes.get());
+  }
+
+  /** Adds an entry if it fits, and otherwise resets its group. */
   synchronized void add(int group, LogPoint point, List<Change> changes, long nowNanos) {
-    long size = BYTES_PER_ENTRY + Change.bytes(changes);
+    if (heard(group).resets() == 0
+        || (bytes.get() > 0 && !room.allows(bytes.get() + sizeOf(changes)))) {
+      reset(group);
+    } else {
+      addRegardless(group, point, changes, nowNanos);
+    }
+  }
+
+  private static long sizeOf(List<Change> changes) {
+    return BYTES_PER_ENTRY + Change.bytes(changes);
+  }
+
+  synchronized void addRegardless(int group, LogPoint point, List<Change> changes, long nowNanos) {
+    long size = sizeOf(changes);
     long generation = 0;
     for (Change change : changes) {
       generation = Math.max(generation, change.latest().owner().generation());
     }
     Heard heard = heard(group);
-    if (heard.resets() == 0 || (bytes.get() > 0 && !room.allows(bytes.get() + size))) {
-      reset(group);
-      return;
-    }
     if (generation > heard.generation()) {
       note(group, new Heard(heard.resets(), generation));
     }

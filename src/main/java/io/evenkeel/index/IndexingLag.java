@@ -32,6 +32,7 @@ final class IndexingLag {
     Backlog.Entry oldest = backlog.peek();
     return oldest == null
         || (!foldsBehind
+            && backlog.hasRoom()
             && backlog.bytes() * nanosPerByte <= MOST_WORK_NANOS
             && nowNanos - oldest.arrivedNanos() <= MOST_AGE_NANOS);
   }

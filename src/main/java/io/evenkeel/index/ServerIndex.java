@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable {
   private final long id;
+  private final Edition edition;
+  private final Indexer.Parts parts;
   private final Clock clock;
   private final Backlog backlog;
   private final IndexingLag lag = new IndexingLag();
@@ -26,6 +28,8 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
   private volatile Snapshot snapshot;
 
   ServerIndex(Edition edition, Indexer.Parts parts) {
+    this.edition = edition;
+    this.parts = parts;
     id = edition.indexId();
     clock = parts.clock();
     backlog = new Backlog(parts.backlogs());
@@ -88,8 +92,26 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
 
   @Override
   public void applied(int group, LogPoint point, List<Change> changes) {
-    backlog.add(group, point, changes, clock.nowNanos());
+    if (isNeededBySearches(group)) {
+      backlog.addRegardless(group, point, changes, clock.nowNanos());
+    } else {
+      backlog.add(group, point, changes, clock.nowNanos());
+    }
     indexer.wake();
+  }
+
+  @Override
+  public boolean hasRoom(int group) {
+    return backlog.hasRoom() || !isNeededBySearches(group);
+  }
+
+  /** All members get the same changes, so none could cover for a group that those had reset. */
+  private boolean isNeededBySearches(int group) {
+    ClusterMap map = parts.maps().current();
+    return edition.isSearched(map)
+        && group < map.groups().size()
+        && map.serves(parts.self(), map.group(group))
+        && searchablePosition(group) != NOT_READY;
   }
 
   /** Notes an entry that has nothing for this index, without waking its thread. */

@@ -329,6 +329,11 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     return true;
   }
 
+  @Override
+  public boolean hasRoom(int group) {
+    return searched.values().stream().allMatch(feed -> feed.index.hasRoom(group));
+  }
+
   /**
    * An edition that is not searched may slow writes, which are of every index, but not stop them.
    */

@@ -1,5 +1,6 @@
 package io.evenkeel.net;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -7,12 +8,14 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import org.slf4j.LoggerFactory;
 
 /** Picks Netty's transport: epoll where it loads, and Java's own elsewhere. */
@@ -38,6 +41,18 @@ public final class Sockets {
 
   public static Class<? extends ServerSocketChannel> serverChannel() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /**
+   * Whether the kernel has sent new bytes within that time, as it does while the peer reads. It
+   * calls a socket writable only once a third of its buffer is free. False without epoll.
+   */
+  public static boolean hasSentWithin(Channel channel, Duration time) {
+    if (!(channel instanceof EpollSocketChannel socket) || !socket.isOpen()) {
+      return false;
+    }
+    EpollTcpInfo tcp = socket.tcpInfo();
+    return tcp.retransmits() == 0 && tcp.lastDataSent() < time.toMillis();
   }
 
   public static Class<? extends SocketChannel> clientChannel() {

@@ -80,11 +80,15 @@ public interface DocumentClient {
   /**
    * As {@link #read}, but of versions that a search has found, which may come from this router's
    * cache. For one that is no longer kept, it reads the newest.
+   *
+   * @param patience it ends sooner than the timeout once it has got nothing for this long, unless
+   *     it only waits for its turn at a server that is answering others
    */
   CompletableFuture<List<ReadResult>> fetch(
       long indexId,
       List<Wanted> versions,
       Excerpt excerpt,
+      Duration patience,
       Duration timeout,
       MemoryBudget.@Nullable Claim payer);
 

@@ -1,6 +1,7 @@
 package io.evenkeel.search;
 
 import io.evenkeel.fanout.Credit;
+import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Lane;
 import io.evenkeel.runtime.Rate;
 import java.time.Duration;
@@ -35,9 +36,9 @@ final class Admission {
   private static final int QUEUES_UNTIL_STANDING = 20;
 
   /**
-   * Until they shed while the servers are full, all routers together take this many searches
-   * however slow those are. A pool of clients that wait for their answers can cause no overload,
-   * and would gain nothing by a refusal.
+   * Until they shed while the servers are full, all routers together take this many searches, if
+   * those can be answered in time. A pool of clients that wait for their answers can cause no
+   * overload, and would gain nothing by a refusal.
    */
   private static final int POOL = 256;
 
@@ -83,6 +84,7 @@ final class Admission {
   private final Tally timedOut;
   private long reviewedAtNanos;
   private long spareAtNanos;
+  private long sharedAtNanos;
   private int running;
   private double limit;
 
@@ -105,6 +107,7 @@ final class Admission {
     shed = new Tally(window, nowNanos);
     timedOut = new Tally(window, nowNanos);
     spareAtNanos = nowNanos;
+    sharedAtNanos = nowNanos;
     reviewedAtNanos = nowNanos - REVIEW_NANOS;
   }
 
@@ -124,8 +127,14 @@ final class Admission {
 
   synchronized void leave(long nowNanos, boolean byTimeout) {
     reviewIfDue(nowNanos);
+    sharedAtNanos = running > 1 ? nowNanos : sharedAtNanos;
     running--;
     (byTimeout ? timedOut : answered).sinceReview++;
+  }
+
+  /** Whether a search that began then, and has left, had others beside it. */
+  synchronized boolean wasSharedSince(long startNanos) {
+    return sharedAtNanos - startNanos > 0;
   }
 
   /** A router with nothing in hand sheds nothing, since only a search can bring it more credit. */
@@ -163,9 +172,10 @@ final class Admission {
       pool = shedding ? stretch * grant.part() * leastInHand : pool;
     }
 
+    double answerable = USABLE_TIMEOUT * FanOut.LONGEST_WAIT.toSeconds() * grant.ifAlone();
     limit =
         Math.min(
-            MOST_RUNNING,
+            Math.min(MOST_RUNNING, answerable),
             Math.max(pool, shedding ? Math.min(paidFor, ownRate * queueSeconds) : paidFor));
     limitPerSecond =
         shedding || timingOut

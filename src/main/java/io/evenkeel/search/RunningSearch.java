@@ -56,7 +56,7 @@ final class RunningSearch {
   private static final int HOPEFUL_ROUNDS = 4;
 
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration FETCH_PATIENCE = Duration.ofSeconds(4);
 
   private final SearchService.Parts parts;
   private final IndexInfo index;
@@ -123,6 +123,11 @@ final class RunningSearch {
       Futures.relay(Futures.attempt(() -> round(asOf)), result);
     }
     return result;
+  }
+
+  /** With no timeout of its own there is no timer, since each wait ends at the deadline. */
+  private CompletableFuture<SearchResult> timeOut(ClusterMap asOf) {
+    return CompletableFuture.supplyAsync(() -> timedOut(asOf), parts.loop());
   }
 
   private SearchResult timedOut(ClusterMap asOf) {
@@ -266,6 +271,8 @@ final class RunningSearch {
     long redefinedBy = answer.coverage().redefinedBy();
     if (hasTimedOut()) {
       return result;
+    } else if (leftNanos() <= 0 && !answer.coverage().missing().isEmpty()) {
+      return timeOut(asOf);
     } else if (redefinedBy > newest.version()) {
       return catchUp(redefinedBy).thenComposeAsync(_ -> answered(asOf, answers), parts.loop());
     }
@@ -285,9 +292,9 @@ final class RunningSearch {
       return again(true);
     }
     // Once one fetch has waited in vain, no other waits as long.
-    Duration patience = omitted.isEmpty() ? FETCH_TIMEOUT : FETCH_TIMEOUT.dividedBy(20);
-    var fetch = new VersionFetch(parts, index.id(), timeout == null ? patience : atMost(patience));
-    return fetch.run(request, found, worker).thenCompose(_ -> fetched(answer, found, fetch));
+    Duration patience = omitted.isEmpty() ? FETCH_PATIENCE : FETCH_PATIENCE.dividedBy(20);
+    var fetch = new VersionFetch(parts, index.id(), patience, deadlineNanos);
+    return fetch.run(request, found, worker).thenCompose(_ -> fetched(asOf, answer, found, fetch));
   }
 
   private void checkPremises(List<Answer> answers) {
@@ -321,9 +328,12 @@ final class RunningSearch {
         : Found.collapsed(request, collapse, answer.partial());
   }
 
-  private CompletableFuture<SearchResult> fetched(Answer answer, Found found, VersionFetch fetch) {
+  private CompletableFuture<SearchResult> fetched(
+      ClusterMap asOf, Answer answer, Found found, VersionFetch fetch) {
     if (!fetch.lacking.isEmpty()) {
-      if (hasTimedOut() || (!fetch.unanswered && isHopeful())) {
+      if (leftNanos() <= 0) {
+        return timeOut(asOf);
+      } else if (!fetch.unanswered && isHopeful()) {
         return again(false);
       } else if (!request.plan().aggs().isEmpty()) {
         omitted.addAll(fetch.lacking);

@@ -181,8 +181,16 @@ public final class SearchService {
                   : other.thenCompose(found -> start.apply(parse.apply(found), found));
             })
         .whenCompleteAsync(
-            (result, _) ->
-                track.admission.leave(parts.loop.nowNanos(), result != null && result.timedOut()),
+            (result, _) -> {
+              boolean timedOut = result != null && result.timedOut();
+              track.admission.leave(parts.loop.nowNanos(), timedOut);
+              // It was admitted before anyone knew how slow those searches were.
+              if (timedOut
+                  && request.timeout() == null
+                  && track.admission.wasSharedSince(startNanos)) {
+                throw SHED;
+              }
+            },
             caller);
   }
 

@@ -33,7 +33,8 @@ import java.util.concurrent.Executor;
 final class VersionFetch {
   private final SearchService.Parts parts;
   private final long indexId;
-  private final Duration timeout;
+  private final Duration patience;
+  private final long deadlineNanos;
 
   /** The hits that were fetched. */
   List<Shown> page = List.of();
@@ -48,10 +49,11 @@ final class VersionFetch {
    */
   boolean unanswered;
 
-  VersionFetch(SearchService.Parts parts, long indexId, Duration timeout) {
+  VersionFetch(SearchService.Parts parts, long indexId, Duration patience, long deadlineNanos) {
     this.parts = parts;
     this.indexId = indexId;
-    this.timeout = timeout;
+    this.patience = patience;
+    this.deadlineNanos = deadlineNanos;
   }
 
   /** Aggregations are walked on the worker, because that can take seconds. */
@@ -96,7 +98,8 @@ final class VersionFetch {
     }
     List<Wanted> versions = new ArrayList<>(hits.size());
     hits.forEach(hit -> versions.add(new Wanted(hit.id(), hit.term(), hit.seqNo())));
-    var reads = parts.documents().fetch(indexId, versions, excerpt, timeout, parts.payer());
+    Duration left = Duration.ofNanos(deadlineNanos - parts.loop().nowNanos());
+    var reads = parts.documents().fetch(indexId, versions, excerpt, patience, left, parts.payer());
     // The reads' loop serves both lanes, so a large page is put together on its own lane's.
     Executor next = hits.size() > PlanCost.MAX_CHEAP_HITS ? parts.loop() : Runnable::run;
     return reads.thenApplyAsync(

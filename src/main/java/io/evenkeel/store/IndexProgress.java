@@ -53,6 +53,14 @@ public interface IndexProgress {
    */
   boolean keepsUp();
 
+  /**
+   * Whether more of the group's changes can be handed over. If not, it does not {@linkplain
+   * #keepsUp keep up} either. Changes that come anyway are kept.
+   */
+  default boolean hasRoom(int group) {
+    return true;
+  }
+
   /** Whether the index has failed several times, as on a full disk, and not yet worked for long. */
   boolean isFailing();
 

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -104,6 +106,22 @@ class HttpLimitsTest extends EchoingServer {
       }
       assertThat(other.head("GET /_large/30").reply().body()).hasSizeGreaterThan(30 << 20);
     }
+  }
+
+  /** Linux reports room in a socket only once a third of its megabytes have left. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aClientThatReadsSlowlyButSteadilyGetsItsWholeResponse() throws Exception {
+    listen(new MemoryBudget(200 << 20), Duration.ofSeconds(6), LONG);
+    RawClient.Reply head = client.head("GET /_large/20").replyWithoutBody();
+    int left = Integer.parseInt(head.headers().get("content-length"));
+
+    for (int tenth = 0; tenth < 80; tenth++) {
+      left -= client.take(10_000);
+      Thread.sleep(100);
+    }
+
+    assertThat(client.take(left)).isEqualTo(left);
   }
 
   @Test

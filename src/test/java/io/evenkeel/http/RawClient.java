@@ -72,6 +72,11 @@ final class RawClient implements Closeable {
     return new Reply(status, headers, "");
   }
 
+  /** Reads that many bytes, or up to the end, and says how many came. */
+  int take(int bytes) throws IOException {
+    return in.readNBytes(bytes).length;
+  }
+
   boolean isClosedByServer() throws IOException {
     return in.read() < 0;
   }

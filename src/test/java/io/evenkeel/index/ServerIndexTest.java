@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -157,6 +158,28 @@ class ServerIndexTest extends OneIndexedServer {
     writeMany(500, "driver");
 
     assertAgreesWithStore();
+  }
+
+  @Test
+  void aGroupThatIsSearchedStaysReadyWhenTheBacklogIsFull() {
+    server.limitBacklog(2_000).start().refresh();
+    var scanning = new CompletableFuture<Void>();
+    server.beforeScan = _ -> scanning.complete(null);
+    IndexedServer store = server;
+    synchronized (store) { // Holds the indexer at the start of a scan.
+      server.index().reset(2);
+      scanning.join();
+      writeMany(100, "nurse");
+
+      try (View view = server.index().open(server.current(), IndexedServer.OWN)) {
+        assertThat(view.refused()).containsExactly(2);
+      }
+      assertThat(server.indexes().hasRoom(0)).isFalse();
+      assertThat(server.indexes().keepsUp()).isFalse();
+    }
+
+    assertAgreesWithStore();
+    IndexedServer.await(() -> server.indexes().hasRoom(0));
   }
 
   @Test

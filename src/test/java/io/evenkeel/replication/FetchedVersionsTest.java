@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.map.Command;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.PeerMessage.Progress;
+import io.evenkeel.sim.SimWorld;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Codec;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +43,13 @@ class FetchedVersionsTest {
 
   private String fetch(Wanted version, Excerpt excerpt) {
     var read =
-        rig.router.fetch(rig.indexId(), List.of(version), excerpt, Duration.ofMillis(300), null);
+        rig.router.fetch(
+            rig.indexId(),
+            List.of(version),
+            excerpt,
+            Duration.ofMillis(300),
+            Duration.ofMillis(300),
+            null);
     return Rig.text(rig.await(read).getFirst());
   }
 
@@ -62,12 +71,67 @@ class FetchedVersionsTest {
       asked = 0;
       var read =
           rig.router.fetch(
-              rig.indexId(), versions.subList(0, size), Excerpt.WHOLE, Duration.ofSeconds(1), null);
+              rig.indexId(),
+              versions.subList(0, size),
+              Excerpt.WHOLE,
+              Duration.ofSeconds(1),
+              Duration.ofSeconds(1),
+              null);
       assertThat(rig.await(read))
           .map(Rig::text)
           .isEqualTo(ids.stream().limit(size).map(id -> id.repeat(20)).toList());
     }
     assertThat(asked).as("a few share a place in the cache").isLessThan(5);
+  }
+
+  private CompletableFuture<List<ReadResult>> fetchWithASecondsPatience(List<String> ids) {
+    List<Wanted> versions = ids.stream().map(id -> versionOf(rig.stored(0, id))).toList();
+    return rig.router.fetch(
+        rig.indexId(),
+        versions,
+        Excerpt.WHOLE,
+        Duration.ofSeconds(1),
+        Duration.ofSeconds(30),
+        null);
+  }
+
+  @Test
+  void aPageThatKeepsComingIsNotCutShort() {
+    List<String> ids = rig.load("id", 4000);
+    rig.world.weather(new SimWorld.Weather(Duration.ofMillis(150), 0, Duration.ZERO, 0, 0));
+
+    assertThat(rig.await(fetchWithASecondsPatience(ids)))
+        .filteredOn(ReadResult.Found.class::isInstance)
+        .size()
+        .isEqualTo(ids.size());
+  }
+
+  @Test
+  void aPageWaitsItsTurnAtServersThatAnswerOthers() {
+    List<String> ids = rig.load("id", 300);
+    IntStream.range(0, 3)
+        .forEach(server -> rig.world.holdBulk(rig.address(server), Duration.ofSeconds(3)));
+    var page = fetchWithASecondsPatience(ids);
+    while (!page.isDone()) {
+      rig.get("a");
+      rig.run(0.1);
+    }
+
+    assertThat(page.join())
+        .filteredOn(ReadResult.Found.class::isInstance)
+        .size()
+        .isEqualTo(ids.size());
+  }
+
+  @Test
+  void aPageThatNobodyAnswersEndsWithItsPatience() {
+    List<String> ids = rig.load("id", 300);
+    rig.world.filter((_, _, message) -> message instanceof ReadIds);
+    var page = fetchWithASecondsPatience(ids);
+    rig.run(1.1);
+
+    assertThat(page).isDone();
+    assertThat(page.join()).containsOnly(ReadResult.UNCONFIRMED);
   }
 
   private static Wanted versionOf(Listing listing) {

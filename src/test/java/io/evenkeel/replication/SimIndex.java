@@ -45,6 +45,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private boolean stalled;
   private boolean admitsStall;
   private boolean crawling;
+  private boolean full;
   private boolean failing;
   private boolean anotherIsUnready;
   private boolean redefined;
@@ -99,6 +100,17 @@ public final class SimIndex implements ChangeListener, IndexProgress {
     crawling = true;
   }
 
+  /** As {@link #crawl}, with no room for more changes. */
+  public void fillUp() {
+    crawl();
+    full = true;
+  }
+
+  @Override
+  public boolean hasRoom(int group) {
+    return !full;
+  }
+
   /** Answers for no group, and so holds no write up, until it is resumed. */
   public void fail() {
     failing = true;
@@ -125,6 +137,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   }
 
   public void resume() {
+    full = false;
     failing = false;
     anotherIsUnready = false;
     crawling = false;

@@ -181,6 +181,14 @@ class AdmissionTest {
   }
 
   @Test
+  void aPoolThatWouldWaitPastItsDeadlineIsShedAtOnce() {
+    admission = admission(2, 0, 0);
+    arrive(200);
+
+    assertThat(running).as("10 to 20 seconds' work").isBetween(20, 40);
+  }
+
+  @Test
   void oneRefusalShrinksNoPoolWhileTheServersHaveTimeToSpare() {
     admission = admission(100, 0, 0);
     for (; shed < 10; nowMillis += 20) {

@@ -84,6 +84,9 @@ final class LoadRig {
   /** How many searches have been answered in full, whenever they began. */
   int answered;
 
+  /** How long each frame waits for a core, once it is its turn. */
+  Duration frameWait = Duration.ZERO;
+
   private int searches;
 
   LoadRig() {
@@ -128,13 +131,13 @@ final class LoadRig {
   }
 
   /** Frames queue for a thread of their own, so that a ping waits for one at most. */
-  private static Executor oneAtATime(SimNode node) {
+  private Executor oneAtATime(SimNode node) {
     return new Executor() {
       private CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
 
       @Override
       public void execute(Runnable frame) {
-        last = last.thenCompose(_ -> node.after(Duration.ZERO)).thenRunAsync(frame, node);
+        last = last.thenCompose(_ -> node.after(frameWait)).thenRunAsync(frame, node);
       }
     };
   }
@@ -174,17 +177,23 @@ final class LoadRig {
     return refused;
   }
 
-  private void search(@Nullable Duration timeout, Outcomes outcomes) {
+  /** Sends a search that equals no other. */
+  CompletableFuture<SearchResult> search(@Nullable Duration timeout) {
     int router = searches++ % routers.size();
     byte[] body =
         ("{\"size\":0,\"query\":{\"ids\":{\"values\":[" + searches + "]}}}").getBytes(UTF_8);
     Map<String, String> options =
         timeout == null ? Map.of() : Map.of("timeout", timeout.toMillis() + "ms");
+    return routers
+        .get(router)
+        .search(
+            INDEX, _ -> parser.search(body, options), null, null, routerNodes.get(router), null);
+  }
+
+  private void search(@Nullable Duration timeout, Outcomes outcomes) {
     long startNanos = world.nowNanos();
     outcomes.offered++;
-    routers
-        .get(router)
-        .search(INDEX, _ -> parser.search(body, options), null, null, routerNodes.get(router), null)
+    search(timeout)
         .whenComplete(
             (result, failure) -> {
               if (failure != null) {

@@ -4,13 +4,16 @@ import static io.evenkeel.search.LoadRig.PEAK;
 import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MessageTypes;
 import io.evenkeel.search.LoadRig.Outcomes;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -162,6 +165,34 @@ class LoadTest {
     assertThat(rig.floodWithCostly(5000)).isEqualTo(5000 - 4096);
 
     assertAllQuick(rig.offer(0.7, 2, null));
+  }
+
+  @Test
+  void searchesThatOutwaitTheirDeadlineBehindOthersGetA429() {
+    rig.frameWait = Duration.ofSeconds(4);
+    List<CompletableFuture<String>> outcomes = new ArrayList<>();
+    for (int search = 0; search < 20; search++) {
+      outcomes.add(rig.search(null).handle(LoadTest::outcome));
+      rig.world.runFor(Duration.ofMillis(100));
+    }
+    rig.world.runFor(Duration.ofSeconds(31));
+
+    assertThat(outcomes).map(each -> each.getNow("waiting")).containsOnly("0 missing", "429");
+  }
+
+  private static String outcome(SearchResult result, Throwable failure) {
+    return failure == null
+        ? result.missing().size() + " missing"
+        : "" + ((ApiException) failure.getCause()).status();
+  }
+
+  @Test
+  void aSearchThatIsTooSlowAloneTimesOut() {
+    rig.frameWait = Duration.ofSeconds(40);
+    var search = rig.search(null);
+    rig.world.runFor(Duration.ofSeconds(31));
+
+    assertThat(search).isCompletedWithValueMatching(SearchResult::timedOut);
   }
 
   private void assertAllQuick(Outcomes outcomes) {

@@ -220,6 +220,7 @@ abstract class LopsidedCluster {
         long indexId,
         List<Wanted> versions,
         Excerpt excerpt,
+        Duration patience,
         Duration timeout,
         MemoryBudget.Claim payer) {
       onFetch.run();

@@ -35,6 +35,9 @@ final class PendingRead {
     int lastServer = -1;
     long dueNanos;
 
+    /** Whether every member has been tried, and the last has refused. */
+    boolean refused;
+
     private Lookup(PendingRead read, int slot, Wanted wanted) {
       this.read = read;
       this.slot = slot;
@@ -50,7 +53,7 @@ final class PendingRead {
   final CompletableFuture<List<ReadResult>> done = new CompletableFuture<>();
   final long indexId;
   final Excerpts.Known excerpt;
-  final long deadlineNanos;
+  final ReadDeadline deadline;
   final MemoryBudget.Claim payer;
 
   private final Queue<Lookup> unasked;
@@ -59,6 +62,7 @@ final class PendingRead {
   private int asked;
   private int askedInRound;
   private long bytes;
+  private boolean progressed;
 
   /** Null while it waits for room. */
   private ReadRoom.@Nullable Place place;
@@ -67,12 +71,12 @@ final class PendingRead {
       long indexId,
       List<Wanted> ids,
       Excerpts.Known excerpt,
-      long deadlineNanos,
+      ReadDeadline deadline,
       MemoryBudget.Claim payer) {
     this.payer = payer;
     this.indexId = indexId;
     this.excerpt = excerpt;
-    this.deadlineNanos = deadlineNanos;
+    this.deadline = deadline;
     unanswered = ids.size();
     results = new ReadResult[unanswered];
     Arrays.fill(results, ReadResult.UNCONFIRMED);
@@ -104,6 +108,7 @@ final class PendingRead {
   /** It fails here if the guess does not fit. */
   void start(ReadRoom.Place given, long guessedBytes) {
     place = given;
+    progressed = true;
     charge(guessedBytes);
   }
 
@@ -150,6 +155,7 @@ final class PendingRead {
   void accept(Lookup lookup, ReadResult result) {
     results[lookup.slot] = result;
     unanswered--;
+    progressed = true;
     settle(lookup);
     if (result instanceof ReadResult.Found) {
       excerpt.saw(bytesOf(result));
@@ -171,6 +177,13 @@ final class PendingRead {
     } catch (ApiException refusal) {
       fail(refusal);
     }
+  }
+
+  /** Whether it has got its room or a result since the last call. */
+  boolean takeProgressed() {
+    boolean did = progressed;
+    progressed = false;
+    return did;
   }
 
   /** Ends it with what it has, unless it never got its turn. */

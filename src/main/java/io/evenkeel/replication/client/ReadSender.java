@@ -20,6 +20,7 @@ import io.evenkeel.runtime.WatchedClock;
 import io.evenkeel.store.Listing;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,9 @@ final class ReadSender {
 
   /** The ids that every member has refused, which wait for the next sweep. */
   private final List<Lookup> postponed = new ArrayList<>();
+
+  /** By server, when it last replied. */
+  private final Map<Integer, Long> repliedNanos = new HashMap<>();
 
   private long usualNanos;
   private long nextNumber;
@@ -289,6 +293,7 @@ final class ReadSender {
     if (message == null) {
       return;
     }
+    repliedNanos.put(message.to.server, loop.nowNanos());
     if (message.debt != null) {
       message.debt.settle();
     }
@@ -337,6 +342,7 @@ final class ReadSender {
       } else {
         lookup.dueNanos =
             watched.nowNanos() + Math.min(lookup.tries * Timing.MILLI, allowanceNanos());
+        lookup.refused = true;
         postponed.add(lookup);
       }
     }
@@ -364,7 +370,7 @@ final class ReadSender {
     for (PendingRead read : List.copyOf(reads)) {
       if (map.hasDeleted(read.indexId)) {
         read.finish();
-      } else if (realNanos - read.deadlineNanos >= 0) {
+      } else if (hasExpired(read, realNanos)) {
         read.expire();
       }
     }
@@ -384,6 +390,29 @@ final class ReadSender {
     if (sweeping) {
       loop.schedule(SWEEP, this::sweep);
     }
+  }
+
+  private boolean hasExpired(PendingRead read, long nowNanos) {
+    if (read.takeProgressed()
+        || (read.deadline.hasPassed(nowNanos) && awaitsItsTurn(read, nowNanos))) {
+      read.deadline.renew(nowNanos);
+    }
+    return read.deadline.hasPassed(nowNanos);
+  }
+
+  /** Whether some of its ids wait at a server that is answering others. */
+  private boolean awaitsItsTurn(PendingRead read, long nowNanos) {
+    for (Sent message : sent.values()) {
+      Long replied = repliedNanos.get(message.to.server);
+      if (replied != null
+          && nowNanos - replied < read.deadline.patienceNanos / 2
+          && !message.held()
+          && message.lookups.stream()
+              .anyMatch(each -> each.read.equals(read) && each.open() && !each.refused)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A large read takes long wherever it goes, so it is given longer and makes nobody late. */

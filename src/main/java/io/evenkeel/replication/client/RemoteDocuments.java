@@ -122,7 +122,8 @@ public final class RemoteDocuments implements DocumentClient {
       Excerpt excerpt,
       Duration timeout,
       MemoryBudget.@Nullable Claim payer) {
-    return fetch(indexId, ids.stream().map(Wanted::newest).toList(), excerpt, timeout, payer);
+    return fetch(
+        indexId, ids.stream().map(Wanted::newest).toList(), excerpt, timeout, timeout, payer);
   }
 
   @Override
@@ -130,6 +131,7 @@ public final class RemoteDocuments implements DocumentClient {
       long indexId,
       List<Wanted> ids,
       Excerpt excerpt,
+      Duration patience,
       Duration timeout,
       MemoryBudget.@Nullable Claim payer) {
     ClusterMap map = maps.current();
@@ -141,7 +143,7 @@ public final class RemoteDocuments implements DocumentClient {
             indexId,
             ids,
             excerpts.of(excerpt),
-            loop.nowNanos() + timeout.toNanos(),
+            new ReadDeadline(loop.nowNanos(), patience, timeout),
             payer == null ? memory.new Claim() : payer);
     reads.submit(read);
     return read.done;

@@ -271,8 +271,9 @@ final class FollowerLink {
     GroupLog log = member.log();
     boolean unsynced = durable < log.last().position();
     boolean unreleased = released < log.committed();
-    stalled =
-        watch.stalled(unsynced || applied < log.committed(), durable + applied) && !connecting();
+    // One that waits for its index may apply no more. It watches that index itself.
+    boolean unapplied = applied < log.committed() && released >= applied;
+    stalled = watch.stalled(unsynced || unapplied, durable + applied) && !connecting();
     boolean unpledged = member.pledge() != null && !pledged;
     if ((unsynced
             || unreleased

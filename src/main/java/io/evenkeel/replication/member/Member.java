@@ -71,7 +71,7 @@ public final class Member implements GroupLog.Observer {
     settling.inherit(whole.settling);
     witnesses.inherit(whole.witnesses);
     clearance.promise(whole.clearance.promised());
-    releases.owe(whole.releases.debt().due());
+    releases.inherit(whole.releases);
     unsound = whole.unsound;
     ledEpoch = whole.ledEpoch;
     resignedEpoch = whole.resignedEpoch;
@@ -140,11 +140,14 @@ public final class Member implements GroupLog.Observer {
 
   /**
    * Starts to apply what two members know to be committed. Searches show whatever is applied, so a
-   * leader applies an entry only after a follower has.
+   * leader applies an entry only after a follower has. Entries wait while the index has no room.
    */
   public void apply() {
     host.loop.requireInLoop();
-    log.apply(witnesses.shared(), host.map.version());
+    // A group with nothing unreleased takes its turn, so a wait always shows as the index's fault.
+    if (releases.released() >= log.applied() || host.index.hasRoom(id)) {
+      log.apply(witnesses.shared(), host.map.version());
+    }
   }
 
   /** Whether the map names this run as the leader. */
@@ -280,11 +283,12 @@ public final class Member implements GroupLog.Observer {
       unsound = false;
       log.distrust();
     }
-    if (standing == null && inSync() && Math.max(searchable(), 0) < releases.released()) {
+    boolean joins = standing == null && !justSplit;
+    if (joins && inSync() && Math.max(searchable(), 0) < releases.released()) {
       // A refresh may have passed this member over while it was only pledged.
       releases.owe(releases.released());
     }
-    if (standing == null && shouldLead() && !justSplit) {
+    if (joins && shouldLead()) {
       // This log has won a recovery, and entries that it has yet to apply may have been
       // acknowledged.
       releases.owe(log.lastEdited());

@@ -50,6 +50,16 @@ public final class Releases {
     debt = new Debt(due, released, host.now());
   }
 
+  /** Goes on where the group that this one is a half of left off. */
+  void inherit(Releases whole) {
+    host.loop.requireInLoop();
+    unsearchable.addAll(whole.unsearchable);
+    outdating.addAll(whole.outdating);
+    due = whole.due;
+    released = whole.released;
+    debt = whole.debt;
+  }
+
   /** Any thread may ask. */
   public Debt debt() {
     return debt;

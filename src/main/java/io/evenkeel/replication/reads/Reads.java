@@ -184,7 +184,8 @@ public final class Reads implements ShareGuard {
   }
 
   /**
-   * The store trails the log by a moment, so this looks again until it has reached the position.
+   * The store trails the log by a moment, or until the index has room, so this looks again until it
+   * has reached the position.
    */
   private CompletableFuture<ScanPage> scanPast(
       long position, ScanGroup request, Standing before, int tries) {
@@ -197,9 +198,10 @@ public final class Reads implements ShareGuard {
               } else if (tries == 1) {
                 throw WriteErrors.unreadable(request.group());
               }
+              int left = host.index.hasRoom(request.group()) ? tries - 1 : tries;
               return host.loop
                   .after(SCAN_PAUSE)
-                  .thenCompose(_ -> scanPast(position, request, before, tries - 1));
+                  .thenCompose(_ -> scanPast(position, request, before, left));
             });
   }
 

@@ -6,27 +6,23 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Waits until what this server has applied is searchable. */
 public final class Refreshes {
-  private record Goal(Member member, long position, List<Long> indexIds) {
-    boolean met() {
-      return member.standing() == null
-          || member.host.index.searchablePosition(member.id, indexIds) >= position;
-    }
-  }
+  /** A position in the log of a group of that depth, which its halves go on from. */
+  private record Goal(int group, int depth, long position, List<Long> indexIds) {}
 
   private record Waiter(List<Goal> goals, long sinceNanos, CompletableFuture<Searchable> done) {}
 
   private final Host host;
-  private final Collection<Member> members;
+  private final Map<Integer, Member> members;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Runnable checkAgain = this::check;
 
-  public Refreshes(Host host, Collection<Member> members) {
+  public Refreshes(Host host, Map<Integer, Member> members) {
     this.host = host;
     this.members = members;
   }
@@ -39,7 +35,9 @@ public final class Refreshes {
             .map(IndexInfo::id)
             .toList();
     List<Goal> goals =
-        members.stream().map(each -> new Goal(each, each.log().applied(), ids)).toList();
+        members.values().stream()
+            .map(each -> new Goal(each.id, each.depth(), each.log().applied(), ids))
+            .toList();
     var waiter = new Waiter(goals, host.now(), new CompletableFuture<>());
     waiters.add(waiter);
     check();
@@ -59,6 +57,14 @@ public final class Refreshes {
   }
 
   private boolean isMet(Waiter waiter) {
-    return waiter.goals.stream().allMatch(Goal::met);
+    return waiter.goals.stream().allMatch(this::isReached);
+  }
+
+  private boolean isReached(Goal goal) {
+    return host.map.ranges().heirsOf(goal.group, goal.depth).stream()
+        .map(members::get)
+        .filter(member -> member != null && member.inSync())
+        .allMatch(
+            member -> host.index.searchablePosition(member.id, goal.indexIds) >= goal.position);
   }
 }

@@ -81,7 +81,7 @@ public final class Replication implements ShareGuard, Mover {
     members = groups.members();
     reads = new Reads(host, members);
     admissions = new Admissions(host, groups::leader);
-    refreshes = new Refreshes(host, members.values());
+    refreshes = new Refreshes(host, members);
   }
 
   /** Opens this server's groups and starts to take part in them. The run must be registered. */

@@ -30,13 +30,13 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +59,11 @@ final class SearchClient implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 10;
   private static final AttributeKey<CompletableFuture<Response>> REPLY =
       AttributeKey.valueOf("reply");
+  private static final AttributeKey<Long> STALE_AT_NANOS = AttributeKey.valueOf("staleAtNanos");
+
+  // Half of what a router allows a connection before its first request, and between requests.
+  private static final Duration UNUSED_LIFE = Duration.ofSeconds(15);
+  private static final Duration IDLE_LIFE = Duration.ofMinutes(5);
 
   private final Endpoint endpoint;
   private final IntFunction<String> pathOfUser;
@@ -86,7 +91,10 @@ final class SearchClient implements AutoCloseable {
   CompletableFuture<Response> send(int user, String body) {
     Lane lane = lanes.get(user % lanes.size());
     var reply = new CompletableFuture<Response>();
-    Runnable exchange = () -> exchange(lane, request(lane.url(), user, body), reply);
+    Runnable exchange =
+        () ->
+            exchange(
+                lane, request(lane.url(), HttpMethod.POST, pathOfUser.apply(user), body), reply);
     if (lane.thread().inEventLoop()) {
       exchange.run();
     } else {
@@ -98,24 +106,23 @@ final class SearchClient implements AutoCloseable {
   /**
    * Opens about that many connections now. Opened under load, their handshakes would delay the
    * searches, and each delayed search would open another. Those that fail are left to the searches
-   * to report.
+   * to report. Each sends a request, or a router would soon close it.
    */
   void connect(int count) {
     List<Runnable> releases = new ArrayList<>();
     int rounds = Math.min(count, MAX_CONNECTIONS) / lanes.size();
     for (int round = 0; round < rounds && releases.size() == round * lanes.size(); round++) {
       List<Future<Channel>> opening = lanes.stream().map(lane -> lane.pool().acquire()).toList();
+      List<CompletableFuture<Response>> greetings = new ArrayList<>();
       for (int i = 0; i < lanes.size(); i++) {
-        ChannelPool pool = lanes.get(i).pool();
+        Lane lane = lanes.get(i);
         Channel channel = opening.get(i).awaitUninterruptibly().getNow();
-        if (channel == null) {
-          continue;
+        if (channel != null) {
+          greetings.add(ask(channel, request(lane.url(), HttpMethod.GET, "/", "")));
+          releases.add(() -> lane.pool().release(channel));
         }
-        if (channel.pipeline().first() instanceof SslHandler tls) {
-          tls.handshakeFuture().awaitUninterruptibly();
-        }
-        releases.add(() -> pool.release(channel));
       }
+      greetings.forEach(reply -> reply.exceptionally(_ -> null).join());
     }
     releases.forEach(Runnable::run);
   }
@@ -160,28 +167,51 @@ final class SearchClient implements AutoCloseable {
       channel.eventLoop().execute(() -> pool.release(channel));
       return;
     }
+    CompletableFuture<Response> read = ask(channel, request);
+    read.whenComplete((_, _) -> pool.release(channel));
+    Futures.relay(read, reply);
+  }
+
+  /** The connection is closed by the time that the reply fails. */
+  private static CompletableFuture<Response> ask(Channel channel, FullHttpRequest request) {
     // The connection has a timeout of its own. If it shared the search's, a long queue would close
     // each connection just after using it, and the handshakes would keep the queue long for good.
     var read = new CompletableFuture<Response>();
+    var reply = new CompletableFuture<Response>();
     expire(read, channel.eventLoop());
     channel.attr(REPLY).set(read);
+    keepFor(channel, IDLE_LIFE);
     read.whenComplete(
-        (_, failure) -> {
-          if (failure != null) {
+        (response, failure) -> {
+          if (failure == null) {
+            reply.complete(response);
+          } else {
             channel.close();
+            reply.completeExceptionally(failure);
           }
-          pool.release(channel);
         });
-    Futures.relay(read, reply);
     channel.writeAndFlush(request, channel.voidPromise());
+    return reply;
   }
 
-  private FullHttpRequest request(URI url, int user, String body) {
+  private static void keepFor(Channel channel, Duration life) {
+    channel.attr(STALE_AT_NANOS).set(System.nanoTime() + life.toNanos());
+  }
+
+  /** A search that is sent as the router closes its connection is lost, so this closes first. */
+  private static Future<Boolean> isUsable(Channel channel) {
+    boolean stale = System.nanoTime() - channel.attr(STALE_AT_NANOS).get() > 0;
+    if (stale) {
+      channel.close();
+    }
+    return channel.eventLoop().newSucceededFuture(!stale && channel.isActive());
+  }
+
+  private FullHttpRequest request(URI url, HttpMethod method, String target, String body) {
     String path = url.getRawPath();
     var content = Unpooled.wrappedBuffer(body.getBytes(UTF_8));
-    String uri =
-        (path.endsWith("/") ? path.substring(0, path.length() - 1) : path) + pathOfUser.apply(user);
-    var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, uri, content);
+    String uri = (path.endsWith("/") ? path.substring(0, path.length() - 1) : path) + target;
+    var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, uri, content);
     request.headers().set(HttpHeaderNames.HOST, url.getRawAuthority());
     request.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
     request.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
@@ -200,6 +230,7 @@ final class SearchClient implements AutoCloseable {
         new AbstractChannelPoolHandler() {
           @Override
           public void channelCreated(Channel channel) {
+            keepFor(channel, UNUSED_LIFE);
             if (tls != null) {
               channel.pipeline().addLast(tls.newHandler(channel.alloc(), url.getHost(), port));
             }
@@ -208,7 +239,16 @@ final class SearchClient implements AutoCloseable {
           }
         };
     bootstrap.remoteAddress(url.getHost(), port);
-    return new Lane(url, thread, new FixedChannelPool(bootstrap, setUp, maxConnections));
+    var pool =
+        new FixedChannelPool(
+            bootstrap,
+            setUp,
+            SearchClient::isUsable,
+            /* action= */ null,
+            /* acquireTimeoutMillis= */ -1,
+            maxConnections,
+            Integer.MAX_VALUE);
+    return new Lane(url, thread, pool);
   }
 
   /** Netty's native TLS, whose first handshakes are as quick as its last. */

@@ -1,0 +1,22 @@
+# Growth on full cores stalls writes
+
+Status: open
+Kind: other
+
+**Found by** the runs [from 3 servers to 48](../splitting-groups.md#from-3-servers-to-48), and repeated by a tester of known bugs.
+
+**How it showed.** Three servers grew to 33 on two cores. Writes took up to 20 s, one search was partial, and live founders were evicted.
+
+**Cause.** Threads waited about 50 times as long for a core as they ran. Of 20 logged commits over 3 s, 18 waited for a founder's index.
+The least shares of `Rests` and `Headroom` were suspected, but explain little. In two samples of 35 s, all nodes but one of each role spent this much of the two cores:
+
+| Threads | Part |
+|---|---|
+| Java's compilers | 35 to 39% |
+| Replication and the network | 24 to 26% |
+| Word counts and plans of moves | 11 to 13% |
+| Indexers | 2 to 5% |
+
+**Left to try.** Lower the compiler's priority on a server that is starved. Today that waits for 25,000 searches. Have fewer servers of one machine fill at once. Neither has been tried.
+
+No test reproduces it, since it takes real processes that are short of CPU.

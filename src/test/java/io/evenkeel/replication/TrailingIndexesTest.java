@@ -1,0 +1,101 @@
+package io.evenkeel.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.Command;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When members' indexes are behind, writes wait and searches go on. */
+class TrailingIndexesTest {
+  private static final List<Integer> SERVERS = List.of(0, 1, 2);
+
+  private final Rig rig = new Rig();
+
+  @Test
+  void aSplitOwesSearchesNoWriteThatIsUnacknowledged() {
+    rig.put("a", "one");
+    slowDown();
+    var write = rig.send(rig.op("b", "one"));
+    split();
+    rig.run(3);
+
+    assertThat(SERVERS).allMatch(server -> rig.canAnswer(server, 0) && rig.canAnswer(server, 1));
+    assertThat(write).isNotDone();
+    catchUp();
+    Rig.written(rig.await(write));
+  }
+
+  @Test
+  void anEditFromBeforeASplitIsAcknowledgedOnlyOnceItIsSearchable() {
+    rig.put("a", "one");
+    rig.run(0.1);
+    SERVERS.forEach(server -> rig.server(server).index().stall(false));
+    var edit = rig.send(rig.op("a", "two"));
+    split();
+    rig.run(3);
+
+    assertThat(edit).isNotDone();
+    catchUp();
+    Rig.written(rig.await(edit));
+  }
+
+  @Test
+  void aRefreshWaitsForBothHalvesOfASplit() {
+    SERVERS.forEach(server -> rig.server(server).index().stall(false));
+    rig.put("a", "one");
+    var refresh = rig.router.refreshAll(List.of());
+    split();
+    rig.run(1);
+
+    assertThat(refresh).isNotDone();
+    catchUp();
+    assertThat(rig.await(refresh)).isEmpty();
+  }
+
+  @Test
+  void aMemberWhoseIndexHasNoRoomAppliesNoMoreAndIsNotEvicted() {
+    int slow = rig.follower(0);
+    rig.server(slow).index().fillUp();
+    var first = rig.send(rig.op("a", "one"));
+    rig.run(0.5);
+    var second = rig.send(rig.op("b", "one"));
+    rig.run(15);
+
+    assertThat(rig.stored(slow, "b")).isNull();
+    assertThat(SERVERS).allMatch(server -> rig.canAnswer(server, 0));
+    assertThat(rig.group().epoch()).isOne();
+    catchUp();
+    Rig.written(rig.await(first));
+    Rig.written(rig.await(second));
+  }
+
+  @Test
+  void anExportOutwaitsIndexesThatHaveNoRoom() {
+    SERVERS.forEach(server -> rig.server(server).index().fillUp());
+    for (String id : List.of("a", "b")) {
+      var _ = rig.send(rig.op(id, "one"));
+      rig.run(0.5);
+    }
+    var page = rig.router.scan(rig.indexId(), 0, -1, 10);
+    rig.run(10);
+    catchUp();
+
+    assertThat(rig.await(page).listings()).hasSize(2);
+  }
+
+  private void split() {
+    rig.run(0.1);
+    rig.coordinator.apply(new Command.WantGroups(2));
+    rig.until(() -> rig.map().groups().size() == 2);
+  }
+
+  private void slowDown() {
+    rig.run(0.1);
+    SERVERS.forEach(server -> rig.server(server).index().crawl());
+  }
+
+  private void catchUp() {
+    SERVERS.forEach(server -> rig.server(server).index().resume());
+  }
+}
