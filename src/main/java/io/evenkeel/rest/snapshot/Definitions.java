@@ -112,6 +112,18 @@ final class Definitions {
     }
   }
 
+  /**
+   * Forgets an index's definitions until the one that the log has last. A server that was away
+   * dates the end of an older one by its own return, and the others may have forgotten the true
+   * date.
+   */
+  synchronized void resumeFrom(Log.Part last) {
+    formers.removeAll(
+        newestFirst(last.index()).toList().reversed().stream()
+            .takeWhile(each -> !each.index().definition().equals(last.definition()))
+            .toList());
+  }
+
   synchronized void forgetUpTo(ClusterMap map) {
     formers.removeIf(each -> hasEnded(each.index(), map));
   }

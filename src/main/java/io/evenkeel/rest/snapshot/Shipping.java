@@ -264,6 +264,7 @@ final class Shipping {
   private void resume(Archive archive, Log log) {
     log.rounds().forEach(round -> lastNameMillis = Math.max(lastNameMillis, Log.millisOf(round)));
     ClusterMap map = parts.coordination().map();
+    earlier.learn(map);
     Map<IndexId, Archive.Snapshot> unfound = newestSnapshots(map);
     try {
       Optional<String> last =
@@ -276,6 +277,7 @@ final class Shipping {
         lastMillis = Math.min(lastMillis, part.throughMillis());
         if (unfound.remove(part.index()) != null) {
           definitions.putIfAbsent(part.index(), part.definition());
+          earlier.resumeFrom(part);
           note(part);
         }
       }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A folder that every server and router has mounted at the same path. A lost mount leaves an empty
- * folder, so every call fails unless {@link #LANDMARK} is there both before and after it.
+ * folder, so every call fails unless {@link #LANDMARK} is there both before and after it. A read
+ * that finds its file needs no such proof.
  */
 public record FolderBlobs(Path root) implements Blobs {
   private static final int WRITE_TRIES = 100;
@@ -107,7 +108,6 @@ public record FolderBlobs(Path root) implements Blobs {
 
   @Override
   public byte @Nullable [] read(String name, int offset, int length) {
-    requireMounted();
     try (InputStream in = Files.newInputStream(root.resolve(name))) {
       return in.skip(offset) == offset ? in.readNBytes(length) : new byte[0];
     } catch (NoSuchFileException _) {

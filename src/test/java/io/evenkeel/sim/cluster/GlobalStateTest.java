@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.Lists;
+import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,31 @@ class GlobalStateTest {
           run.ok("PUT", "/_index_template/rival", "{'index_patterns': ['month-*']}");
           assertThat(restore(run, "").path("left_out").path("/_index_template/months").asText())
               .contains("rival");
+        });
+  }
+
+  @Test
+  @KnownBug(value = "moment-lacks-its-default-pipeline", failsAt = "restored pipelines")
+  void aMomentHasThePipelineThatItsIndexNames() {
+    play(
+        run -> {
+          run.begin("1s");
+          run.ok(
+              "PUT",
+              "/_search/pipeline/blend",
+              "{'phase_results_processors': [{'normalization-processor': {}}]}");
+          run.ok("PUT", "/jobs/_settings", "{'index.search.default_pipeline': 'blend'}");
+          run.pass(3);
+          run.ok("DELETE", "/jobs", "");
+          run.ok("DELETE", "/_search/pipeline/blend", "");
+          run.ok(
+              "POST",
+              "/_snapshot/r/s/_restore?wait_for_completion",
+              "{'include_global_state': true, 'until': 'latest'}");
+          assertThat(run.get("/jobs/_settings")).contains("blend");
+          assertThat(run.send("GET", "/_search/pipeline/blend", "").status())
+              .as("restored pipelines")
+              .isEqualTo(200);
         });
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.work.Shipper;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,6 +134,53 @@ class ShippedLogTest {
           run.ok("POST", "/_snapshot/r/s/_restore?wait_for_completion", "");
           run.pass(3);
           assertThat(run.restoredUntil("latest")).isEqualTo(2);
+        });
+  }
+
+  @Test
+  @KnownBug(value = "latest-undoes-a-repair", failsAt = "listings at the named moment")
+  void latestHasWhatTheMomentThatItNamesHas() {
+    play(
+        run -> {
+          run.ok("PUT", "/firms", "");
+          run.begin("1s");
+          run.ok("DELETE", "/jobs/_doc/1", "");
+          run.ok("DELETE", "/jobs", "");
+          String restore = "/_snapshot/r/s/_restore?wait_for_completion";
+          run.ok("POST", restore, "{'indices': 'jobs'}");
+          run.pass(5);
+          String copy = "{'rename_pattern': '^', 'rename_replacement': '%s-', 'until': '%s'}";
+          String named =
+              run.ok("POST", restore, copy.formatted("latest", "latest"))
+                  .at("/snapshot/until")
+                  .asText();
+          run.ok("POST", restore, copy.formatted("named", named));
+          assertThat(run.ok("GET", "/latest-jobs/_count", "").path("count").asInt())
+              .as("listings at the named moment")
+              .isEqualTo(run.ok("GET", "/named-jobs/_count", "").path("count").asInt());
+        });
+  }
+
+  @Test
+  void aServerThatHearsLateOfAShippedChangeDoesNotUndoIt() {
+    play(
+        run -> {
+          run.begin("1s");
+          ServerProcess late = run.cluster.servers.getFirst();
+          late.node.pause();
+          run.pass(20);
+          run.ok("PUT", "/jobs/_mapping", "{'properties': {'city': {'type': 'keyword'}}}");
+          run.pass(15);
+          long moment = run.add(2);
+          run.restartRouters(
+              _ -> {
+                run.cluster.servers.stream().skip(1).forEach(ServerProcess::kill);
+                late.node.resume();
+                run.cluster.servers.forEach(ServerProcess::startIfDown);
+                run.pass(15);
+              });
+          assertThat(run.restoredUntil(moment)).isEqualTo(2);
+          assertThat(run.get("/copy/_mapping")).as("restored mapping").contains("city");
         });
   }
 

@@ -26,6 +26,16 @@ class BlobsTest {
   }
 
   @Test
+  void anEarlierReleaseCanVerifyAFolderThatItHasNotFounded() throws IOException {
+    var blobs = new FolderBlobs(dir);
+    Files.write(dir.resolve("verify-1"), new byte[1]);
+
+    blobs.requireShared("verify-1");
+    assertThat(blobs.isFounded()).isFalse();
+    assertThatThrownBy(() -> blobs.read("absent")).hasMessageContaining("mounted");
+  }
+
+  @Test
   void aBucketKeepsFilesAndListsPastOnePage() throws IOException {
     try (var s3 = new S3Server(dir)) {
       keepsFiles(s3.blobs("some/path/"));
