@@ -1,6 +1,6 @@
 # `load` read a pair of ids as a decimal
 
-Status: fixed
+Status: partly fixed
 Kind: wrong answer
 
 **Found by** a tester who followed up reports.
@@ -11,6 +11,6 @@ Kind: wrong answer
 
 **Fix.** Plurals count too. Under other names `load` stops, unless the field's type, its name or the rest of the file shows that the comma is a decimal mark.
 
-**Test.** `TwoReadingsTest.pairsOfIdsKeepTheirSpelling` and `aCommaThatMaySeparateAListIsAskedAbout`.
+**Test.** `TwoReadingsTest.pairsOfIdsKeepTheirSpelling` and `aCommaThatMaySeparateAListIsAskedAbout`. `pairsAreAskedAboutThoughOtherColumnsHaveDecimalCommas`, a `@KnownBug`, shows what is left.
 
 **Cost.** Some files need `--type`. In a file whose decimals have commas, `4,10` under a neutral name is still a decimal.

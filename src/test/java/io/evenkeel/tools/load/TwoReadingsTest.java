@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -72,6 +73,15 @@ class TwoReadingsTest {
         .hasMessageContainingAll("'4,10' on line", "--type shifts=");
     assertThat(Sample.read(folder, bytes, asText).rows().getFirst()).contains("'4,10'");
     assertThat(Sample.read(folder, bytes, asNumber).rows().getFirst()).contains(":4.10");
+  }
+
+  @Test
+  @KnownBug(value = "pairs-of-ids-become-decimals", failsAt = "two pairs that read as one decimal")
+  void pairsAreAskedAboutThoughOtherColumnsHaveDecimalCommas() {
+    assertThatThrownBy(
+            () -> read("title;hours;shifts\nKoch;38,5;4,10\nPfleger;37,25;4,1\n"),
+            "two pairs that read as one decimal")
+        .hasMessageContaining("--type shifts=");
   }
 
   @Test
