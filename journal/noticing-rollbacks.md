@@ -14,6 +14,17 @@ The figures are worked out for 2,000 servers and 8,000 busy groups, and were not
 
 We chose the probes. Their rate is fixed, a server keeps no note of what it has reported, and coordinators that lose what they knew learn it again unasked. A backup is rarely seconds old.
 
+## Routers as witnesses
+
+Each acknowledgement carries a committed position, and its router keeps the furthest of each group in memory. The leading coordinator asks the routers before it logs a group's restart, and logs their answers first.
+
+| Choice | Why |
+|---|---|
+| Asked at a restart, not reported all the time | Reports would again miss the last second, and grow with routers times groups. |
+| A silent router is passed over | Routers may be removed without notice, so waiting could last for ever. |
+| Asked once for each epoch of a group | Otherwise the answers would undo `accept-rollback`. A new leader asks again, so the operator may have to repeat it. |
+| A router forgets a group that has restarted | If the map was put back too, epochs are used again, and a position that was given up would outrank later ones. |
+
 ## No false alarm
 
 | Case | Why it passes |

@@ -5,13 +5,18 @@ Kind: lost data
 
 **Found by** the manual, which admits it.
 
-**Why the writes cannot be kept.** A write is stored only on its group's members. If all of them are put back to before it, its bytes exist nowhere.
+**How it showed.** A listing was edited, and its three servers were at once killed and started on copies of their folders from before. A get returned the older version, and health turned green.
 
-**Why the loss cannot always be noticed.** Take two runs that are the same up to a backup. In one, a write is then acknowledged. In the other, none is. After the restore, every disk of the group is the same in both.
-If the coordinators have yet to hear of the write, they are the same too, and routers store nothing. No rule can act differently in the two, and the second must go on.
-Noticing needs a witness outside the group that syncs something for each write, and the same argument then applies to the group and that witness together.
+**Cause.** A write is stored only on its group's members, so its bytes are gone. The coordinators [learn of commits](../noticing-rollbacks.md) only some seconds later, and not at all if they are down or put back too.
 
-**What the argument does not cover.** The coordinators [learn of commits](../noticing-rollbacks.md) some seconds later, and notice any rollback past what they know.
+**Fix.** The loss is noticed, and the group waits for a newer disk or an operator. Routers remember the commits that they have seen, and [are asked](../noticing-rollbacks.md#routers-as-witnesses) before a group restarts.
+The test also showed that routers kept a lost map if the whole cluster was put back within a few seconds, since they had never been out of touch. Word from a node that is behind no longer counts as touch.
+
+**What is left.** If the routers that acknowledged the writes are gone too, and the coordinators had not heard, nothing differs from a run without those writes, which must go on.
+Servers that resume from images of their memory restart no group. Noticing that would take a position in every write and read.
+
 A group that goes on from an older copy [searches all of it](orphans-after-rollback.md), a damaged copy that is ahead [stops an older one from winning](three-bad-bytes.md), and an older map [erases nothing](old-map-erases-index.md).
 
-**Test.** `LastCopiesTest.aWriteIsKeptOrMissedAloudWhenEveryDiskIsPutBackToBeforeIt` is expected to fail: it stops the servers at the instant of the write. `RollbackTest` and `DamagedStoresIT` have what is noticed.
+**Test.** `RollbackTest.writesThatOnlyRoutersKnowOfAreMissedAloudAndOnce`, which stops the servers at the instant of the write.
+
+**Cost.** Some 20 bytes in each acknowledgement, and a message of feature level 16. A group's restart takes one more round trip and log entry, 1 s more if a router is frozen, and waits until the leading coordinator has run for 2 s.

@@ -47,6 +47,8 @@ public final class Coordinator {
   private final Membership membership;
   private final MapFeed feed;
   private final LevelRaiser levels;
+  private final Set<Address> routers;
+  private final CompletableFuture<Boolean> routersHaveReported = new CompletableFuture<>();
   private @Nullable Leadership leadership;
 
   private Coordinator(
@@ -65,7 +67,8 @@ public final class Coordinator {
     parts = new RaftRunner.Parts(cluster, tuning, loop, network, this::applied);
     membership = new Membership(parts, index, disk, calls, excuses);
     feed = MapFeed.forCoordinator(loop, network, this::inTouch, this::heard);
-    Set<Address> routers = RouterRoster.keep(loop, calls);
+    routers = RouterRoster.keep(loop, calls);
+    loop.schedule(RouterRoster.LISTED, () -> routersHaveReported.complete(true));
     levels =
         new LevelRaiser(
             network.level().newest(),
@@ -179,12 +182,20 @@ public final class Coordinator {
 
   private void caughtUp(RaftRunner runner) {
     feed.replace(runner.map());
-    leadership = runner.leads() ? new Leadership(parts, runner, bypass, excuses) : null;
+    leadership =
+        runner.leads() ? new Leadership(parts, runner, bypass, excuses, this::routersToPoll) : null;
     LOG.info("{} leads, at map version {}.", RaftMember.name(runner.leader()), map().version());
     confer(runner);
     if (leadership != null) {
       levels.beganToLead(map(), leadership::submitOwn);
     }
+  }
+
+  private CompletableFuture<List<Address>> routersToPoll() {
+    parts.network().level().raise(map().featureLevel());
+    return map().featureLevel() < Probe.AskCommits.LEVEL
+        ? completedFuture(List.of())
+        : routersHaveReported.thenApply(_ -> List.copyOf(routers));
   }
 
   private @Nullable Leadership leadership() {
@@ -259,6 +270,23 @@ public final class Coordinator {
   }
 
   private CompletableFuture<CoordinatorCalls.Reply> submit(CoordinatorCalls.Submit request) {
+    Leadership duties = leadership();
+    List<Command.Recover> restarts =
+        request.commands().stream()
+            .filter(Command.Recover.class::isInstance)
+            .map(Command.Recover.class::cast)
+            .toList();
+    return duties == null || restarts.isEmpty()
+        ? submitNow(request)
+        : duties
+            .routerPoll()
+            .before(restarts)
+            .thenComposeAsync(
+                noted -> noted ? submitNow(request) : completedFuture(askTheLeader()),
+                parts.loop());
+  }
+
+  private CompletableFuture<CoordinatorCalls.Reply> submitNow(CoordinatorCalls.Submit request) {
     Leadership duties = leadership();
     CoordinatorCalls.Ticket ticket = request.ticket();
     return duties != null && (ticket == null || ticket.isGoodAt(ticket()))

@@ -14,6 +14,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ final class Leadership {
   private final Excuses excuses;
   private final CommandBatcher sequencer;
   private final Prober prober;
+  private final RouterPoll routerPoll;
   private final GroupPlanner planner;
   private final CutLinks links;
   private final Vouchers vouchers;
@@ -39,12 +41,18 @@ final class Leadership {
   private boolean salvaging;
   private boolean weighingOffer;
 
-  Leadership(RaftRunner.Parts parts, RaftRunner runner, Bypass calls, Excuses excuses) {
+  Leadership(
+      RaftRunner.Parts parts,
+      RaftRunner runner,
+      Bypass calls,
+      Excuses excuses,
+      Supplier<CompletableFuture<List<Address>>> routers) {
     this.runner = runner;
     this.calls = calls;
     this.excuses = excuses;
     loop = parts.loop();
     sequencer = new CommandBatcher(runner, loop, () -> census.map().servers().size());
+    routerPoll = new RouterPoll(loop, calls, routers, commands -> submit(commands, false));
     planner = new GroupPlanner(parts.cluster(), parts.tuning().grace(), loop.random());
     prober =
         new Prober(
@@ -69,6 +77,10 @@ final class Leadership {
             || (commands.stream().anyMatch(Leadership::trustsNames) && !vouchers.coverEveryGroup())
         ? completedFuture(new CoordinatorCalls.NotLeader(-1))
         : sequencer.submit(commands, canWait);
+  }
+
+  RouterPoll routerPoll() {
+    return routerPoll;
   }
 
   Vouchers vouchers() {

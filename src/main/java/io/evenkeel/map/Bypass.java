@@ -32,6 +32,7 @@ public final class Bypass {
           Probe.Reach,
           Probe.Hearing,
           Probe.AskSuccessor,
+          Probe.AskCommits,
           Probe.Compare,
           Probe.Fetch,
           CoordinatorCalls.Submit,

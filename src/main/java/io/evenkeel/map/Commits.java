@@ -67,10 +67,7 @@ public final class Commits {
   void split(int group, int child) {
     LogPosition commit = known.get(group);
     if (commit != null) {
-      known.put(
-          child,
-          new LogPosition(
-              child, commit.groupEpoch(), commit.entryEpoch(), commit.position(), commit.writes()));
+      known.put(child, commit.of(child, commit.groupEpoch()));
     }
   }
 

@@ -15,4 +15,14 @@ public record LogPosition(int group, long groupEpoch, long entryEpoch, long posi
         entryEpoch == other.entryEpoch ? position < other.position : entryEpoch < other.entryEpoch;
     return earlier && writes != other.writes;
   }
+
+  /** This one, unless the other has more writes. */
+  public LogPosition orLater(LogPosition other) {
+    return lacksWritesOf(other) ? other : this;
+  }
+
+  /** The same entry, as said of a half of the group or in another epoch. */
+  public LogPosition of(int otherGroup, long otherEpoch) {
+    return new LogPosition(otherGroup, otherEpoch, entryEpoch, position, writes);
+  }
 }

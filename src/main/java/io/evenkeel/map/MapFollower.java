@@ -168,7 +168,7 @@ public final class MapFollower extends MapHistory {
       }
       case MapMessage.Deltas(long version, List<MapDelta> deltas) -> {
         upstreams.heard(from);
-        if (rejoining != null && rejoining.isUnconfirmedAfterWord(current())) {
+        if (rejoining != null && rejoining.isUnconfirmedAfterWord(current(), version)) {
           rejoin(rejoining, from, version, deltas);
           return;
         }
@@ -183,7 +183,7 @@ public final class MapFollower extends MapHistory {
       }
       case MapMessage.Whole(ClusterMap map) -> {
         upstreams.heard(from);
-        if (rejoining != null && rejoining.isUnconfirmedAfterWord(current())) {
+        if (rejoining != null && rejoining.isUnconfirmedAfterWord(current(), map.version())) {
           rejoining.compare(current(), map);
         }
         takeWhole(map);

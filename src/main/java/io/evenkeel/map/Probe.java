@@ -2,6 +2,7 @@ package io.evenkeel.map;
 
 import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Message;
+import io.evenkeel.wire.Since;
 import java.util.List;
 
 /** The leading coordinator's question to a server: are you running, and which map do you have? */
@@ -26,6 +27,16 @@ public record Probe() implements Bypass.Passable<Probe.Reply> {
    * @param owners the servers that its log's listings name
    */
   public record Successor(int heard, List<Integer> owners) {}
+
+  /** Asks a router how far it has seen these groups commit. */
+  @Since(AskCommits.LEVEL)
+  public record AskCommits(List<Integer> groups) implements Bypass.Passable<Seen> {
+    public static final int LEVEL = 16;
+  }
+
+  /** A router's answer to that. It leaves out the groups of which it has seen nothing. */
+  @Since(AskCommits.LEVEL)
+  public record Seen(List<LogPosition> commits) {}
 
   /** Tells a coordinator that the sender knows a map which the coordinators' may not cover. */
   public record Offer() implements Message {}

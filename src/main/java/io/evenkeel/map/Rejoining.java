@@ -36,10 +36,15 @@ final class Rejoining {
         || (own.version() > 0 && clock.nowNanos() - heardNanos > Upstreams.SILENCE_NANOS);
   }
 
-  /** Notes word of the map from another node, and says whether the router's own is unconfirmed. */
-  boolean isUnconfirmedAfterWord(ClusterMap own) {
+  /**
+   * Notes word of the map from another node, and says whether the router's own is unconfirmed. A
+   * node that is behind does not keep the router in touch, since it may have been put back.
+   */
+  boolean isUnconfirmedAfterWord(ClusterMap own, long version) {
     unconfirmed = isUnconfirmed(own);
-    heardNanos = clock.nowNanos();
+    if (version >= own.version()) {
+      heardNanos = clock.nowNanos();
+    }
     return unconfirmed;
   }
 

@@ -31,7 +31,9 @@ import org.slf4j.LoggerFactory;
 public final class RouterRoster {
   private static final Logger LOG = LoggerFactory.getLogger(RouterRoster.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
-  private static final long LISTED_NANOS = 2 * PERIOD.toNanos();
+
+  /** Every running router reports within this time. */
+  public static final Duration LISTED = PERIOD.multipliedBy(2);
 
   /** So a coordinator that has just come back, and has heard from few, makes nobody forgotten. */
   private static final int REMEMBERED_ROUNDS = 3;
@@ -104,7 +106,7 @@ public final class RouterRoster {
         report -> {
           long now = loop.nowNanos();
           heardAtNanos.put(report.router, new Heard(report, now));
-          heardAtNanos.values().removeIf(each -> now - each.at > LISTED_NANOS);
+          heardAtNanos.values().removeIf(each -> now - each.at > LISTED.toNanos());
           return completedFuture(
               new Reports(heardAtNanos.values().stream().map(Heard::report).toList(), now));
         });

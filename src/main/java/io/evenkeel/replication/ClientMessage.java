@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.NodeRequest;
@@ -7,6 +8,7 @@ import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
+import io.evenkeel.wire.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -149,8 +151,14 @@ public sealed interface ClientMessage extends Message {
      * Acknowledged.
      *
      * @param start see {@link DocumentClient#settleAll}
+     * @param commit an entry that every holder has synced, and that is no earlier than the part's
      */
-    record Done(Receipt receipt, int copies, @Nullable Stamps start) implements Verdict {}
+    record Done(
+        Receipt receipt,
+        int copies,
+        @Nullable Stamps start,
+        @Since(16) @Nullable LogPosition commit)
+        implements Verdict {}
 
     /** Logged, and waiting for a member. There is no need to send it again yet. */
     record Waiting(RequestId request) implements Verdict {}

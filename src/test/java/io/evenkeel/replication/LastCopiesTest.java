@@ -9,7 +9,6 @@ import io.evenkeel.replication.PeerMessage.CopyPiece;
 import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.MemoryDisk;
 import io.evenkeel.store.RecordStore;
-import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -67,24 +66,6 @@ class LastCopiesTest {
     rig.run(90);
 
     assertThat(rig.contents(2, 0)).hasSize(ids.size());
-  }
-
-  @Test
-  @KnownBug("all-copies-from-old-disks")
-  void aWriteIsKeptOrMissedAloudWhenEveryDiskIsPutBackToBeforeIt() {
-    rig.put("a", "one");
-    rig.run(1);
-    List<MemoryDisk> backups =
-        List.of(rig.disk(0).backup(), rig.disk(1).backup(), rig.disk(2).backup());
-    rig.put("a", "two");
-    List.of(0, 1, 2).forEach(rig::kill);
-    for (int server = 0; server < 3; server++) {
-      rig.disks.put(server, backups.get(server));
-      rig.start(server);
-    }
-    rig.run(30);
-
-    assertThat(rig.get("a")).isNotEqualTo("one");
   }
 
   @Test

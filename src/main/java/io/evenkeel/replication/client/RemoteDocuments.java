@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Probe;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
@@ -68,7 +69,12 @@ public final class RemoteDocuments implements DocumentClient {
     this.calls = calls;
     this.maps = maps;
     this.memory = memory;
-    writes = new WriteSender(loop, network, maps);
+    var commits = new SeenCommits(loop, maps);
+    calls.serve(
+        Probe.AskCommits.class,
+        loop,
+        ask -> completedFuture(new Probe.Seen(commits.of(ask.groups()))));
+    writes = new WriteSender(loop, network, maps, commits);
     turns = new Turns(loop);
     convoys = new Convoys(writes, turns);
     reads =

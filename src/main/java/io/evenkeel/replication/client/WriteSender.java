@@ -97,6 +97,7 @@ final class WriteSender {
   private final Loop loop;
   private final Network network;
   private final MapSource maps;
+  private final SeenCommits commits;
   private final ServerClocks clocks;
   private final SlowWrites slowWrites;
   private final Detours detours = new Detours();
@@ -112,7 +113,8 @@ final class WriteSender {
   private boolean sweeping;
   private volatile boolean swamped;
 
-  WriteSender(Loop loop, Network network, MapSource maps) {
+  WriteSender(Loop loop, Network network, MapSource maps, SeenCommits commits) {
+    this.commits = commits;
     this.loop = loop;
     this.network = network;
     this.maps = maps;
@@ -353,6 +355,9 @@ final class WriteSender {
     for (Verdict verdict : reply.verdicts()) {
       switch (verdict) {
         case Verdict.Done done -> {
+          if (done.commit() != null) {
+            commits.note(done.commit());
+          }
           PendingPart pending = active.get(done.receipt().request());
           if (pending != null) {
             windowOf(pending)

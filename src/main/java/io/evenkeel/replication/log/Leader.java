@@ -2,6 +2,7 @@ package io.evenkeel.replication.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
@@ -11,6 +12,7 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.catchup.CopyBudget;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.Positions;
 import io.evenkeel.replication.moves.Leading;
 import io.evenkeel.replication.moves.Moves;
 import io.evenkeel.replication.moves.Upkeep;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leader implements Leading {
   private record Waiter(
-      long position,
+      LogPosition end,
       long rollCall,
       long sinceNanos,
       Receipt receipt,
@@ -221,7 +223,7 @@ public final class Leader implements Leading {
   /** Tells the router once everything logged so far can be acknowledged; never, if deposed. */
   void acknowledgeLater(Receipt receipt, Consumer<Verdict> router) {
     host.loop.requireInLoop();
-    waiters.add(new Waiter(log.last().position(), 0, host.now(), receipt, null, router));
+    waiters.add(new Waiter(Positions.end(member), 0, host.now(), receipt, null, router));
     flushSoon();
   }
 
@@ -234,7 +236,7 @@ public final class Leader implements Leading {
     rollCalls++;
     links.values().forEach(link -> link.call(rollCalls));
     var receipt = new Receipt(request, List.of());
-    waiters.add(new Waiter(log.last().position(), rollCalls, host.now(), receipt, start, router));
+    waiters.add(new Waiter(Positions.end(member), rollCalls, host.now(), receipt, start, router));
     flushSoon();
   }
 
@@ -318,10 +320,11 @@ public final class Leader implements Leading {
       needed.forEach(FollowerLink::inform);
     }
     while (!waiters.isEmpty()
-        && waiters.getFirst().position <= released
+        && waiters.getFirst().end.position() <= released
         && waiters.getFirst().rollCall <= answered) {
       Waiter waiter = waiters.removeFirst();
-      waiter.router.accept(new Verdict.Done(waiter.receipt, needed.size() + 1, waiter.start));
+      waiter.router.accept(
+          new Verdict.Done(waiter.receipt, needed.size() + 1, waiter.start, waiter.end));
     }
   }
 
@@ -337,7 +340,7 @@ public final class Leader implements Leading {
       waiters.stream()
           .takeWhile(
               each ->
-                  each.position <= log.committed()
+                  each.end.position() <= log.committed()
                       && reassuredNanos - each.sinceNanos >= Timing.REASSURANCE)
           .forEach(each -> each.router.accept(new Verdict.Waiting(each.receipt.request())));
     }
@@ -351,12 +354,12 @@ public final class Leader implements Leading {
   }
 
   private String awaitedFor(Waiter waiter) {
-    boolean committed = waiter.position <= log.committed();
+    boolean committed = waiter.end.position() <= log.committed();
     Replica last =
         needed.stream()
             .filter(
                 link ->
-                    (committed ? link.released : link.durable) < waiter.position
+                    (committed ? link.released : link.durable) < waiter.end.position()
                         || link.answeredCall < waiter.rollCall)
             .map(link -> link.replica)
             .findFirst()

@@ -3,13 +3,16 @@ package io.evenkeel.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.store.MemoryDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinators notice when all of a group's disks go back in time, and only then. */
@@ -45,6 +48,63 @@ class RollbackTest {
       forgetTheLostWrites();
       assertItGoesOn();
     }
+  }
+
+  /** What else happens between the last write and the start on old disks. */
+  enum Meanwhile {
+    NOTHING,
+    EPOCHS_RISE,
+    COORDINATORS_RESTART,
+    COORDINATORS_ARE_PUT_BACK
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void writesThatOnlyRoutersKnowOfAreMissedAloudAndOnce(Meanwhile meanwhile) {
+    write();
+    List<MemoryDisk> backup = run.backUp();
+    List<byte[]> mapLogs = THREE.stream().map(i -> cluster.coordinators.disk(i).read()).toList();
+    if (meanwhile == Meanwhile.COORDINATORS_ARE_PUT_BACK) {
+      THREE.forEach(_ -> run.restartOn(run.backUp()));
+    }
+    assertThat(run.writeStallMillis()).isLessThan(15_000);
+    cluster.servers.forEach(ServerProcess::cutPower);
+    if (meanwhile == Meanwhile.EPOCHS_RISE) {
+      cluster.map().groups().forEach(this::evictAFollower);
+    } else if (meanwhile != Meanwhile.NOTHING) {
+      THREE.forEach(cluster.coordinators::kill);
+      if (meanwhile == Meanwhile.COORDINATORS_ARE_PUT_BACK) {
+        THREE.forEach(i -> cluster.coordinators.disk(i).replace(mapLogs.get(i)));
+      }
+      THREE.forEach(cluster.coordinators::start);
+    }
+    run.restartOn(backup);
+
+    assertThat(rolledBack()).hasSize(GROUPS);
+    assertThat(cluster.map().groups()).allMatch(group -> cluster.map().serving(group).isEmpty());
+
+    apply(new Command.AcceptRollback(rolledBack()));
+    forgetTheLostWrites();
+    cluster.awaitRest(Duration.ofMinutes(3));
+    run.restartOn(run.backUp());
+    assertItGoesOn();
+  }
+
+  private void evictAFollower(Group group) {
+    var kept = new ArrayList<>(group.inSync());
+    kept.remove(kept.getFirst().server() == group.leader() ? 1 : 0);
+    apply(new Command.ChangeGroup(group.id(), group.epoch(), group.leader(), kept, false));
+  }
+
+  @Test
+  void aPowerCutAtTheInstantOfAWriteIsNoLossAndADeadRouterHoldsUpNoRestart() {
+    assertThat(run.writeStallMillis()).isLessThan(15_000);
+    cluster.servers.forEach(ServerProcess::cutPower);
+    cluster.routers.getLast().kill();
+    cluster.servers.forEach(ServerProcess::start);
+    run.runMillis(20_000);
+
+    assertThat(run.everyGroupAnswers()).isTrue();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import io.evenkeel.http.SimHttp;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.RouterRoster;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.runtime.Address;
@@ -20,8 +21,9 @@ final class RouterProcess {
   MapFollower maps;
   RemoteCoordinators coordinators;
   DocumentClient documents;
+  RouterRoster roster;
 
-  /** A whole router has this in place of those two clients. */
+  /** A whole router has this in place of those three. */
   SimHttp http;
 
   private final SimCluster cluster;
@@ -43,6 +45,7 @@ final class RouterProcess {
       return;
     }
     coordinators = new RemoteCoordinators(cluster.config, maps, node, node.calls());
+    roster = RouterRoster.join(cluster.config.coordinators(), node, node.calls());
     documents =
         new RemoteDocuments(
             RemoteDocuments.Loops.of(node),

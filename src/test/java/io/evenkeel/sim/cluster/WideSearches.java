@@ -156,7 +156,7 @@ final class WideSearches {
     Router(RouterProcess process) {
       node = process.node;
       maps = process.maps;
-      var roster = RouterRoster.join(cluster.config.coordinators(), node, node.calls());
+      RouterRoster roster = process.roster;
       var topology = new Topology(roster::routers, roster::sharedNanos, directOwners);
       Relay.serve(node, node, node.calls(), maps, topology);
       fanOut = new FanOut(node, node.calls(), maps, Lane.CHEAP, topology);
