@@ -2,6 +2,7 @@ package io.evenkeel.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -148,5 +149,22 @@ class MapMergerTest {
 
     assertThat(replayed.pinnedWords()).containsExactly("cook");
     assertThat(replayed.lineage()).isEqualTo(upgraded(9).lineage());
+  }
+
+  @Test
+  @KnownBug(value = "k8-rare-losses", failsAt = "the field that only the lost map has")
+  void aMappingThatBothMapsChangedLosesNoField() {
+    ClusterMap lost = upgraded(10, FIRST.definedAs("pay"));
+    ClusterMap restored = upgraded(10, FIRST.definedAs("city").definedAs("city, zip"));
+
+    assertThat(
+            MapMerger.conflict(restored, lost) != null
+                || MapMerger.merge(restored, lost)
+                    .indexes()
+                    .getFirst()
+                    .definition()
+                    .contains("pay"))
+        .as("the field that only the lost map has is kept, or the maps stay apart")
+        .isTrue();
   }
 }

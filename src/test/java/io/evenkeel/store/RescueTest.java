@@ -10,6 +10,7 @@ import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapMerger;
 import io.evenkeel.rescue.DamagedStore;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -25,8 +26,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -93,6 +97,51 @@ class RescueTest extends FilledStore {
     try (RecordStore store = open()) {
       assertThat(ids(store, 0)).hasSize(LISTINGS);
       assertThat(store.flaw(0)).isEqualTo(Flaw.UNTRUSTED);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "k8-rare-losses", failsAt = "syncs of the mark")
+  void noWriteIsReportedSyncedBeforeTheMarkThatWouldShowItsLoss(@TempDir Path scratch)
+      throws IOException {
+    Path events = scratch.resolve("forces.jfr");
+    try (RecordStore store = open();
+        var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      for (int i = 0; i < 20; i++) {
+        RecordStore.writeNow(store.disk(), List.of(RecordStore.mark(0, Flaw.NONE)));
+      }
+      recording.stop();
+      recording.dump(events);
+    }
+
+    assertThat(RecordingFile.readAllEvents(events))
+        .filteredOn(each -> !"store-mark".equals(each.getThread().getJavaName()))
+        .filteredOn(each -> folder.resolve(SyncMark.NAME).toString().equals(each.getString("path")))
+        .as("syncs of the mark by the threads that write")
+        .hasSizeGreaterThanOrEqualTo(20);
+  }
+
+  @Test
+  @KnownBug(value = "k8-rare-losses", failsAt = "the listings after the bad byte")
+  void aBadByteInTheWriteAheadLogCostsOneListing() throws IOException {
+    List<String> ids = List.of("new-1", "new-2", "new-3");
+    try (RecordStore store = open()) {
+      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, listing("before", 1, LISTINGS)));
+      RecordStore.writeNow(
+          store.disk(),
+          ids.stream()
+              .flatMap(id -> GroupRepair.rowsOf(0, listing(id, 1, LISTINGS)).stream())
+              .toList());
+    }
+    flipAfter(file(".log"), "new-1", 0);
+
+    try (RecordStore store = open()) {
+      Set<String> found = ids(store, 0);
+      found.addAll(liveSpares(store));
+      assertThat(found).contains("before");
+      assertThat(found).as("the listings after the bad byte").contains("new-3");
     }
   }
 
