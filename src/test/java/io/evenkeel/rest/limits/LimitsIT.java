@@ -2,6 +2,7 @@ package io.evenkeel.rest.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Endpoint;
@@ -53,8 +54,7 @@ class LimitsIT {
   @BeforeAll
   static void start() throws IOException {
     ports = PortBlock.claim();
-    var small = Map.of("EVENKEEL_JAVA_OPTS", "-Xmx256m -Devenkeel.searchCpuMillis=2000");
-    Launcher.runWith(small, "up", "--dir", dir, "--servers", 3, "--port", ports.port());
+    up();
     client =
         new ClusterClient(Endpoint.of(List.of(URI.create("http://127.0.0.1:" + ports.port()))));
     client.send(Request.put("/jobs", json(HardSearches.DEFINITION))).orThrow();
@@ -66,6 +66,23 @@ class LimitsIT {
       untilServed(Request.put("/jobs/_doc/large" + n, json(HardSearches.LARGE_LISTING)));
     }
     untilServed(Request.post("/jobs/_refresh"));
+  }
+
+  private static void up() {
+    var small = Map.of("EVENKEEL_JAVA_OPTS", "-Xmx256m -Devenkeel.searchCpuMillis=2000");
+    Launcher.runWith(small, "up", "--dir", dir, "--servers", 3, "--port", ports.port());
+  }
+
+  /** Starts it again if it has ended, so that the other kinds are still tried. */
+  private static void assertTheRouterHadRoom() throws IOException {
+    Path log = dir.resolve("nodes/router-0/log");
+    boolean ended = Files.readString(log).contains("OutOfMemoryError");
+    if (ended) {
+      Launcher.run("down", "--dir", dir);
+      Files.delete(log);
+      up();
+    }
+    assertThat(ended).as("the router ran out of memory").isFalse();
   }
 
   @AfterAll
@@ -86,10 +103,17 @@ class LimitsIT {
 
   @ParameterizedTest
   @FieldSource("SEARCH_KINDS")
-  void aSearchIsAnsweredOrRefused(String kind) {
-    tryAloneAndAtOnce(search("jobs", SEARCHES.get(kind)));
-
-    untilServed(search("jobs", HardSearches.ROOMY));
+  @KnownBug(
+      value = "hard-searches-end-a-small-router",
+      failsAt = "the router ran out of memory",
+      sometimes = true)
+  void aSearchIsAnsweredOrRefused(String kind) throws IOException {
+    try {
+      tryAloneAndAtOnce(search("jobs", SEARCHES.get(kind)));
+      untilServed(search("jobs", HardSearches.ROOMY));
+    } finally {
+      assertTheRouterHadRoom();
+    }
   }
 
   @ParameterizedTest
