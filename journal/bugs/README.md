@@ -7,57 +7,79 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [An index that was restored in place has no log](restored-index-is-not-logged.md) | Partly fixed |
-| [A lost mount is taken for an empty repository](lost-mount-looks-empty.md) | Open |
-| [A snapshot lacks templates and search pipelines](k5-snapshot-lacks-pipelines-and-templates.md) | Open |
-| [Nodes that are declared lost behind a complete partition lose changes](declared-lost-behind-a-complete-partition.md) | Open |
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | Partly fixed |
-| [A deleted index's last writes can miss the log](log-outlasts-its-history.md) | Partly fixed |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
+| [Nodes that are declared lost behind a complete partition lose changes](declared-lost-behind-a-complete-partition.md) | Open |
+| [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | Open |
+| [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Open |
+| [A restored moment names a default pipeline that the backup lacks](moment-lacks-its-default-pipeline.md) | Open |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
 | [An export could not be restored once its mapping had been tightened](backup-drops-listings.md) | Fixed |
 | [A member that was far behind became the group's copy, though a damaged holder could read the later writes](behind-member-wins.md) | Fixed |
 | [A blank name deleted an index, and a null query every listing](blank-name-deletes-indexes.md) | Fixed |
 | [A bulk went on with an id whose write was refused as held up](bulk-goes-on-after-held-up-429.md) | Fixed |
+| [A bulk with one bad listing went on writing to the index that its alias had left](bulk-stays-on-the-old-index.md) | Fixed |
 | [A delete by query widened half-way when its index was redefined](by-query-changes-meaning.md) | Fixed |
 | [A delete by query can delete a listing that a later update found unchanged](by-query-forgets-later-noops.md) | Fixed |
 | [A write by query took more listings once a new field was mapped](by-query-widens-at-a-new-field.md) | Fixed |
 | [`certify` overwrote another authority's certificate and key](certify-replaces-bought-certificate.md) | Fixed |
+| [`exists` missed a completion without letters](completion-of-digits-does-not-exist.md) | Fixed |
+| [`--content-ids` was ignored for rows with an `_id`](content-ids-are-ignored.md) | Fixed |
 | [A server deleted its copy of a group before the new one was whole](copy-wipes-last-disk.md) | Fixed |
 | [A router that dropped off the network brought deleted listings back](cut-off-router-revives-deleted.md) | Fixed |
+| [A snapshot that began during a long round had no moments](cut-round-leaves-a-gap.md) | Fixed |
 | [A delete by query with `min_score` deleted listings that had not matched](delete-by-query-widens-as-it-goes.md) | Fixed |
 | [A delete through an alias went to the index that the alias had left](delete-through-switched-alias.md) | Fixed |
 | [Deleting another index let an earlier release's deleted listings return from a stale disk](deleted-index-voids-the-proof.md) | Fixed |
+| [A repository that was registered early got no log](early-repository-never-logs.md) | Fixed |
+| [elasticdump's backup of a live index lacked untouched listings](elasticdump-stops-early.md) | Fixed |
 | [After `groups` was edited in `cluster.json`, exports lacked listings](export-trusts-settings-file.md) | Fixed |
 | [A damaged copy that could not be read counted as pooled](failed-pooling-counts-as-done.md) | Fixed |
 | [One bad bit in an index file made a delete by query remove a good listing](flipped-index-bit-deletes-listing.md) | Fixed |
 | [An old external version brought back a deleted listing, late or after a restore](forgotten-tombstones.md) | Fixed |
 | [A frozen router applied a pipelined write after its client had closed](frozen-router-pipeline-revives-deleted.md) | Fixed |
+| [A box with geohash corners missed listings inside it](geohash-box-corners.md) | Fixed |
 | [An index's deletion was carried out after its client had hung up](given-up-index-change-lands-late.md) | Fixed |
 | [A task started after its client had hung up](given-up-task-deletes-later-write.md) | Fixed |
 | [Health was green while groups lacked a zone](green-before-zones-are-whole.md) | Fixed |
 | [Health was green without asking the servers](green-without-asking-servers.md) | Fixed |
 | [A delete by query that was given up deleted later writes](held-by-query-deletes-later-write.md) | Fixed |
 | [Behind a proxy, a write that was given up still undid a later one](held-write-slips-past.md) | Fixed |
+| [One flipped bit spoiled every later snapshot](k3-snapshot-shares-a-damaged-file.md) | Fixed |
+| [Behind a proxy, a quickly given-up write or an update undid a later write](k4-given-up-write-undoes-a-later-one.md) | Fixed |
+| [A snapshot lacked templates and search pipelines](k5-snapshot-lacks-pipelines-and-templates.md) | Fixed |
+| [`load` overwrote another employer's listings, and read 45.000 as 45](k6-load-guesses-wrongly.md) | Fixed |
+| [`declare-lost` gives up servers that are only cut off](k7-running-servers-are-declared-lost.md) | Fixed |
+| [Two coordinators go on leading after a partition heals](k7-two-maps-go-on.md) | Fixed |
 | [A large bulk at a frozen router looked new, and undid later writes](large-bulk-at-frozen-router-looks-new.md) | Fixed |
 | [The steps for a damaged group threw away its only copy](last-holder-is-not-waited-for.md) | Fixed |
 | [A damaged last copy was thrown away if nobody had pooled it](last-holder-still-thrown-away.md) | Fixed |
 | [A write that was delayed on its way could follow a newer one](late-write-follows-a-newer-one.md) | Fixed |
+| [`latest` left out what a scan had just shipped](latest-skips-a-scanned-round.md) | Fixed |
 | [`load` lost or misread rows, and exited 0](load-misreads-in-silence.md) | Fixed |
 | [`load` stored salaries as dates, or divided them by 1,000](load-misreads-numbers.md) | Fixed |
 | [`load` merged or doubled rows through their ids](load-picks-wrong-ids.md) | Fixed |
+| [`load` replaced a listing that was written after its check](load-replaces-a-later-namesake.md) | Fixed |
+| [`load` sent a bulk again over a later delete or edit](load-resends-over-a-delete.md) | Fixed |
 | [`load` took a damaged gzip member for the end of the file](load-stops-at-damaged-gzip.md) | Fixed |
+| [A deleted index's last writes could miss the log](log-outlasts-its-history.md) | Fixed |
+| [A lost mount was taken for an empty repository](lost-mount-looks-empty.md) | Fixed |
 | [A reindex that was reported lost went on writing](lost-task-runs-on.md) | Fixed |
 | [The steps for a damaged group emptied the sound groups of the same server](manual-steps-empty-sound-groups.md) | Fixed |
 | [A restored map could fork if most of a group was as old as the backup](maps-fork-behind-stale-servers.md) | Fixed |
 | [Hibernate Search's mass indexer emptied the index](mass-indexer-empties-index.md) | Fixed |
 | [`max_docs` in the URL overrode the body's](max-docs-in-the-url-overrides-the-body.md) | Fixed |
+| [A merge of maps drops templates, pipelines and repositories](merge-drops-templates.md) | Fixed |
 | [The backup of an index with a `$oid` field did not restore](mongo-fields-backup-does-not-restore.md) | Fixed |
 | [A move from OpenSearch left out a shard that was away](move-drops-a-shard.md) | Fixed |
 | [A move from OpenSearch missed the last writes](move-misses-last-writes.md) | Fixed |
+| [A held-up bulk followed its alias, and undid later deletes and edits](moved-alias-revives-deleted.md) | Fixed |
 | [Moving from OpenSearch, or an export, changed listings](moving-changes-listings.md) | Fixed |
+| [`knn` could not tell very near vectors apart](near-vectors-all-tie.md) | Fixed |
 | [A new field changed the meaning of a scroll, a reindex or a delete by query](new-field-changes-a-running-query.md) | Fixed |
+| [A null filter made an alias of every listing](null-filter-at-creation.md) | Fixed |
+| [A null list of ids let a delete by query take every listing](null-ids-delete-everything.md) | Fixed |
 | [A large export from 0.1.0, or from a smaller cluster, could not be restored](old-export-does-not-restore.md) | Fixed |
 | [An older map made the servers erase every index that it lacked](old-map-erases-index.md) | Fixed |
 | [A refused write under a restored map erased a mapping, or shadowed an alias](old-map-takes-definitions.md) | Fixed |
@@ -73,15 +95,25 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A group started again empty, though a server had its listings](replaced-member-not-asked.md) | Fixed |
 | [Parts of a request were dropped or garbled without a word](requests-read-in-part.md) | Fixed |
 | [A bad byte just after a rescue cost hundreds of listings](rescued-listings-sit-in-the-log.md) | Fixed |
+| [`snapshot restore` deleted a live index](restore-command-deletes-live-index.md) | Fixed |
 | [A restore left a shared alias on one index, opened it too early, and could not be run again](restore-mishandles-aliases.md) | Fixed |
+| [A restore succeeded with empty indexes](restore-opens-empty-indexes.md) | Fixed |
 | [A restore after a wrong delete brought nothing back, with exit 0](restore-skips-deleted.md) | Fixed |
+| [An index that was restored in place had no log](restored-index-is-not-logged.md) | Fixed |
+| [A server that was declared lost and returned threw away what only it had](returned-lost-server-loses-listings.md) | Fixed |
+| [A jump of a router's clock put rounds out of order](router-clock-breaks-the-log.md) | Fixed |
 | [Running servers followed the steps of a restored map, which was never merged](running-servers-follow-a-forked-map.md) | Fixed |
 | [`load` replaced another feed's listings](second-feed-overwrites.md) | Fixed |
 | [Two clusters made from the same settings took each other's disks](second-new-cluster.md) | Fixed |
 | [A second run of a server's name brought deleted listings back](second-run-of-a-name.md) | Fixed |
+| [Another cluster's rounds hid where a log stood](shared-repository-ends-the-log.md) | Fixed |
 | [A network drop of under 2 s can bring deleted listings back](short-cut-revives-deleted.md) | Fixed |
 | [A router that was frozen for under half a second brought deleted listings back](short-freeze-revives-deleted.md) | Fixed |
+| [A delete of what is unlike a text took the listings that were like it](similar-listings-are-deleted.md) | Fixed |
+| [A null alias filter, or a size of 0, let a delete take every listing](slips-delete-everything.md) | Fixed |
 | [A suspended machine could answer on an ended lease](suspended-machine.md) | Fixed |
+| [Deleting a snapshot erased a repository in a subfolder](sweep-wipes-inner-repository.md) | Fixed |
+| [A takeover whose reply was lost ended the log](takeover-drops-the-log.md) | Fixed |
 | [One bad bit on each of three servers took every listing away](three-bad-bytes.md) | Fixed |
 | [Over HTTPS, a write was applied after its client had closed](tls-close-revives-deleted.md) | Fixed |
 | [A router that could not confirm its map denied indexes, and used the one that an alias had left](unconfirmed-map.md) | Fixed |
@@ -89,133 +121,160 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A normalizer removed a wildcard's stars, so a delete by query removed the wrong listing](wildcard-loses-its-stars.md) | Fixed |
 | [A write was applied after its client had hung up and deleted the listing](write-outlives-its-client.md) | Fixed |
 | [A write followed an index, and not the name that its client gave](writer-forgets-the-alias.md) | Fixed |
-| [A bulk with one bad listing went on writing to the index that its alias had left](bulk-stays-on-the-old-index.md) | Fixed |
-| [`exists` missed a completion without letters](completion-of-digits-does-not-exist.md) | Fixed |
-| [A repository that was registered early got no log](early-repository-never-logs.md) | Fixed |
-| [A box with geohash corners missed listings inside it](geohash-box-corners.md) | Fixed |
-| [One flipped bit spoiled every later snapshot](k3-snapshot-shares-a-damaged-file.md) | Fixed |
-| [`declare-lost` gives up servers that are only cut off](k7-running-servers-are-declared-lost.md) | Fixed |
-| [Two coordinators go on leading after a partition heals](k7-two-maps-go-on.md) | Fixed |
-| [`latest` left out what a scan had just shipped](latest-skips-a-scanned-round.md) | Fixed |
-| [A merge of maps drops templates, pipelines and repositories](merge-drops-templates.md) | Fixed |
-| [`knn` could not tell very near vectors apart](near-vectors-all-tie.md) | Fixed |
-| [`snapshot restore` deleted a live index](restore-command-deletes-live-index.md) | Fixed |
-| [A restore succeeded with empty indexes](restore-opens-empty-indexes.md) | Fixed |
-| [A jump of a router's clock put rounds out of order](router-clock-breaks-the-log.md) | Fixed |
-| [Another cluster's rounds hid where a log stood](shared-repository-ends-the-log.md) | Fixed |
-| [A delete of what is unlike a text took the listings that were like it](similar-listings-are-deleted.md) | Fixed |
-| [A null alias filter, or a size of 0, let a delete take every listing](slips-delete-everything.md) | Fixed |
-| [Deleting a snapshot erased a repository in a subfolder](sweep-wipes-inner-repository.md) | Fixed |
-| [A takeover whose reply was lost ended the log](takeover-drops-the-log.md) | Fixed |
 
 ## Wrong answers
 
 | Bug | Status |
 |---|---|
-| [A moment in an outage got the definitions of its end](moment-gets-a-much-later-definition.md) | Partly fixed |
-| [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | No fix is possible |
+| [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | Open |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
+| [`latest` names a moment, and gives an index that had been replaced by then](latest-undoes-a-repair.md) | Open |
+| [A moment is only as true as the leaders' clocks](moments-go-by-the-leaders-clocks.md) | Open |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
 | [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |
+| [A restore put an alias on an index and its replacement](alias-on-both-at-a-moment.md) | Fixed |
 | [Five small faults of aliases and tasks](aliases-and-tasks-small-cases.md) | Fixed |
 | [Searches under custom analysis differed from OpenSearch's](analysis-differs-from-opensearch.md) | Fixed |
+| [Small differences around aliases and URL parameters](boards-small-differences.md) | Fixed |
 | [A boost of 0 on a function_score changed its matches](boost-and-min-score.md) | Fixed |
+| [A bulk under way kept the old mapping, so a new field missed its listings](bulk-keeps-the-old-mapping.md) | Fixed |
 | [A large bulk refused a listing that fits](bulk-refuses-a-listing-that-fits.md) | Fixed |
 | [A collapsed search with no match emptied its global facets](collapse-empties-global-facets.md) | Fixed |
 | [A listing with several values was an inner hit of several groups](collapse-inner-hits-twice.md) | Fixed |
 | [Collapsing joined the value -2^63 with the listings that have none](collapse-on-the-least-long.md) | Fixed |
 | [A collapsed page with inner hits came short under edits](collapse-page-short-under-edits.md) | Fixed |
 | [A collapsed page kept the gaps of an outage that had ended, and named no server](collapsed-page-keeps-an-outages-gaps.md) | Fixed |
+| [A completion context's `path` worked only for a plain keyword](completion-context-by-path.md) | Fixed |
 | [A cursor by score ended early at a new field, if its query weighed no term](constant-score-cursor-outlives-a-new-field.md) | Fixed |
 | [A terms facet was no longer exact while a server was away](cover-cuts-terms-facet.md) | Fixed |
 | [Paging by a very large long skipped listings or never ended](cursor-near-the-largest-long.md) | Fixed |
 | [A first server that reached no other gave a new index no statistics](cut-off-root-flattens-scores.md) | Fixed |
+| [A recovery from damage just after a split doubled listings](damage-after-split-doubles.md) | Fixed |
 | [Health advised `declare-lost` for a server that was running](declare-lost-advised-for-a-running-server.md) | Fixed |
+| [A deep reply loaded as one listing](deep-reply-loads-as-one-listing.md) | Fixed |
 | [Six small wrong answers about aliases and definitions](definition-wrong-answers.md) | Fixed |
 | [Small differences from OpenSearch in the document API](document-api-small-differences.md) | Fixed |
 | [`drain --wait` said that a full server held nothing, and never ended for a dead one](drain-wait.md) | Fixed |
+| [Editing a listing's weight made the best completion vanish](edits-drop-completions.md) | Fixed |
 | [A low `max_expansions` chose the wrong terms](expansions-came-from-statistics.md) | Fixed |
+| [An early timeout made a router drop listings from later answers](expired-search-corrupts-router.md) | Fixed |
 | [Under an expiry feed, a search came back short and named healthy servers](expiry-empties-a-page.md) | Fixed |
 | [Facets showed an older version than the hits, and than the client's own edit](facets-show-older-versions.md) | Fixed |
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Fixed |
+| [With a decay from now, search_after repeated listings](fresh-first-pages-repeat.md) | Fixed |
+| [Differences in functions and terms facets](function-and-facet-differences.md) | Fixed |
+| [A `now` that was rounded up for scores decided matches](future-now-decides-matches.md) | Fixed |
 | [Health was green while a whole zone was down](green-with-a-zone-down.md) | Fixed |
 | [Health was green when every group had lost its third copy](green-with-two-copies.md) | Fixed |
 | [A cluster that grew to three machines and lost one was green with two copies](grown-cluster-green-with-two-copies.md) | Fixed |
 | [A text cut inside an emoji could not be found](half-emoji-hides-listing.md) | Fixed |
+| [A heading took the field that a later one spelled exactly](heading-takes-anothers-field.md) | Fixed |
 | [A delete by query that was held up counted earlier writes as conflicts](held-by-query-reports-false-conflicts.md) | Fixed |
+| [A hybrid search's `post_filter` narrowed its facets](hybrid-post-filter-narrows-facets.md) | Fixed |
 | [A collapsed search showed one version of a listing and counted another](inner-hits-disagree-with-facets.md) | Fixed |
+| [knn gave too few hits, and hybrid gave wrong scores and repeated listings](k11-preliminary-search-is-another-view.md) | Fixed |
+| [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Fixed |
+| [A collapsed page lacked the newest employer that its own facet counted](k14-collapsed-page-lacks-an-employer.md) | Fixed |
+| [Under edits, knn showed the farthest listing among the nearest](knn-keeps-a-listing-that-moved-away.md) | Fixed |
 | [A large page with facets named a healthy server under steady edits](large-page-outrun-by-edits.md) | Fixed |
 | [`load` reported success although servers had not confirmed its refresh](load-ignores-its-refresh.md) | Fixed |
 | [`load` misread a few odd numbers](load-misreads-odd-numbers.md) | Fixed |
+| [`load` replaced a template's fields with its guesses](load-overrides-template.md) | Fixed |
+| [`load` emptied a template's filtered alias](load-overrides-the-template.md) | Fixed |
 | [Five ways in which `load` exited 0 with other data](load-small-cases.md) | Fixed |
 | [A sound copy rejoined a group that had given up listings, and differed from it](lost-holder-returns-and-differs.md) | Fixed |
 | [Listings that were mended or copied back stayed out of searches after a kill](mended-listings-stay-unsearchable.md) | Fixed |
 | [A function_score with min_score scored from within a filter](min-score-filter-scores.md) | Fixed |
+| [A moment got later definitions than its own](moment-gets-a-much-later-definition.md) | Fixed |
+| [The steps for moving from OpenSearch dropped aliases and settings](move-drops-aliases-and-settings.md) | Fixed |
+| [An alias that moved during a bulk put one id's items out of order](moved-alias-reorders-a-bulk.md) | Fixed |
+| [Scores changed with no write while listings moved](moves-change-scores.md) | Fixed |
 | [A negated word on unmapped fields dropped every listing](negation-on-an-unmapped-field.md) | Fixed |
 | [A backup from before the upgrade brought back a deleted index](old-backup-revives-deleted-index.md) | Fixed |
+| [An old map denies an index, and acknowledges a deletion that does not hold](old-map-answers-for-indexes.md) | Fixed |
 | [After a group went on from an older disk, a third of its listings were in no search](orphans-after-rollback.md) | Fixed |
 | [One index's outage made another's searches partial](outage-of-another-index.md) | Fixed |
 | [A partial answer passed for a complete one while a router waited for a spare](own-relay-left-shares-unnamed.md) | Fixed |
 | [Scrolls and search_after skipped or repeated unchanged listings](pages-lose-their-weights.md) | Fixed |
 | [Pages of two indexes skipped listings if unmapped_type was not the other's type](paging-with-another-unmapped-type.md) | Fixed |
+| [`load` read a pair of ids as a decimal](pairs-of-ids-become-decimals.md) | Fixed |
 | [A router that was paused through a restore of the map kept a map of its own for good](paused-router-forks-its-map.md) | Fixed |
+| [A paused router counted by an old filter, and refused a valid sort](paused-router-uses-old-definition.md) | Fixed |
 | [A radius that just missed the other pole matched it](radius-to-the-other-pole.md) | Fixed |
 | [A range facet from 1e19 counted the largest long](range-facet-beyond-the-longs.md) | Fixed |
+| [Combinations of search options gave wrong answers](ranking-combinations.md) | Fixed |
+| [`_redefine` built nothing for a filter that was listed in one string](redefine-skips-listed-filter.md) | Fixed |
+| [A write's `refresh` covered only its own group](refresh-covers-one-group.md) | Fixed |
 | [A reindex copied listings that its query excluded](reindex-copies-what-its-query-excludes.md) | Fixed |
+| [A feed without ids was doubled after an upgrade](reload-after-upgrade-duplicates.md) | Fixed |
+| [A lone member resigned to an older disk, and undid writes that gets had shown](resigning-drops-shown-writes.md) | Fixed |
 | [A restore put an alias on an index and on its replacement, or failed on its filter](restore-gives-wrong-aliases.md) | Fixed |
+| [A replaced server that returned put stale and deleted listings into scores](returned-server-skews-scores.md) | Fixed |
+| [A paused server gave a moment an old mapping and old aliases](returning-server-revives-an-old-definition.md) | Fixed |
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
 | [A scroll skipped or repeated listings when its sort field was mapped meanwhile](scroll-by-a-field-mapped-meanwhile.md) | Fixed |
 | [A search that met an index's deletion stalled, and failed if it then met a second](search-fails-at-alias-switch.md) | Fixed |
 | [A search showed a hit whose new field its query excludes](search-shows-excluded-listing.md) | Fixed |
+| [A second restart left acknowledged listings out of searches](second-restart-hides-listings.md) | Fixed |
+| [A server that was stopped while it rejoined hid listings from searches for good](second-stop-hides-listings.md) | Fixed |
 | [Searches of several indexes were refused as mapped differently when they were not](several-indexes-falsely-refused.md) | Fixed |
+| [`more_like_this` found nothing through a pattern of fields](similar-jobs-by-field-pattern.md) | Fixed |
+| [Adding servers left listings doubled, and deleted ones back, in searches](split-doubles-and-revives-listings.md) | Fixed |
+| [A stopped restore was reported as a success](stopped-restore-reports-success.md) | Fixed |
 | [A terms facet gave low counts with an error bound of 0](terms-error-bound-zero.md) | Fixed |
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
 | [A search that no server answered was a 200 with no hits](unanswered-search-is-a-200.md) | Fixed |
 | [`declare-lost` of a coordinator succeeded although no coordinator ran](unheard-declaration.md) | Fixed |
 | [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Fixed |
-| [A restore put an alias on an index and its replacement](alias-on-both-at-a-moment.md) | Fixed |
-| [A bulk under way kept the old mapping, so a new field missed its listings](bulk-keeps-the-old-mapping.md) | Fixed |
-| [A recovery from damage just after a split doubled listings](damage-after-split-doubles.md) | Fixed |
-| [An early timeout made a router drop listings from later answers](expired-search-corrupts-router.md) | Fixed |
-| [An old map denies an index, and acknowledges a deletion that does not hold](old-map-answers-for-indexes.md) | Fixed |
-| [A lone member resigned to an older disk, and undid writes that gets had shown](resigning-drops-shown-writes.md) | Fixed |
-| [A second restart left acknowledged listings out of searches](second-restart-hides-listings.md) | Fixed |
-| [A server that was stopped while it rejoined hid listings from searches for good](second-stop-hides-listings.md) | Fixed |
-| [Adding servers left listings doubled, and deleted ones back, in searches](split-doubles-and-revives-listings.md) | Fixed |
-| [A stopped restore was reported as a success](stopped-restore-reports-success.md) | Fixed |
+| [A write during a restore took the name of its alias](write-during-restore-takes-the-alias.md) | Fixed |
 
 ## Security
 
 | Bug | Status |
 |---|---|
+| [A node went on trusting a dropped authority](dropped-authority-stays-trusted.md) | Fixed |
+| [`export` of a filtered alias wrote the whole index](export-ignores-alias-filter.md) | Fixed |
 | [`export --overwrite` replaced a link, and opened a private backup to all](export-replaces-a-link.md) | Fixed |
 | [A listing's keyword could forge lines in servers' logs](forged-log-lines.md) | Fixed |
 | [The routers' HTTPS key was enough to join the cluster](https-key-joins-cluster.md) | Fixed |
 | [The write role could cancel the admin's redefinition](writer-cancels-redefinition.md) | Fixed |
-| [A node went on trusting a dropped authority](dropped-authority-stays-trusted.md) | Fixed |
-| [`export` of a filtered alias wrote the whole index](export-ignores-alias-filter.md) | Fixed |
 
 ## Crashes and hangs
 
 | Bug | Status |
 |---|---|
-| [Deleting the index that filled the disks frees no room](deleted-index-frees-no-room.md) | Open |
+| [Searches at the limits can still end a router with a small heap](hard-searches-end-a-small-router.md) | Open |
+| [Servers could not restart while another program kept their disk full](k24-full-disk-keeps-servers-down.md) | Partly fixed |
+| [A message of over 128 MiB was dropped by its sender](large-message-is-dropped.md) | Partly fixed |
+| [Reading absent ids ended a router during an upgrade](absent-ids-kill-a-router-in-an-upgrade.md) | Fixed |
+| [One alias request ended every server and router, at every start](alias-ends-the-cluster.md) | Fixed |
+| [A few dozen aliases ran the coordinators out of memory, for good](aliases-fill-the-coordinators.md) | Fixed |
 | [After every coordinator's disk was lost, a leader that missed the running servers never got their map](all-lost-leader-cut-off.md) | Fixed |
 | [Small bulks of updates ran a router out of heap](bulk-updates-kill-router.md) | Fixed |
 | [Edits were refused for good when a word's mean was 33 and a third](cap-rounded-below-its-limit.md) | Fixed |
+| [One listing's completions stalled its index](completions-stall-the-index.md) | Fixed |
 | [A search of a few large listings ran past its limit of CPU time](costly-search-never-ends.md) | Fixed |
 | [A server that reached no other server kept its groups of two, which refused writes](cut-off-server-keeps-its-pairs.md) | Fixed |
 | [A store with an unreadable sector, or on its own mount point, was never repaired](damage-never-repaired.md) | Fixed |
+| [One listing ended a router in `dictionary_decompounder`](decompounder-ends-the-router.md) | Fixed |
+| [A stream of changes to a definition held a bulk up without end](definition-changes-starve-a-bulk.md) | Fixed |
+| [Deleting the index that filled the disks freed no room](deleted-index-frees-no-room.md) | Fixed |
 | [Optional fields ran servers out of heap](deltas-weighed-too-light.md) | Fixed |
+| [A name with many dots stalled a filter on `_source`](dotted-names-stall-source-filters.md) | Fixed |
+| [Empty sub-facets ended a router](empty-facets-kill-router.md) | Fixed |
 | [`export` waits for ever if a router goes silent in the middle of a reply](export-hangs.md) | Fixed |
+| [A page of an export read every tombstone](export-page-reads-every-tombstone.md) | Fixed |
 | [A fold met a null that the code cannot make](fold-meets-a-null.md) | Fixed |
+| [A frozen bucket stopped another repository's log](frozen-bucket-stops-other-backups.md) | Fixed |
 | [A server that started on a full disk exited](full-disk.md) | Fixed |
 | [Full disks ended all searches, and health advised `declare-lost`](full-disks-end-searches.md) | Fixed |
 | [One highlighted search ended a router](highlight-kills-router.md) | Fixed |
 | [A rebuild of many indexes with large listings ran a server out of heap](indexes-analyse-large-listings-at-once.md) | Fixed |
+| [Large examples for `more_like_this` ended a router](large-examples-kill-the-router.md) | Fixed |
 | [One search ran its router out of memory](large-plan-kills-router.md) | Fixed |
+| [Four large searches at once ended every server](large-plans-kill-servers.md) | Fixed |
 | [Many large updates at once stalled a router](large-updates-stall-router.md) | Fixed |
 | [2,000 simulated servers were never laid out](layout-outlasts-the-lead.md) | Fixed |
 | [A leading coordinator that was cut off from the servers kept the lead](leader-cut-off-from-the-servers.md) | Fixed |
@@ -223,21 +282,31 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Servers that missed only the leading coordinator could not evict a failed peer](leader-misses-a-few-servers.md) | Fixed |
 | [One listing with long object names ended a router](long-field-names-kill-router.md) | Fixed |
 | [The keys of refused searches filled a router's heap](long-keys-fill-heap.md) | Fixed |
+| [Highlighting with long tags could fill a router's heap](long-tags-fill-the-router.md) | Fixed |
+| [Long words took memory and time that analysis did not count](long-words-outrun-the-budget.md) | Fixed |
 | [A search waited 30 s for replies that were lost with a connection](lost-replies-hang-search.md) | Fixed |
+| [`docvalue_fields` in many formats ended a router](many-formats-kill-the-router.md) | Fixed |
 | [One bad bit in the header of map.log kept a coordinator from starting](map-log-header-damage.md) | Fixed |
 | [A bulk waited for silent coordinators once for each listing with a new field](new-field-bulk-hangs.md) | Fixed |
 | [One small listing in each of many n-gram indexes ended the servers at every start](ngram-indexes-kill-servers.md) | Fixed |
 | [A server does not start when the temporary folder is mounted noexec](noexec-temporary-folder.md) | Fixed |
+| [A definition from ed300521 ended the nodes after an upgrade](old-definition-stops-upgraded-cluster.md) | Fixed |
 | [Old definitions filled the heap](old-definitions-fill-heap.md) | Fixed |
+| [One bulk with new fields ran every server out of memory](old-definitions-fill-the-servers.md) | Fixed |
 | [One cut link made a green cluster refuse writes](one-cut-link-refuses-writes.md) | Fixed |
 | [One search could run every server out of heap](one-search-kills-servers.md) | Fixed |
 | [One cut link stopped the writes of a group of two for as long as it lasted](pair-link-cut-refuses-for-good.md) | Fixed |
+| [One search stopped a router's other searches for minutes](percentiles-freeze-the-router.md) | Fixed |
+| [One search of phrases ended every server](phrases-fill-the-heap.md) | Fixed |
 | [Groups were given to full servers, and a full server never got its room back](plan-ignores-disks.md) | Fixed |
+| [A coordinator that had missed large changes could not catch up](raft-batch-strands-a-coordinator.md) | Fixed |
 | [The coordinators could hang in an election after all their disks were lost](readmitted-coordinator-ends-itself.md) | Fixed |
 | [After the loss of every coordinator, the new ones never took the map from running servers](refounding-ignores-running-servers.md) | Fixed |
+| [Preliminary searches had no time limit in all](rescorers-outlast-every-limit.md) | Fixed |
 | [One bad byte on a disk that was over half full kept its server out for good](rescue-fills-the-disk.md) | Fixed |
 | [A node that restarted among those of the next release would never have joined](restarted-node-never-learns-the-level.md) | Fixed |
 | [One restored definition stopped every server for over 20 s](restored-definition-stops-all-writes.md) | Fixed |
+| [A server that had been down for five minutes got no groups](returned-server-is-set-aside.md) | Fixed |
 | [One small edit in each of many indexes ended every server](roomy-deltas-kill-servers.md) | Fixed |
 | [A router that could not reach the first server ranked nothing](router-cut-off-from-the-root.md) | Fixed |
 | [Routers ran out of memory in an overload](routers-run-out-of-memory.md) | Fixed |
@@ -247,25 +316,21 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Deleting many listings that are slow to analyse held up other indexes' writes](slow-listings-hold-other-writes.md) | Fixed |
 | [A slow redefinition stopped new indexes from answering, while green](slow-redefine-blocks-new-indexes.md) | Fixed |
 | [Deletes and moves of large listings ran servers out of heap](small-entries-read-large-listings.md) | Fixed |
+| [Small listings filled every disk](sparse-nested-fields-fill-the-disks.md) | Fixed |
 | [Once the reserve was spent, servers' own writes failed their stores](spent-reserve-ends-searches.md) | Fixed |
 | [The servers of one starved machine were evicted while they answered](starved-machine-is-evicted.md) | Fixed |
 | [A million equally common words ran servers out of heap](steered-list-fills-the-heap.md) | Fixed |
 | [Two definitions with many stop filters ended every server, at every start](stop-filters-kill-nodes.md) | Fixed |
 | [A word at its limit held up writes for ever, or stayed above it unnamed](stuck-words.md) | Fixed |
+| [Servers that restarted on each other's addresses left the cluster red](swapped-addresses-strand-servers.md) | Fixed |
 | [Two dozen indexes with large synonym lists ended every server, at every start](synonym-indexes-kill-servers.md) | Fixed |
 | [Tasks' descriptions ended one server after another](task-descriptions-kill-servers.md) | Fixed |
+| [Templates within their limit stopped backups](templates-stop-backups.md) | Fixed |
 | [One listing, definition or query could end a process through analysis](unbounded-analysis.md) | Fixed |
 | [Listings with unique links ran servers out of heap](unique-keywords-fill-the-heap.md) | Fixed |
 | [A hundred large listings ended a router while they waited for a turn at analysis](waiting-listings-kill-router.md) | Fixed |
 | [A server that only one following coordinator reached was never marked down](walled-off-server-stays-up.md) | Fixed |
 | [Many distinct words ran servers out of heap, at every start too](word-counts-fill-the-heap.md) | Fixed |
-| [One alias request ended every server and router, at every start](alias-ends-the-cluster.md) | Fixed |
-| [A few dozen aliases ran the coordinators out of memory, for good](aliases-fill-the-coordinators.md) | Fixed |
-| [A frozen bucket stopped another repository's log](frozen-bucket-stops-other-backups.md) | Fixed |
-| [A definition from ed300521 ended the nodes after an upgrade](old-definition-stops-upgraded-cluster.md) | Fixed |
-| [One bulk with new fields ran every server out of memory](old-definitions-fill-the-servers.md) | Fixed |
-| [A coordinator that had missed large changes could not catch up](raft-batch-strands-a-coordinator.md) | Fixed |
-| [Templates within their limit stopped backups](templates-stop-backups.md) | Fixed |
 
 ## Balance
 
@@ -274,80 +339,122 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A large cluster's first load crawls](first-load-crawls.md) | Partly fixed |
 | [A trending word was dropped from the steered list every minute](riser-is-dropped.md) | Partly fixed |
 | [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Partly fixed |
-| [Edits crawl if their word can only just be levelled](uneven-edits-crawl.md) | Not a bug |
-| [A word added to one server's listings went above 1.3x](lopsided-word-above-limit.md) | Not a bug |
 | [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | No fix is possible |
 | [The balance report counted too few listings just after a rebuild](balance-undercounts-after-a-loss.md) | Fixed |
 | [Health stopped naming a word while a server still had its higher cap](excused-word-loses-its-name-early.md) | Fixed |
 | [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Fixed |
 | [Health is green with a word above 1.3x after a lost server is replaced](green-after-loss-above-limit.md) | Fixed |
 | [Newly listed words passed for a load, which took the deletes' credit](listing-words-looks-like-a-load.md) | Fixed |
+| [A word added to one server's listings went above 1.3x](lopsided-word-above-limit.md) | Fixed |
 | [Deleting many near-copies could stall on small servers](near-copy-deletes-stall.md) | Fixed |
 | [A recount left out the words of nested fields](nested-words-uncounted.md) | Fixed |
 | [A listing whose id was once deleted skipped the two-choice rule](relisted-ids-skip-placement.md) | Fixed |
 | [A replaced root gave high caps to a server that had just started](replaced-root-gives-caps.md) | Fixed |
 | [Writes waited for seconds when servers joined a tiny index](tiny-index-growth-holds-writes.md) | Fixed |
+| [Edits crawl if their word can only just be levelled](uneven-edits-crawl.md) | Fixed |
 | [A word that a redefinition makes is above 1.3x just after the switch](unlevel-after-a-redefinition.md) | Fixed |
 
 ## Tests
 
 | Bug | Status |
 |---|---|
-| [A test expected a word's name to go at the instant that its bulk ended](name-outlasts-the-bulk.md) | Fixed |
+| [The status page's test waited for a browser that did not exit](browser-does-not-exit.md) | Fixed |
 | [Tests added up counts that were read while listings moved](counts-read-in-turn.md) | Fixed |
 | [`verify` took any 404 for success, and never sent some kinds of request](gaps-in-verify.md) | Fixed |
 | [Tests had been loosened, or ran too few seeds](loosened-tests.md) | Fixed |
+| [A test expected a word's name to go at the instant that its bulk ended](name-outlasts-the-bulk.md) | Fixed |
 | [The simulator called a right total wrong](simulator-blames-a-later-map.md) | Fixed |
-| [The status page's test waited for a browser that did not exit](browser-does-not-exit.md) | Fixed |
 
 ## Others
 
 | Bug | Status |
 |---|---|
-| [Some searches failed above the peak, and not with a 429](searches-fail-above-the-peak.md) | Open |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
+| [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Open |
+| [Moments among writes that no member has kept are refused](moments-among-scanned-writes.md) | Partly fixed |
+| [Bulks of updates with retries refuse one another](retried-updates-get-429.md) | Open |
+| [A split during a load made searches partial](split-makes-searches-partial.md) | Open |
+| [An idle cluster refused most of a bulk of uneven edits](uneven-edits-are-refused.md) | Partly fixed |
+| [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
+| [`bench` used connections as the router closed them](bench-meets-closed-connections.md) | Fixed |
 | [A bulk got 429s for ids that no other request wrote](bulk-refused-for-another-id.md) | Fixed |
 | [A router that once fell behind on a busy id refused all writes to it](busy-id-stays-in-429s.md) | Fixed |
 | [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Fixed |
 | [A `_cleanup` or a delete failed a snapshot that was beginning](cleanup-fails-a-new-snapshot.md) | Fixed |
+| [A completion with sub-fields refused weighted inputs](completion-with-sub-fields-refuses-weights.md) | Fixed |
+| [A server that was cut off said that it was ready](cut-off-server-is-ready.md) | Fixed |
+| [Deleting one index failed a whole snapshot](deleted-index-fails-the-whole-snapshot.md) | Fixed |
 | [A load just after an index's deletion gave one server too few listings](deleted-index-skews-the-next-load.md) | Fixed |
+| [Writes that outran the indexes made searches partial](deletes-make-searches-partial.md) | Fixed |
+| [A change to an index during a failover gave writes a 500](elasticdump-restore-drops-listings.md) | Fixed |
 | [An export through an alias failed when the alias moved](export-leaves-its-index.md) | Fixed |
 | [A facet of several indexes was refused if one lacked its field](facet-on-a-field-that-one-index-lacks.md) | Fixed |
+| [The second page was a 404 if only the first asked for facets](facets-end-paging.md) | Fixed |
+| [A first load took words that could be level to 1.45x](first-load-excuses-words.md) | Fixed |
 | [`load` gives up when one of the routers in `--url` is frozen](frozen-router-in-url.md) | Fixed |
+| [Disks that filled during a load ended searches](full-disks-break-the-index.md) | Fixed |
 | [Green came and went while groups changed hands](green-comes-and-goes.md) | Fixed |
+| [Health was green while a server was dead](green-with-a-dead-server.md) | Fixed |
 | [With `--placement hash` a drain never ends](hash-placement-never-drains.md) | Fixed |
 | [One id that is written hundreds of times a second times out](hot-id-collapses.md) | Fixed |
 | [An idle router's write was refused for a request that had ended before it began](idle-router-gets-false-429.md) | Fixed |
 | [The official Java client threw on a finished redefinition's task](java-client-cannot-read-redefinition.md) | Fixed |
+| [Creating an index waited 30 s on full disks](k43-new-index-waits-on-a-full-disk.md) | Fixed |
 | [A router never told the keepers a mark again](keepers-not-told-again.md) | Fixed |
+| [Rewriting `snapshots.json` ended a restore](key-change-ends-a-restore.md) | Fixed |
+| [Many large pages at once came back short, and named healthy servers](large-pages-name-healthy-servers.md) | Fixed |
 | [Bulks got 429s for a later request that there had not been](later-request-falsely-seen.md) | Fixed |
+| [`latest` refused a snapshot that no round had followed](latest-refuses-a-fresh-snapshot.md) | Fixed |
+| [`load` refused the definition that it had created the index from](load-refuses-its-own-word-list.md) | Fixed |
+| [A relay took its one frozen server for a general shortage of time](lone-frozen-server-looks-like-strain.md) | Fixed |
 | [The id of a large search's scroll did not fit in a URL](long-scroll-id-in-a-url.md) | Fixed |
+| [A long Spring Data stream ended in a 413](long-stream-ends-in-413.md) | Fixed |
+| [The count of listings dropped by a lost server's share](lost-server-lowers-listing-count.md) | Fixed |
+| [An old router could not register a folder during an upgrade](mixed-cluster-refuses-a-new-folder.md) | Fixed |
 | [Many moments cannot be restored after faults](moments-refused-after-faults.md) | Fixed |
 | [A nested facet or sort was refused if one of several indexes lacked the path](nested-facet-over-an-index-without-it.md) | Fixed |
+| [A new `log_interval` lost moments](new-interval-loses-moments.md) | Fixed |
 | [One accepted listing made every export of its index fail](one-listing-stops-exports.md) | Fixed |
+| [One bulk item made 63 indexes of one name](one-write-makes-64-indexes.md) | Fixed |
+| [Deletes during an outage left a word at 1.84x on green](outage-leaves-words-above-limit.md) | Fixed |
 | [A server's overhead grew with servers](overhead-grows.md) | Fixed |
+| [A snapshot that another overtook had no moments](overlapping-snapshots-leave-a-gap.md) | Fixed |
+| [An overload's test judged the queue by one instant](overload-test-samples-one-instant.md) | Fixed |
 | [Paging by score got a 404 although its weights were still kept](pages-end-without-cause.md) | Fixed |
 | [Servers that were paused through a restore of the map kept one that differed from the coordinators'](paused-server-forks-its-map.md) | Fixed |
+| [A newly pinned word was above 1.3x on green](pin-is-green-above-limit.md) | Fixed |
 | [`pin --from` took a byte order mark for part of the first word](pin-list-with-a-byte-order-mark.md) | Fixed |
 | [The list of pins could not be pinned again, and `pin Nurse` pinned nothing](pins-not-restored.md) | Fixed |
+| [Preliminary searches added up to a false 413](preliminaries-are-charged-again.md) | Fixed |
 | [A date mapping with print_format was refused](print-format-refused.md) | Fixed |
 | [The Python client's `Document.init()` failed when its index existed](python-init-fails-on-existing-index.md) | Fixed |
+| [A redefinition refused single writes, and switched at 1.45x](redefinition-refuses-writes-and-ends-uneven.md) | Fixed |
 | [While one index was rebuilt, the others refused writes by query](refresh-waits-for-another-index.md) | Fixed |
 | [An update that was refused stopped a delete by query](refused-update-stops-delete-by-query.md) | Fixed |
 | [The release archive had broken links, and unpacked where the systemd unit does not look](release-archive.md) | Fixed |
+| [A restarted router stayed yellow for good](restarted-router-stays-yellow.md) | Fixed |
 | [`load` gives up on a dead router while the one that is resting is well](resting-router-starves-load.md) | Fixed |
 | [A restored map lost the pins that were made after its backup](restored-map-loses-pins.md) | Fixed |
+| [A returning server failed a redefinition for a listing that had been mended](returning-server-fails-a-redefinition.md) | Fixed |
 | [One cut link makes a router refuse a third of its writes](router-cut-from-a-leader.md) | Fixed |
 | [A router started with a key that is not its certificate's](router-starts-with-a-wrong-key.md) | Fixed |
+| [`PUT _mapping` refused an unchanged field in another spelling](same-mapping-refused.md) | Fixed |
+| [A scroll's test compared the weights of two routers](scroll-test-compares-two-routers.md) | Fixed |
+| [Some searches failed above the peak, and not with a 429](searches-fail-above-the-peak.md) | Fixed |
 | [One client's timeout turned other clients' writes into 500s](shared-part-shares-a-500.md) | Fixed |
 | [A router dropped its requests on SIGTERM](sigterm-drops-requests.md) | Fixed |
+| [An overload of slow searches gave 503s and partial answers](slow-searches-overload-gives-503s.md) | Fixed |
 | [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |
+| [A facet of 140 buckets was refused for having over 65,535](small-facet-refused.md) | Fixed |
 | [A round of splits filled disks that were just under 85%](splits-fill-low-disks.md) | Fixed |
 | [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Fixed |
+| [A client that read slowly but steadily was cut off](steady-reader-is-cut-off.md) | Fixed |
+| [Some stored alias filters no longer parsed](stored-alias-filter-breaks.md) | Fixed |
+| [A stored template refused every new index after the upgrade](stored-template-refuses-writes.md) | Fixed |
+| [The systemd unit forbade folder repositories](systemd-unit-forbids-backups.md) | Fixed |
+| [A later layer did not always replace a template's field or setting](template-layer-does-not-replace.md) | Fixed |
+| [A trending word stayed at 3x on a hollowed server](trending-word-piles-up.md) | Fixed |
 | [When two servers failed under a feed, a search with facets was a 503 and named none](unconfirmed-hits-refuse-the-search.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |
-| [A new `log_interval` lost moments](new-interval-loses-moments.md) | Fixed |
-| [One bulk item made 63 indexes of one name](one-write-makes-64-indexes.md) | Fixed |
-| [A snapshot that another overtook had no moments](overlapping-snapshots-leave-a-gap.md) | Fixed |
-| [The systemd unit forbade folder repositories](systemd-unit-forbids-backups.md) | Fixed |
+| [A write during a redefinition altered the new field](write-alters-a-redefined-field.md) | Fixed |

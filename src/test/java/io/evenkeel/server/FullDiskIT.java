@@ -101,6 +101,11 @@ class FullDiskIT {
       fillTo(100);
       createsWithoutWaitingForRoom(cluster, "large-" + index, large);
     }
+    for (int change = 0; change < 4; change++) {
+      String meta = "{\"_meta\": {\"note\": \"%s\"}}".formatted(("" + change).repeat(50_000));
+      fillTo(100);
+      cluster.send("PUT", "/jobs/_mapping", meta).orThrow();
+    }
 
     // Long enough for the servers to find that their disks are stuck.
     assertThat(
