@@ -131,6 +131,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`latest` names a moment, and gives an index that had been replaced by then](latest-undoes-a-repair.md) | Open |
 | [A moment is only as true as the leaders' clocks](moments-go-by-the-leaders-clocks.md) | Open |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
+| [`load` read a pair of ids as a decimal](pairs-of-ids-become-decimals.md) | Partly fixed |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
 | [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |
 | [A restore put an alias on an index and its replacement](alias-on-both-at-a-moment.md) | Fixed |
@@ -198,7 +199,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A partial answer passed for a complete one while a router waited for a spare](own-relay-left-shares-unnamed.md) | Fixed |
 | [Scrolls and search_after skipped or repeated unchanged listings](pages-lose-their-weights.md) | Fixed |
 | [Pages of two indexes skipped listings if unmapped_type was not the other's type](paging-with-another-unmapped-type.md) | Fixed |
-| [`load` read a pair of ids as a decimal](pairs-of-ids-become-decimals.md) | Fixed |
 | [A router that was paused through a restore of the map kept a map of its own for good](paused-router-forks-its-map.md) | Fixed |
 | [A paused router counted by an old filter, and refused a valid sort](paused-router-uses-old-definition.md) | Fixed |
 | [A radius that just missed the other pole matched it](radius-to-the-other-pole.md) | Fixed |
@@ -370,9 +370,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
+| [An empty readonly folder fails the status of all snapshots](empty-readonly-folder-fails-status.md) | Open |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Open |
+| [A moment during a restore in place is refused for the whole snapshot](moment-during-a-restore-is-refused.md) | Open |
 | [Moments among writes that no member has kept are refused](moments-among-scanned-writes.md) | Partly fixed |
+| [`distance_type: plane` measures the arc](plane-distance-is-an-arc.md) | Open |
 | [Bulks of updates with retries refuse one another](retried-updates-get-429.md) | Open |
+| [A scroll under a feed sticks at the page that reaches its total](scroll-last-page-is-too-large.md) | Open |
+| [A facet of 140 buckets was refused for having over 65,535](small-facet-refused.md) | Partly fixed |
 | [A split during a load made searches partial](split-makes-searches-partial.md) | Open |
 | [An idle cluster refused most of a bulk of uneven edits](uneven-edits-are-refused.md) | Partly fixed |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
@@ -446,7 +451,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A router dropped its requests on SIGTERM](sigterm-drops-requests.md) | Fixed |
 | [An overload of slow searches gave 503s and partial answers](slow-searches-overload-gives-503s.md) | Fixed |
 | [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |
-| [A facet of 140 buckets was refused for having over 65,535](small-facet-refused.md) | Fixed |
 | [A round of splits filled disks that were just under 85%](splits-fill-low-disks.md) | Fixed |
 | [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Fixed |
 | [A client that read slowly but steadily was cut off](steady-reader-is-cut-off.md) | Fixed |
