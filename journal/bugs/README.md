@@ -449,6 +449,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Some searches failed above the peak, and not with a 429](searches-fail-above-the-peak.md) | Fixed |
 | [One client's timeout turned other clients' writes into 500s](shared-part-shares-a-500.md) | Fixed |
 | [A router dropped its requests on SIGTERM](sigterm-drops-requests.md) | Fixed |
+| [The placement simulator's leaders raced on one loop](simulated-leaders-share-a-loop.md) | Fixed |
 | [An overload of slow searches gave 503s and partial answers](slow-searches-overload-gives-503s.md) | Fixed |
 | [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |
 | [A round of splits filled disks that were just under 85%](splits-fill-low-disks.md) | Fixed |

@@ -35,11 +35,16 @@ final class LoneNode extends Receivers implements Loop {
     nowNanos = nanos;
   }
 
+  /** The model's leaders call it from several threads, between runs. */
   @Override
-  public Timer schedule(Duration delay, Runnable task) {
+  public synchronized Timer schedule(Duration delay, Runnable task) {
     var due = new Due(nowNanos + delay.toNanos(), order++, task);
     tasks.add(due);
-    return () -> tasks.remove(due);
+    return () -> cancel(due);
+  }
+
+  private synchronized void cancel(Due due) {
+    tasks.remove(due);
   }
 
   @Override
