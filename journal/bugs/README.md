@@ -13,6 +13,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | Open |
 | [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Open |
 | [A restored moment names a default pipeline that the backup lacks](moment-lacks-its-default-pipeline.md) | Open |
+| [A running router can fail to notice a rollback](running-router-is-no-witness.md) | Open |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
 | [An export could not be restored once its mapping had been tightened](backup-drops-listings.md) | Fixed |
@@ -248,6 +249,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Searches at the limits can still end a router with a small heap](hard-searches-end-a-small-router.md) | Open |
 | [Servers could not restart while another program kept their disk full](k24-full-disk-keeps-servers-down.md) | Partly fixed |
 | [A message of over 128 MiB was dropped by its sender](large-message-is-dropped.md) | Partly fixed |
+| [While one group is down, every write with a refresh takes 10 s](refresh-waits-for-a-dead-group.md) | Open |
 | [Reading absent ids ended a router during an upgrade](absent-ids-kill-a-router-in-an-upgrade.md) | Fixed |
 | [One alias request ended every server and router, at every start](alias-ends-the-cluster.md) | Fixed |
 | [A few dozen aliases ran the coordinators out of memory, for good](aliases-fill-the-coordinators.md) | Fixed |
