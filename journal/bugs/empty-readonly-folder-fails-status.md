@@ -1,6 +1,6 @@
 # An empty readonly folder fails the status of all snapshots
 
-Status: open
+Status: fixed
 Kind: other
 
 **Found by** a tester of the backup fixes.
@@ -9,4 +9,8 @@ Kind: other
 
 **Cause.** From reading the code: `FolderBlobs.requireMounted` takes an empty folder for a lost mount, even if the map never noted it as founded.
 
-**Test.** `OpenBugsOfTheApiTest.anEmptyReadonlyFolderHidesNoOtherRepositorysStatus`, a `@KnownBug`.
+**Fix.** A readonly folder that was never seen as a repository lists no snapshots. The status of running snapshots reads only repositories that have one, so a lost mount elsewhere does not hide it either.
+
+**Test.** `RepositoryOutageTest.anEmptyReadonlyFolderHidesNoOtherRepositorysStatus` and the one after it.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # `latest` names a moment, and gives an index that had been replaced by then
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester of the fixes to backups.
@@ -9,6 +9,8 @@ Kind: wrong answer
 
 **Cause.** `Sequels.latest` passes over a restored index that took no write, but the moment comes from the snapshot's other indexes, whose logs went on.
 
-**Fix.** None was tried yet. Give `until` a time instead.
+**Fix.** `Heirs` has one rule for `latest` and for a time: the last index that had opened under the name. One that took no write is passed over only after its deletion.
 
-**Test.** `ShippedLogTest.latestHasWhatTheMomentThatItNamesHas`, which is expected to fail.
+**Test.** `RestoreInPlaceTest`: `latestHasWhatTheMomentThatItNamesHas` and `latestWaitsForTheFirstRoundOfARepair`.
+
+**Cost.** Just after a restore in place, `latest` waits for the next round.

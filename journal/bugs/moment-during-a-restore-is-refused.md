@@ -1,6 +1,6 @@
 # A moment during a restore in place is refused for the whole snapshot
 
-Status: open
+Status: fixed
 Kind: other
 
 **Found by** a tester of the backup fixes.
@@ -9,4 +9,8 @@ Kind: other
 
 **Cause.** From reading the code: `Sequels.at` goes by the start of the sequel, which follows the filling, while `Moments.refuseIfReplaced` goes by the creation of the index.
 
-**Test.** `OpenBugsOfTheApiTest.aMomentDuringARestoreInPlaceCanBeRestored`, a `@KnownBug`.
+**Fix.** A restored index has the name from its opening, as the log shows it. Until then a moment gives the deleted one, with its aliases.
+
+**Test.** `RestoreInPlaceTest.aMomentDuringARestoreInPlaceCanBeRestored`.
+
+**Cost.** None.

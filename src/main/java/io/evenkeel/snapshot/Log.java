@@ -142,6 +142,15 @@ public record Log(Blobs blobs) {
     return ROUND.read(blobs, round);
   }
 
+  public boolean isDamaged(String round) {
+    try {
+      var _ = read(round);
+      return false;
+    } catch (Damage _) {
+      return true;
+    }
+  }
+
   public void append(long roundMillis, Round round) {
     ROUND.write(blobs, ROUNDS + digits(roundMillis) + "." + SnapshotId.unique() + ".round", round);
   }

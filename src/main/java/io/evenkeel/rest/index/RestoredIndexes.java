@@ -61,6 +61,11 @@ public record RestoredIndexes(Indexes indexes) {
     return Json.MAPPER.convertValue(requireNonNull(index.schema().restore()), Note.class);
   }
 
+  /** Whether a definition is that of an index which is not being restored. */
+  public static boolean isWhole(String definition) {
+    return Schema.parse(definition).restore() == null;
+  }
+
   /** An index that is being restored, and is to have that name or alias when it opens. */
   static Optional<OpenIndex> awaiting(String name, Catalog catalog) {
     return catalog.all().stream()

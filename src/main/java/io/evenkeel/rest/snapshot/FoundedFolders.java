@@ -50,6 +50,15 @@ final class FoundedFolders {
     }
   }
 
+  /** Whether a reader has come before the cluster that is to write in its folder. */
+  boolean awaitsWriter(Repository repository, Blobs blobs) {
+    String location = locationOf(repository);
+    return location != null
+        && repository.readOnly()
+        && !blobs.isFounded()
+        && !byLocation.latest().containsKey(location);
+  }
+
   /** Forgets the folders that no repository has any more. */
   void forgetUnused(Registry<Repository> repositories, Permit permit) {
     byLocation

@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -70,19 +71,26 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     Archive archive = parts.archive(job.repository().writable());
     long endMillis = requireNonNull(snapshot(archive).end()).millis();
     boolean latest = until.equals("latest");
+    long asked = latest ? Long.MAX_VALUE : parse(until);
     if (latest) {
       awaitDeletions(indexes, client);
     }
-    var sequels = new Sequels(parts, job);
-    List<Sequels.Source> sources =
-        Lists.map(
-            indexes,
-            index ->
-                latest
-                    ? sequels.latest(index, () -> rounds(archive))
-                    : sequels.at(index, parse(until)));
-    List<Manifest.Index> bases = Lists.map(sources, Sequels.Source::index);
-    long millis = latest ? latest(bases, endMillis, archive, client) : parse(until);
+    ClusterMap map = parts.coordination().map();
+    var heirs = new Heirs(archive, job.snapshot(), indexes, map);
+    awaitLog(
+        (log, rounds) -> heirs.read(log, rounds, asked),
+        archive,
+        latest || asked <= parts.time().millis(),
+        () -> latest ? heirs.haveOpenedAsIn(map) : heirs.areKnownAt(asked),
+        client);
+    long millis =
+        latest
+            ? latest(
+                Lists.map(indexes, index -> heirs.shippedAt(index, asked).index()),
+                endMillis,
+                archive,
+                client)
+            : asked;
     if (millis < endMillis) {
       if (latest) {
         return asStored;
@@ -91,13 +99,17 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
           "[until] is before %s, when %s ended. Choose an earlier snapshot"
               .formatted(Instant.ofEpochMilli(endMillis), job.label()));
     }
+    List<Heirs.Source> sources =
+        Lists.map(
+            indexes, index -> latest ? heirs.shippedAt(index, millis) : heirs.at(index, millis));
+    List<Manifest.Index> bases = Lists.map(sources, Heirs.Source::index);
     var replays = new Replays(bases, millis);
-    awaitLog(replays, archive, millis <= parts.time().millis(), replays::haveArrived, client);
+    awaitLog(replays::read, archive, millis <= parts.time().millis(), replays::haveArrived, client);
     if (!replays.haveArrived()) {
       throw replays.shortfall();
     }
     if (!latest) {
-      bases.forEach(index -> refuseIfReplaced(index.id(), millis));
+      bases.forEach(index -> refuseIfReplaced(index.id(), millis, heirs));
     }
     return IntStream.range(0, indexes.size())
         .mapToObj(
@@ -126,7 +138,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
       List<Manifest.Index> indexes, long endMillis, Archive archive, Permit client) {
     var replays = new Replays(indexes, Long.MAX_VALUE);
     awaitLog(
-        replays,
+        replays::read,
         archive,
         true,
         () -> !replays.areCutShort(endMillis) && !replays.areWithinScan(),
@@ -158,12 +170,14 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
   }
 
   /** A deleted index has none of the writes that its name has taken since. */
-  private void refuseIfReplaced(IndexId index, long millis) {
+  private void refuseIfReplaced(IndexId index, long millis, Heirs heirs) {
     ClusterMap map = parts.coordination().map();
     for (IndexInfo live : map.indexes()) {
       if (live.name().equals(index.name())
           && live.id() != index.number()
           && live.createdMillis() < millis
+          && !heirs.include(IndexId.of(live))
+          && RestoredIndexes.isWhole(live.definition())
           && index.isOf(map)) {
         throw ApiException.badRequest(
             "the snapshot's [%s] was deleted, and another index had its name from %s. Choose a moment before that, or a snapshot of the new index"
@@ -185,7 +199,11 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
 
   /** Reads rounds until they are enough. A moment that has just passed is in the next one. */
   private void awaitLog(
-      Replays replays, Archive archive, boolean passed, BooleanSupplier enough, Permit client) {
+      BiConsumer<Log, List<String>> reader,
+      Archive archive,
+      boolean passed,
+      BooleanSupplier enough,
+      Permit client) {
     Duration wait =
         parts.jobs().in(job.repository().name()).stream()
             .filter(each -> passed && each.kind() == RepositoryJob.Kind.LOG)
@@ -196,7 +214,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     var read = new HashSet<String>();
     for (long startNanos = Platform.nanoTime(); ; Platform.parkNanos(PAUSE.toNanos())) {
       client.require();
-      replays.read(new Log(archive.blobs()), rounds(archive).stream().filter(read::add).toList());
+      reader.accept(new Log(archive.blobs()), rounds(archive, read::add));
       if (enough.getAsBoolean() || Platform.nanoTime() - startNanos >= wait.toNanos()) {
         return;
       }
@@ -240,7 +258,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
         replay
             .run(
                 new Log(archive.blobs()),
-                rounds(archive),
+                rounds(archive, _ -> true),
                 stretches -> {
                   if (held.addAll(stretches) && held.size() > MOST_STRETCHES_HELD) {
                     spill.run();
@@ -278,7 +296,16 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
         .orElseThrow(() -> Snapshots.missing(job.repository(), job.snapshot().name()));
   }
 
-  private List<String> rounds(Archive archive) {
-    return Log.since(snapshot(archive).startMillis(), new Log(archive.blobs()).rounds());
+  /**
+   * The wanted ones of those that may follow the snapshot. A damaged one from before it is left
+   * out: if that had a write which the snapshot lacks, a replay finds the gap.
+   */
+  private List<String> rounds(Archive archive, Predicate<String> wanted) {
+    var log = new Log(archive.blobs());
+    long startMillis = snapshot(archive).startMillis();
+    return Log.since(startMillis, log.rounds()).stream()
+        .filter(wanted)
+        .filter(round -> Log.millisOf(round) >= startMillis || !log.isDamaged(round))
+        .toList();
   }
 }

@@ -145,10 +145,7 @@ final class Repositories {
     ObjectNode nodes = Json.object();
     try {
       Archive archive = parts.archive(repository);
-      // A reader may come before the cluster that is to write there.
-      if (!repository.readOnly() || archive.blobs().isFounded()) {
-        var _ = archive.ids();
-      }
+      var _ = parts.snapshotsIn(repository);
       if (!repository.readOnly()) {
         String file = "verify-" + SnapshotId.unique();
         archive.blobs().write(file, new byte[1]);

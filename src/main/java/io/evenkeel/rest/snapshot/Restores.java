@@ -100,7 +100,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
         RepositoryJob.of(
             RepositoryJob.Kind.RESTORE,
             repository,
-            archive.ids().stream()
+            parts.snapshotsIn(repository).stream()
                 .filter(id -> id.name().equals(name))
                 .findAny()
                 .orElseThrow(() -> Snapshots.missing(repository, name)));

@@ -106,14 +106,21 @@ record SnapshotLists(SnapshotParts parts, Repositories repositories) {
    */
   private List<SnapshotView> select(Repository repository, List<String> names, Params params) {
     boolean lenient = params.flag("ignore_unavailable", false);
+    boolean current = names.equals(List.of("_current"));
+    // So a repository that is out of service hides no other's status.
+    if (current
+        && parts.jobs().in(repository.name()).stream()
+            .noneMatch(job -> job.kind() == RepositoryJob.Kind.SNAPSHOT)) {
+      return List.of();
+    }
     Archive archive = parts.archive(repository);
-    List<SnapshotId> all = archive.ids();
+    List<SnapshotId> all = parts.snapshotsIn(repository);
     Map<SnapshotId, RepositoryJob> running =
         parts.jobs().all().stream()
             .filter(job -> job.kind() == RepositoryJob.Kind.SNAPSHOT)
             .collect(Collectors.toMap(RepositoryJob::snapshot, job -> job));
     List<SnapshotId> chosen =
-        names.equals(List.of("_current"))
+        current
             ? all.stream().filter(running::containsKey).toList()
             : SnapshotApi.select(
                 all,

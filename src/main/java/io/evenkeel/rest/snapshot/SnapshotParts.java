@@ -7,6 +7,7 @@ import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.snapshot.blob.Repository;
 import io.evenkeel.snapshot.blob.Storage;
@@ -35,6 +36,12 @@ record SnapshotParts(
     Blobs blobs = storage.open(repository);
     folders.beforeUse(repository, blobs);
     return new Archive(blobs);
+  }
+
+  /** The snapshots in a repository. Throws if that has lost its mount. */
+  List<SnapshotId> snapshotsIn(Repository repository) {
+    Archive archive = archive(repository);
+    return folders.awaitsWriter(repository, archive.blobs()) ? List.of() : archive.ids();
   }
 
   int batchesAtOnce() {

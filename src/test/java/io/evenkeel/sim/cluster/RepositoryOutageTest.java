@@ -68,6 +68,42 @@ class RepositoryOutageTest {
   }
 
   @Test
+  void anEmptyReadonlyFolderHidesNoOtherRepositorysStatus() {
+    play(
+        run -> {
+          run.begin("1s");
+          assertThat(((FolderBlobs) run.blobs()).root().resolveSibling("theirs").toFile().mkdir())
+              .isTrue();
+          run.ok(
+              "PUT",
+              "/_snapshot/theirs",
+              "{'type': 'fs', 'settings': {'location': 'theirs', 'readonly': true}}");
+
+          Answer answer = run.send("GET", "/_snapshot/_status", "");
+
+          assertThat(answer.status()).as("the status of all snapshots: %s", answer).isEqualTo(200);
+          assertThat(run.ok("GET", "/_snapshot/theirs/_all", "").path("snapshots")).isEmpty();
+        });
+  }
+
+  @Test
+  void aLostMountIsAnOutageForAReaderTooButHidesNoStatus() {
+    play(
+        run -> {
+          run.begin("1s");
+          run.ok(
+              "PUT",
+              "/_snapshot/reader",
+              "{'type': 'fs', 'settings': {'location': 'r', 'readonly': true}}");
+          run.unmounted(
+              () -> {
+                assertThat(run.send("GET", "/_snapshot/reader/_all", "").status()).isEqualTo(500);
+                assertThat(run.send("GET", "/_snapshot/_status", "").status()).isEqualTo(200);
+              });
+        });
+  }
+
+  @Test
   void aRestoreOutwaitsALostMount() {
     play(
         run -> {

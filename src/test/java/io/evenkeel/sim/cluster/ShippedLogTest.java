@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.work.Shipper;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,82 +81,17 @@ class ShippedLogTest {
   }
 
   @Test
-  void aDeletedIndexIsNotTakenForTheNextOfItsName() {
+  void aDamagedRoundBeforeASnapshotFailsNoMomentAfterIt() {
     play(
         run -> {
-          run.begin("1s");
-          run.ok("DELETE", "/jobs", "");
+          run.register("1s");
+          run.ok("PUT", "/_snapshot/r/earlier?wait_for_completion", "");
+          run.pass(3);
+          String round = new Log(run.blobs()).rounds().getFirst();
+          run.snapshot();
           long moment = run.add(2);
-          run.pass(3);
-          assertThat(run.ok("GET", "/_snapshot/r/_log", "").at("/indices/jobs").toString())
-              .contains("Take a snapshot")
-              .doesNotContain("shipped_until");
-          assertThat(run.restore(moment).toString()).contains("another index had its name");
-        });
-  }
-
-  @Test
-  void anIndexThatIsRestoredInPlaceIsLogged() {
-    play(run -> assertThat(run.restoredUntil(run.writeAfterRestoreInPlace())).isEqualTo(2));
-  }
-
-  @Test
-  void aSnapshotFollowsItsNameThroughSeveralRestoresInPlace() {
-    play(
-        run -> {
-          long second = run.writeAfterRestoreInPlace();
-          run.ok("DELETE", "/jobs", "");
-          run.ok("POST", "/_snapshot/r/s/_restore?wait_for_completion", "{'until': 'latest'}");
-          run.add(3);
-          run.restartRouters(_ -> {});
-          run.ok("POST", "/_snapshot/r/_cleanup", "");
-          assertThat(run.get("/_snapshot/r/_log"))
-              .contains("shipped_until")
-              .doesNotContain("reason");
-          assertThat(run.ok("GET", "/_snapshot/r/_all", "").path("snapshots")).hasSize(1);
-          assertThat(run.restoredUntil("latest")).isEqualTo(3);
-          run.ok("DELETE", "/copy", "");
-          assertThat(run.restoredUntil(second)).isEqualTo(2);
-          run.ok("DELETE", "/_snapshot/r/s", "");
-          assertThat(run.blobs().list("layers/")).isEmpty();
-          assertThat(run.blobs().list("snapshots/")).isEmpty();
-        });
-  }
-
-  @Test
-  void latestPassesOverARestoreThatTookNoWrite() {
-    play(
-        run -> {
-          run.begin("1s");
-          run.add(2);
-          run.ok("DELETE", "/jobs", "");
-          run.ok("POST", "/_snapshot/r/s/_restore?wait_for_completion", "");
-          run.pass(3);
-          assertThat(run.restoredUntil("latest")).isEqualTo(2);
-        });
-  }
-
-  @Test
-  @KnownBug(value = "latest-undoes-a-repair", failsAt = "listings at the named moment")
-  void latestHasWhatTheMomentThatItNamesHas() {
-    play(
-        run -> {
-          run.ok("PUT", "/firms", "");
-          run.begin("1s");
-          run.ok("DELETE", "/jobs/_doc/1", "");
-          run.ok("DELETE", "/jobs", "");
-          String restore = "/_snapshot/r/s/_restore?wait_for_completion";
-          run.ok("POST", restore, "{'indices': 'jobs'}");
-          run.pass(5);
-          String copy = "{'rename_pattern': '^', 'rename_replacement': '%s-', 'until': '%s'}";
-          String named =
-              run.ok("POST", restore, copy.formatted("latest", "latest"))
-                  .at("/snapshot/until")
-                  .asText();
-          run.ok("POST", restore, copy.formatted("named", named));
-          assertThat(run.ok("GET", "/latest-jobs/_count", "").path("count").asInt())
-              .as("listings at the named moment")
-              .isEqualTo(run.ok("GET", "/named-jobs/_count", "").path("count").asInt());
+          run.blobs().write(round, new byte[20]);
+          assertThat(run.restoredUntil(moment)).isEqualTo(2);
         });
   }
 
