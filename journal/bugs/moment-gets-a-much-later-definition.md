@@ -7,7 +7,7 @@ Kind: wrong answer
 
 **Cause.** A round stored one definition, from its end.
 
-**Fix.** Each server remembers the definitions that have ended, and when it first heard so. After a change, the router asks them all, takes the earliest time, and stores the round as several. A first fix had the router note the definitions at each interval, which was coarse, and died with the router. A tester of that fix also got an undone change at an earlier moment (`undone-change-reaches-earlier-moments`), and a deleted index without its last field (`deleted-index-gets-an-earlier-mapping`). The map was not chosen, since it would have to keep every unshipped definition. So the times are still lost if all servers and that router restart before the round.
+**Fix.** Each server remembers the definitions that have ended, and when it first heard so. After a change, the router asks them all, takes the earliest time, and stores the round as several. A first fix had the router note the definitions at each interval, which was coarse, and died with the router. A tester of that fix also got an undone change at an earlier moment (`undone-change-reaches-earlier-moments`), and a deleted index without its last field (`deleted-index-gets-an-earlier-mapping`). The map was not chosen, since it would have to keep every unshipped definition. The servers now keep a [timeline](../timeline.md) on disk.
 
 **Test.** `ShippedLogTest`: `aMomentBeforeATakeoverHasItsOwnAliases` and the two after it.
 

@@ -1,6 +1,6 @@
 # A restored moment names a default pipeline that the backup lacks
 
-Status: open
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of the fixes to backups.
@@ -9,6 +9,8 @@ Kind: lost data
 
 **Cause.** The log has an index's settings, but no pipelines or templates. Those come from [the snapshot](k5-snapshot-lacks-pipelines-and-templates.md).
 
-**Fix.** None was tried yet. Take a snapshot after changing one, or store it again after the restore.
+**Fix.** The [timeline](../timeline.md) has templates, pipelines and pinned words too. Their changes are shipped to `global/`, and laid over the snapshot's. An index that was deleted before the moment brings its default pipeline.
 
-**Test.** `GlobalStateTest.aMomentHasThePipelineThatItsIndexNames`, which is expected to fail.
+**Test.** `GlobalStateTest.aMomentHasThePipelineThatItsIndexNames` and the two after it.
+
+**Cost.** One more file for an interval with such a change, and one at each takeover. It takes feature level 16.

@@ -9,10 +9,10 @@ Kind: wrong answer
 
 **Cause.** A server dates a change when it hears of it. The others had forgotten this one, so the late date stood, and the log went back to the older definition until then.
 
-**Fix.** A router that takes over the log drops each index's former definitions until the one in the last round.
+**Fix.** A first one dropped the definitions before that of the last round. The late date still stood for a change that was never shipped, and a restart of every node lost such changes altogether. Now each server keeps its [timeline](../timeline.md) on disk, and one that did not answer is asked again.
 
-**Test.** `ShippedLogTest.aServerThatHearsLateOfAShippedChangeDoesNotUndoIt`.
+**Test.** `ShippedLogTest`: `aServerThatHearsLateOfAShippedChangeDoesNotUndoIt` and `unshippedChangesKeepTheirTimesThoughEveryNodeRestarts`.
 
-**Cost.** If no server remembers the last round's definition, the unshipped moments before a takeover get the definition at the takeover.
+**Cost.** With a log, each server syncs one more row for each change of a definition.
 
-**Limits,** from reading the code. The late date still stands for a change that was never shipped. Rounds hold no mapping versions, so a definition that was changed and changed back is taken for its first use.
+**Limit.** A change gets a late date if every server that heard of it in time is down when it is shipped.

@@ -7,8 +7,8 @@ import io.evenkeel.placement.TreeBalanceClient;
 import io.evenkeel.redefine.Redefiner;
 import io.evenkeel.replication.server.Replication;
 import io.evenkeel.snapshot.blob.Storage;
-import io.evenkeel.snapshot.work.FormerDefinitions;
 import io.evenkeel.snapshot.work.LocalCopies;
+import io.evenkeel.snapshot.work.SeenDefinitions;
 import io.evenkeel.snapshot.work.Shipper;
 import io.evenkeel.snapshot.work.Uploader;
 import io.evenkeel.snapshot.work.Work;
@@ -90,7 +90,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             host.maps()::current,
             host.headroom(),
             wiring::searches);
-    FormerDefinitions.serve(host.calls(), host.loop(), host.maps(), time);
+    SeenDefinitions.serve(host.calls(), host.loop(), host.maps(), host.store(), time);
     var workshop = new Workshop(host.loop(), host.calls(), storage);
     workshop.offerByRepository(
         Work.Upload.class,

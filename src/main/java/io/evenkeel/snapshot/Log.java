@@ -26,7 +26,7 @@ public record Log(Blobs blobs) {
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
   /** If routers' clocks differ by more, a restore may find a gap and be refused. */
-  private static final long SKEW_MILLIS = Duration.ofMinutes(1).toMillis();
+  static final long SKEW_MILLIS = Duration.ofMinutes(1).toMillis();
 
   /** One index's part of a round, with its stretches in order of range. */
   public record Part(IndexId index, String definition, List<Stretch> stretches) {
@@ -110,7 +110,7 @@ public record Log(Blobs blobs) {
     return "changes/" + millis / HOUR_MILLIS + "/";
   }
 
-  private static String digits(long millis) {
+  static String digits(long millis) {
     return String.format(Locale.ROOT, "%013d", millis);
   }
 

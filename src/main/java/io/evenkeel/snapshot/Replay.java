@@ -28,6 +28,7 @@ public final class Replay {
   private List<Front> fronts;
   private String definition;
   private long blurredUntilMillis;
+  private long liveThroughMillis;
   private long deletedMillis = Long.MAX_VALUE;
 
   public Replay(Manifest.Index base, long untilMillis) {
@@ -61,6 +62,7 @@ public final class Replay {
     if (part != null && deletedMillis == Long.MAX_VALUE) {
       reader.accept(advance(part));
       definition = part.definition();
+      liveThroughMillis = part.isLast() ? liveThroughMillis : throughMillis();
       deletedMillis = part.isLast() && hasArrived() ? Log.millisOf(file) : Long.MAX_VALUE;
     }
   }
@@ -97,6 +99,11 @@ public final class Replay {
   /** When the round ended that found the index deleted, or never if the replay ended before it. */
   public long deletedMillis() {
     return deletedMillis;
+  }
+
+  /** The last time up to the moment at which the rounds so far show that the index existed. */
+  public long liveMillis() {
+    return Math.min(untilMillis, liveThroughMillis);
   }
 
   /** How far the rounds so far reach, or 0. */

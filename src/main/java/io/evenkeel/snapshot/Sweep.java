@@ -30,6 +30,7 @@ public final class Sweep {
           | layers/UUID/ UUID \\.(\\d+|contents|fingerprints|manifest)
           | layers/UUID/ UUID \\.global\\.manifest (\\.bodies)?
           | log/ \\d{13} \\.UUID \\.round
+          | global/ \\d{13} \\.UUID \\.revisions
           | changes/\\d+/ \\d{13} \\.UUID \\.\\d+
           ) (\\.[0-9a-f]{1,16}\\.partial)?
           """
@@ -57,6 +58,7 @@ public final class Sweep {
     sweep.unneeded.putAll(blobs.list(SnapshotId.RECORDS));
     var log = new Log(blobs);
     List<String> rounds = log.rounds();
+    NavigableMap<String, Long> global = new GlobalLog(blobs).files();
     // A list takes time, and can miss both a new snapshot and the base that was deleted after it
     // began. The next list has the new one.
     var seen = new HashSet<SnapshotId>();
@@ -66,6 +68,7 @@ public final class Sweep {
       quiet = more.isEmpty() ? quiet + 1 : 0;
     }
     sweep.delete(sweep.unneeded);
+    sweep.delete(global.headMap(GlobalLog.firstFor(sweep.oldestMillis)));
     int needed = seen.isEmpty() ? 0 : Log.since(sweep.oldestMillis, rounds).size();
     log.filesOf(rounds.subList(0, rounds.size() - needed), sweep::delete);
     return sweep.freed;

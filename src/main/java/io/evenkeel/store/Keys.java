@@ -47,6 +47,8 @@ public final class Keys {
   /** No group has this slot, and no other row this kind. */
   private static final int HISTORY = -1;
 
+  private static final int REVISION = -2;
+
   private Keys() {}
 
   public static byte[] slot(int slot) {
@@ -142,6 +144,10 @@ public final class Keys {
 
   static byte[] history(long... numbers) {
     return of(HISTORY, HISTORY, numbers);
+  }
+
+  static byte[] revision(long... numbers) {
+    return of(HISTORY, REVISION, numbers);
   }
 
   public static byte[] entry(int slot, long position) {

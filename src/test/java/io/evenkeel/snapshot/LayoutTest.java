@@ -28,6 +28,10 @@ class LayoutTest {
         .as(all)
         .isEqualTo("1:2241040108067100587");
     assertThat(Hashes.of(Archive.BODIES.codec().describe())).isEqualTo(7849904892667025778L);
+    assertThat(GlobalLog.SHIPMENT.codec().describe())
+        .isEqualTo(
+            "Shipment(indexes: List<IndexId(name: String, number: Long, createdMillis: Long)>, "
+                + "revisions: List<Revision(key: String, mapVersion: Long, millis: Long, text: String?)>)");
   }
 
   @Test

@@ -1,44 +1,39 @@
 package io.evenkeel.rest.snapshot;
 
-import static io.evenkeel.snapshot.work.FormerDefinitions.hasEnded;
-
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.ServerInfo;
-import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.SideBySide;
-import io.evenkeel.snapshot.work.FormerDefinitions;
-import io.evenkeel.snapshot.work.FormerDefinitions.AskFormers;
-import io.evenkeel.snapshot.work.FormerDefinitions.Former;
+import io.evenkeel.snapshot.Timeline;
+import io.evenkeel.snapshot.Timeline.Revision;
+import io.evenkeel.snapshot.work.SeenDefinitions;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The definitions that indexes have had since the log's last round, as the servers remember them.
- * With them, a round is stored as several, so that each moment gets those of its time. Thread-safe.
+ * The {@link Timeline} that the servers' accounts add up to. With it, a round is stored as several,
+ * so that each moment gets the definitions of its time. Thread-safe.
  */
 final class Definitions {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final int SERVERS_AT_ONCE = 256;
 
   private final Calls calls;
+  private final Timeline timeline = new Timeline();
 
-  /** In order of their ends. */
-  private final List<Former> formers = new ArrayList<>();
-
-  private volatile ClusterMap learned = ClusterMap.EMPTY;
+  /** By server, the map up to which it has given its account. */
+  private final Map<Integer, ClusterMap> told = new ConcurrentHashMap<>();
 
   Definitions(Calls calls) {
     this.calls = calls;
@@ -46,54 +41,56 @@ final class Definitions {
 
   /** Asks about the changes up to that map, if there are any. Blocks, and may throw a 503. */
   void learn(ClusterMap map) {
-    ClusterMap before = learned;
-    if (map.featureLevel() < FormerDefinitions.LEVEL
-        || (map.indexes().equals(before.indexes()) && map.lineage().equals(before.lineage()))) {
+    if (map.featureLevel() < SeenDefinitions.LEVEL) {
       return;
     }
-    // A change took effect when the first server had it.
-    Map<IndexInfo, Map.Entry<Address, Former>> first = new ConcurrentHashMap<>();
-    var dates = new AskFormers(before.version(), map.version(), false);
-    List<Boolean> answered =
-        SideBySide.map(
-            map.servers().stream().filter(ServerInfo::live).map(ServerInfo::address).toList(),
-            SERVERS_AT_ONCE,
-            server -> {
-              Optional<List<Former>> reply = ask(server, dates);
-              for (Former each : reply.orElse(List.of())) {
-                first.merge(
-                    each.index(),
-                    Map.entry(server, each),
-                    (one, other) ->
-                        one.getValue().endMillis() <= other.getValue().endMillis() ? one : other);
-              }
-              return reply.isPresent();
-            });
-    if (!answered.contains(true)) {
+    List<ServerInfo> behind =
+        map.servers().stream().filter(server -> server.live() && !hasTold(server, map)).toList();
+    List<Optional<List<Revision>>> outlines =
+        SideBySide.map(behind, SERVERS_AT_ONCE, server -> ask(server, map, false));
+    var texts = new HashMap<@Nullable String, @Nullable String>();
+    for (int i = 0; i < behind.size(); i++) {
+      ServerInfo server = behind.get(i);
+      outlines.get(i).ifPresent(outline -> take(outline, server, map, texts));
+    }
+    if (map.servers().stream().noneMatch(server -> hasTold(server, map))) {
       throw unanswered();
     }
-    var texts = new HashMap<IndexInfo, IndexInfo>();
-    var found = new ArrayList<Former>();
-    first.forEach(
-        (index, witness) -> {
-          if (!texts.containsKey(index)) {
-            ask(witness.getKey(), new AskFormers(before.version(), map.version(), true))
-                .orElseThrow(Definitions::unanswered)
-                .forEach(each -> texts.put(each.withoutText().index(), each.index()));
-          }
-          IndexInfo whole = texts.get(index);
-          if (whole != null) {
-            found.add(
-                new Former(whole, witness.getValue().mapVersion(), witness.getValue().endMillis()));
-          }
-        });
-    add(found, map);
   }
 
-  private Optional<List<Former>> ask(Address server, AskFormers ask) {
+  private ClusterMap toldBy(ServerInfo server) {
+    return told.getOrDefault(server.id(), ClusterMap.EMPTY);
+  }
+
+  private boolean hasTold(ServerInfo server, ClusterMap map) {
+    return !Timeline.mayDiffer(toldBy(server), map);
+  }
+
+  /** Adds a server's account, and fetches its texts unless they are among those, by digest. */
+  private void take(
+      List<Revision> outline,
+      ServerInfo server,
+      ClusterMap map,
+      Map<@Nullable String, @Nullable String> texts) {
+    if (!outline.stream().allMatch(each -> texts.containsKey(each.text()))) {
+      ask(server, map, true)
+          .orElseThrow(Definitions::unanswered)
+          .forEach(each -> texts.put(SeenDefinitions.digest(each.text()), each.text()));
+    }
+    synchronized (this) {
+      outline.stream()
+          .filter(each -> texts.containsKey(each.text()))
+          .forEach(each -> timeline.add(each.withText(texts.get(each.text()))));
+      timeline.trim();
+    }
+    told.put(server.id(), map);
+  }
+
+  private Optional<List<Revision>> ask(ServerInfo server, ClusterMap map, boolean withTexts) {
+    var ask = new SeenDefinitions.AskRevisions(toldBy(server).version(), map.version(), withTexts);
     return calls
-        .call(server, ask, TIMEOUT)
-        .handle((reply, _) -> Optional.ofNullable(reply).map(FormerDefinitions.Formers::all))
+        .call(server.address(), ask, TIMEOUT)
+        .handle((reply, _) -> Optional.ofNullable(reply).map(SeenDefinitions.Revisions::all))
         .join();
   }
 
@@ -101,44 +98,32 @@ final class Definitions {
     return ApiException.unanswered("the servers have not said when the indexes changed");
   }
 
-  private synchronized void add(List<Former> found, ClusterMap map) {
-    if (map.version() > learned.version()) {
-      found.stream()
-          .filter(each -> hasEnded(each.index(), map) && !hasEnded(each.index(), learned))
-          .forEach(formers::add);
-      formers.sort(Comparator.comparingLong(Former::endMillis));
-      FormerDefinitions.trim(formers);
-      learned = map;
-    }
-  }
-
-  /**
-   * Forgets an index's definitions until the one that the log has last. A server that was away
-   * dates the end of an older one by its own return, and the others may have forgotten the true
-   * date.
-   */
-  synchronized void resumeFrom(Log.Part last) {
-    formers.removeAll(
-        newestFirst(last.index()).toList().reversed().stream()
-            .takeWhile(each -> !each.index().definition().equals(last.definition()))
-            .toList());
-  }
-
-  synchronized void forgetUpTo(ClusterMap map) {
-    formers.removeIf(each -> hasEnded(each.index(), map));
+  /** Takes a round of that time as an account too, since the servers that gave it may be gone. */
+  synchronized void wasShipped(Log.Part part, long millis) {
+    revisionsOf(part.index()).stream()
+        .filter(each -> part.definition().equals(each.text()))
+        .findFirst()
+        .ifPresent(
+            first ->
+                timeline.add(new Revision(first.key(), first.mapVersion(), millis, first.text())));
   }
 
   /** The definition with which an index was deleted, if that is known. */
   synchronized Optional<String> last(IndexId deleted) {
-    return newestFirst(deleted).findFirst().map(each -> each.index().definition());
+    return definitionAt(deleted, Long.MAX_VALUE);
+  }
+
+  /** Those of templates, pipelines and pinned words. */
+  synchronized List<Revision> global() {
+    return timeline.all().stream().filter(Revision::isGlobal).toList();
   }
 
   /** Cuts a round wherever a definition changed after that time. The first piece has the writes. */
   synchronized List<Log.Round> cut(List<Log.Part> round, long afterMillis) {
     List<Long> ends =
         round.stream()
-            .flatMap(part -> newestFirst(part.index()))
-            .map(Former::endMillis)
+            .flatMap(part -> revisionsOf(part.index()).stream().skip(1))
+            .map(Revision::millis)
             .filter(end -> end > afterMillis)
             .distinct()
             .sorted()
@@ -154,17 +139,21 @@ final class Definitions {
   }
 
   private Log.Part asOf(Log.Part part, long millis) {
-    List<Former> later =
-        newestFirst(part.index()).takeWhile(each -> each.endMillis() > millis).toList();
-    if (later.isEmpty()) {
+    if (revisionsOf(part.index()).stream().allMatch(each -> each.millis() <= millis)) {
       return part.isLast() ? part : part.until(millis, part.definition());
     }
-    return part.until(millis, later.getLast().index().definition());
+    return part.until(millis, definitionAt(part.index(), millis).orElse(part.definition()));
   }
 
-  private Stream<Former> newestFirst(IndexId index) {
-    return formers.stream()
-        .filter(each -> IndexId.of(each.index()).equals(index))
-        .sorted(Comparator.comparingInt(each -> -each.index().mappingVersion()));
+  /** The last that it had by that time, or else the first that is known. */
+  private Optional<String> definitionAt(IndexId index, long millis) {
+    return revisionsOf(index).stream()
+        .filter(each -> each.text() != null)
+        .reduce((earlier, later) -> later.millis() <= millis ? later : earlier)
+        .map(Revision::text);
+  }
+
+  private Collection<Revision> revisionsOf(IndexId index) {
+    return timeline.of(Timeline.keyOf(index));
   }
 }

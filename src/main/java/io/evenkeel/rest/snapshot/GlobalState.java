@@ -7,7 +7,13 @@ import io.evenkeel.rest.Registry;
 import io.evenkeel.rest.search.Pipelines;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.GlobalLog;
+import io.evenkeel.snapshot.Manifest;
+import io.evenkeel.snapshot.Timeline;
+import io.evenkeel.snapshot.Timeline.Revision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +31,50 @@ record GlobalState(SnapshotParts parts) {
     return byPath;
   }
 
+  /** What a repository has of one time, with the templates and pipelines by their paths. */
+  record Stored(List<String> pins, Map<String, String> bodies) {
+    private Stored at(long millis, List<Revision> changes) {
+      List<String> words = pins;
+      var byPath = new TreeMap<>(bodies);
+      for (Revision change : changes) {
+        if (change.millis() > millis) {
+          continue;
+        }
+        if (change.key().equals(Timeline.PINS)) {
+          words = Timeline.pinsIn(change);
+        } else {
+          byPath.compute(change.key(), (_, _) -> change.text());
+        }
+      }
+      return new Stored(words, byPath);
+    }
+  }
+
+  /**
+   * That of a restore's moment, or of the last deletion if no index outlived it. An index that was
+   * deleted earlier brings the default pipeline that it had, if that is gone.
+   */
+  Stored read(RepositoryJob job, Manifest manifest, List<Moments.Moment> moments) {
+    Archive archive = parts.archive(job.repository());
+    var base = new Stored(manifest.pinnedWords(), archive.bodies(job.snapshot()));
+    long millis = moments.stream().mapToLong(Moments.Moment::liveMillis).max().orElse(0);
+    if (millis == 0) {
+      return base;
+    }
+    List<Revision> changes =
+        new GlobalLog(archive.blobs()).after(new Moments(parts, job).snapshot(archive), millis);
+    Stored state = base.at(millis, changes);
+    var bodies = new TreeMap<>(state.bodies);
+    for (Moments.Moment moment : moments) {
+      String path =
+          Pipelines.of(parts.coordination()).path()
+              + "/"
+              + Schema.parse(moment.definition()).defaultPipeline();
+      bodies.computeIfAbsent(path, base.at(moment.liveMillis(), changes).bodies::get);
+    }
+    return new Stored(state.pins, bodies);
+  }
+
   /**
    * How a restore treats the cluster's own.
    *
@@ -34,10 +84,9 @@ record GlobalState(SnapshotParts parts) {
   record Options(boolean templates, boolean overwrites) {}
 
   /** Adds them to the cluster's. Returns why any was left out, by its path. */
-  Map<String, String> restore(
-      List<String> pins, Map<String, String> bodies, Options options, Permit permit) {
-    parts.coordination().apply(new Command.ChangePins(pins, List.of()), permit);
-    var left = new TreeMap<>(bodies);
+  Map<String, String> restore(Stored stored, Options options, Permit permit) {
+    parts.coordination().apply(new Command.ChangePins(stored.pins, List.of()), permit);
+    var left = new TreeMap<>(stored.bodies);
     Map<String, String> refusals;
     // A template may clash with a live one that is yet to be replaced.
     do {

@@ -53,18 +53,20 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
    *
    * @param deletedMillis as in {@link Replay}, or 0 if none ran. A deleted index's definition is
    *     from then instead
+   * @param liveMillis as in {@link Replay}, or 0 if none ran
    */
   record Moment(
       Manifest.Index index,
       @Nullable String sequel,
       String definition,
       long millis,
-      long deletedMillis) {}
+      long deletedMillis,
+      long liveMillis) {}
 
   /** Throws a 400 unless the log can bring them all to that time, which may be {@code latest}. */
   List<Moment> find(List<Manifest.Index> indexes, @Nullable String until, Permit client) {
     List<Moment> asStored =
-        Lists.map(indexes, index -> new Moment(index, null, index.definition(), 0, 0));
+        Lists.map(indexes, index -> new Moment(index, null, index.definition(), 0, 0, 0));
     if (until == null) {
       return asStored;
     }
@@ -120,7 +122,8 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
                   sources.get(i).sequel(),
                   replay.definition(),
                   millis,
-                  replay.deletedMillis());
+                  replay.deletedMillis(),
+                  replay.liveMillis());
             })
         .toList();
   }
@@ -290,7 +293,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     return new SnapshotId(SnapshotId.SCRATCH, job.id());
   }
 
-  private Archive.Snapshot snapshot(Archive archive) {
+  Archive.Snapshot snapshot(Archive archive) {
     return archive
         .find(job.snapshot())
         .orElseThrow(() -> Snapshots.missing(job.repository(), job.snapshot().name()));

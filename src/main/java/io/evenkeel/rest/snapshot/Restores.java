@@ -28,7 +28,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -105,14 +104,14 @@ record Restores(SnapshotParts parts, Repositories repositories) {
                 .findAny()
                 .orElseThrow(() -> Snapshots.missing(repository, name)));
     Manifest manifest;
-    Map<String, String> bodies;
+    GlobalState.Stored state;
     List<Moments.Moment> moments;
     try {
       manifest = archive.manifest(job.snapshot());
-      bodies = global ? archive.bodies(job.snapshot()) : Map.of();
       List<Manifest.Index> chosen = choose(manifest, body);
       archive.requireLayers(new Manifest(chosen, List.of()));
       moments = new Moments(parts, job).find(chosen, options.get("until"), request.permit());
+      state = global ? new GlobalState(parts).read(job, manifest, moments) : null;
     } catch (Damage damage) {
       throw refusal(job, Snapshots.whyUnrestored(parts, job, damage));
     }
@@ -127,9 +126,8 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     var leftOut = new TreeMap<String, String>();
     Runnable lastStep =
         () -> {
-          if (global) {
-            leftOut.putAll(
-                new GlobalState(parts).restore(manifest.pinnedWords(), bodies, treatment, client));
+          if (state != null) {
+            leftOut.putAll(new GlobalState(parts).restore(state, treatment, client));
           }
         };
     var _ =

@@ -13,12 +13,14 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Damage;
+import io.evenkeel.snapshot.GlobalLog;
 import io.evenkeel.snapshot.HashRange;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
+import io.evenkeel.snapshot.Timeline.Revision;
 import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.snapshot.blob.Repository;
 import io.evenkeel.snapshot.work.Work;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,8 +72,10 @@ final class Shipping {
 
   private final Definitions earlier;
 
-  /** How far earlier turns had shipped. */
-  private long resumedMillis;
+  /** The time up to which each index's definitions are in the log. */
+  private final Map<IndexId, Long> reachedMillis = new HashMap<>();
+
+  private Set<Revision> shippedGlobal = Set.of();
 
   /** Whatever the clock says, a round is named after every earlier one and every snapshot. */
   private long lastNameMillis;
@@ -155,7 +160,7 @@ final class Shipping {
             ApiException.unanswered("a round is overdue: the repository or a server is slow"));
       }
       try {
-        earlier.learn(parts.coordination().map()); // Servers forget when they restart.
+        earlier.learn(parts.coordination().map()); // The servers may be replaced meanwhile.
       } catch (RuntimeException e) {
         LOG.debug("The definitions could not be learned", e);
       }
@@ -195,7 +200,6 @@ final class Shipping {
   }
 
   private Log.Round round(Archive archive) {
-    ClusterMap atStart = parts.coordination().map();
     var log = new Log(archive.blobs());
     // A snapshot that is about to end may begin the log of an index that is deleted by then.
     Set<SnapshotId> taking = parts.jobs().snapshotsBeingTaken();
@@ -237,13 +241,15 @@ final class Shipping {
     earlier.learn(atEnd);
     if (!round.isEmpty()) {
       long nameMillis = Math.max(millis, parts.time().millis());
-      for (Log.Round piece : earlier.cut(round, resumedMillis)) {
+      shipGlobalState(archive, atEnd, nameMillis);
+      long afterMillis =
+          round.stream().mapToLong(part -> reachedBy(part.index())).min().orElseThrow();
+      for (Log.Round piece : earlier.cut(round, afterMillis)) {
         turn.require();
         lastNameMillis = nameMillis++;
         log.append(lastNameMillis, piece);
       }
     }
-    earlier.forgetUpTo(atStart);
     round.forEach(this::note);
     deleted.stream()
         .filter(
@@ -254,7 +260,41 @@ final class Shipping {
                             each -> taking.contains(each.id()) && each.indexes().contains(index)))
         .forEach(definitions::remove);
     deleted.forEach(shipped::remove);
+    reachedMillis.keySet().retainAll(shipped.keySet());
     return new Log.Round(round);
+  }
+
+  private long reachedBy(IndexId index) {
+    return reachedMillis.computeIfAbsent(
+        index,
+        _ ->
+            snapshots.stream()
+                .filter(each -> each.indexes().contains(index))
+                .findFirst()
+                .orElseThrow()
+                .startMillis());
+  }
+
+  /** Ships what is new, if one of this cluster's snapshots has the global state. */
+  private void shipGlobalState(Archive archive, ClusterMap map, long millis) {
+    List<Revision> all = earlier.global();
+    List<Revision> news = all.stream().filter(each -> !shippedGlobal.contains(each)).toList();
+    if (news.isEmpty()) {
+      return;
+    }
+    List<IndexId> stored =
+        snapshots.stream()
+            .filter(each -> requireNonNull(each.start()).globalState())
+            .flatMap(each -> each.indexes().stream())
+            .filter(index -> index.isOf(map))
+            .toList();
+    if (!stored.isEmpty()) {
+      Stream<IndexId> live = map.indexes().stream().map(IndexId::of);
+      turn.require();
+      new GlobalLog(archive.blobs())
+          .append(millis, Stream.concat(stored.stream(), live).distinct().toList(), news);
+      shippedGlobal = Set.copyOf(all);
+    }
   }
 
   /**
@@ -277,11 +317,10 @@ final class Shipping {
         lastMillis = Math.min(lastMillis, part.throughMillis());
         if (unfound.remove(part.index()) != null) {
           definitions.putIfAbsent(part.index(), part.definition());
-          earlier.resumeFrom(part);
+          earlier.wasShipped(part, Log.millisOf(last.orElseThrow()));
           note(part);
         }
       }
-      resumedMillis = lastMillis;
       for (Archive.Snapshot snapshot : snapshots) {
         if (requireNonNull(snapshot.end()).millis() < lastMillis - LONGEST_INTERVAL.toMillis()) {
           followed.add(snapshot.id());
@@ -315,6 +354,7 @@ final class Shipping {
   }
 
   private void note(Log.Part part) {
+    reachedMillis.put(part.index(), part.throughMillis());
     shipped.put(
         part.index(), Lists.map(part.stretches(), each -> new Shipped(each.range(), each.to())));
   }

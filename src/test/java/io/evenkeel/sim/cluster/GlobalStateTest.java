@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.Lists;
-import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -61,7 +60,6 @@ class GlobalStateTest {
   }
 
   @Test
-  @KnownBug(value = "moment-lacks-its-default-pipeline", failsAt = "restored pipelines")
   void aMomentHasThePipelineThatItsIndexNames() {
     play(
         run -> {
@@ -82,6 +80,60 @@ class GlobalStateTest {
           assertThat(run.send("GET", "/_search/pipeline/blend", "").status())
               .as("restored pipelines")
               .isEqualTo(200);
+        });
+  }
+
+  @Test
+  void eachMomentOfAnIntervalHasItsOwnTemplates() {
+    play(
+        run -> {
+          run.ok("PUT", "/_template/old", "{'index_patterns': ['old-*']}");
+          run.begin("10s");
+          run.pass(10);
+          long before = run.add(2);
+          run.ok("PUT", "/_template/brief", "{'index_patterns': ['brief-*']}");
+          run.ok("DELETE", "/_template/old", "");
+          long between = run.add(3);
+          run.ok("DELETE", "/_template/brief", "");
+          run.ok("PUT", "/_template/old", "{'index_patterns': ['old-*']}");
+          long after = run.add(4);
+          run.pass(12);
+          run.ok("POST", "/_snapshot/r/_cleanup", "");
+          for (long moment : List.of(between, before, after)) {
+            restore(run, ", 'until': " + moment);
+            assertThat(run.ok("GET", "/_template", "").has("brief"))
+                .as("brief")
+                .isEqualTo(moment == between);
+            run.ok("DELETE", "/_template/*", "");
+          }
+          restore(run, ", 'until': " + between);
+          assertThat(run.ok("GET", "/_template", "").fieldNames())
+              .toIterable()
+              .containsExactly("brief");
+          run.ok("DELETE", "/_snapshot/r/s", "");
+          assertThat(run.blobs().list("global/")).isEmpty();
+        });
+  }
+
+  @Test
+  void aDeletedIndexBringsItsPipelineThoughOthersOutlivedBoth() {
+    play(
+        run -> {
+          run.ok("PUT", "/firms", "");
+          run.begin("1s");
+          run.ok(
+              "PUT",
+              "/_search/pipeline/blend",
+              "{'phase_results_processors': [{'normalization-processor': {}}]}");
+          run.ok("PUT", "/jobs/_settings", "{'index.search.default_pipeline': 'blend'}");
+          run.ok("DELETE", "/jobs", "");
+          run.ok("DELETE", "/_search/pipeline/blend", "");
+          run.pass(3);
+          run.ok(
+              "POST",
+              "/_snapshot/r/s/_restore?wait_for_completion",
+              "{'include_global_state': true, 'until': 'latest', 'rename_pattern': '^', 'rename_replacement': 'x'}");
+          assertThat(run.get("/_search/pipeline")).contains("blend");
         });
   }
 

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShippedLogTest {
   private static final long HOUR_MILLIS = 3_600_000;
@@ -115,6 +117,40 @@ class ShippedLogTest {
               });
           assertThat(run.restoredUntil(moment)).isEqualTo(2);
           assertThat(run.get("/copy/_mapping")).as("restored mapping").contains("city");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unshippedChangesKeepTheirTimesThoughEveryNodeRestarts(boolean oneHearsLate) {
+    play(
+        run -> {
+          run.begin("1s");
+          List<ServerProcess> late = run.cluster.servers.subList(0, oneHearsLate ? 1 : 0);
+          late.forEach(server -> server.node.pause());
+          run.pass(20);
+          var moments = new ArrayList<Long>();
+          run.unmounted(
+              () -> {
+                moments.add(run.add(2));
+                run.ok("PUT", "/jobs/_alias/board", "");
+                moments.add(run.add(3));
+                run.ok("DELETE", "/jobs/_alias/board", "");
+                moments.add(run.add(4));
+                run.restartRouters(
+                    _ -> {
+                      run.cluster.servers.stream().skip(late.size()).forEach(ServerProcess::kill);
+                      late.forEach(server -> server.node.resume());
+                      run.cluster.servers.forEach(ServerProcess::startIfDown);
+                    });
+              });
+          for (int step = 0; step < moments.size(); step++) {
+            assertThat(run.restoredUntil(moments.get(step))).isEqualTo(2 + step);
+            assertThat(run.get("/copy/_alias").contains("board"))
+                .as("the alias at step %d", step)
+                .isEqualTo(step == 1);
+            run.ok("DELETE", "/copy", "");
+          }
         });
   }
 

@@ -1,0 +1,10 @@
+# What was defined at a moment
+
+A restore to a moment needs the mappings, aliases, templates, pipelines and pinned words of that time. The map has only the present ones, and no dates.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who remembers | Every server, in its record store | The map would send every unshipped text to every node. A router has no disk. |
+| What is noted | "I first had this text, in this version of the map, at this time" | "This text ended then" is false for a server that heard late. |
+| How accounts add up | At each time, the highest version that some server had | Matching by text confuses a change that was undone with its first use. |
+| Where the global state goes | Its changes, in `global/` | In each round it would be repeated every interval, and earlier releases could not read the rounds. |

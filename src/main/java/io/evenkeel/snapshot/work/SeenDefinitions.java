@@ -1,0 +1,101 @@
+package io.evenkeel.snapshot.work;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.NodeRequest;
+import io.evenkeel.snapshot.Timeline;
+import io.evenkeel.snapshot.Timeline.Revision;
+import io.evenkeel.store.KeptRevisions;
+import io.evenkeel.store.RecordStore;
+import io.evenkeel.wire.Hashes;
+import io.evenkeel.wire.Since;
+import java.time.InstantSource;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's own {@link Timeline}, which it keeps in its record store while some repository takes a
+ * log. Its clock is one of those that date writes, and it runs whether or not a router does.
+ * Thread-safe.
+ */
+public final class SeenDefinitions {
+  public static final int LEVEL = 16;
+
+  /**
+   * Asks for the revisions after one version of the map, once the server has another.
+   *
+   * @param withTexts if not, each text is replaced by its {@link #digest}
+   */
+  @Since(LEVEL)
+  public record AskRevisions(long afterVersion, long version, boolean withTexts)
+      implements NodeRequest<Revisions> {
+    @Override
+    public boolean bulky() {
+      return withTexts;
+    }
+  }
+
+  @Since(LEVEL)
+  public record Revisions(List<Revision> all) {}
+
+  private final KeptRevisions<Revision> kept;
+  private Timeline timeline = new Timeline();
+  private ClusterMap noted = ClusterMap.EMPTY;
+  private long version;
+
+  private SeenDefinitions(RecordStore store) {
+    kept =
+        new KeptRevisions<>(
+            store, Revision.class, each -> new long[] {each.mapVersion(), Hashes.of(each.key())});
+    for (Revision each : kept.read()) {
+      timeline.add(each);
+      version = each.mapVersion();
+    }
+  }
+
+  public static void serve(
+      Calls calls, Loop loop, MapSource maps, RecordStore store, InstantSource time) {
+    var seen = new SeenDefinitions(store);
+    maps.subscribe(loop, map -> seen.note(map, time.millis()));
+    calls.serve(
+        AskRevisions.class,
+        loop,
+        ask ->
+            maps.atLeast(ask.version)
+                .thenApply(
+                    map -> {
+                      seen.note(map, time.millis());
+                      return seen.answer(ask);
+                    }));
+  }
+
+  public static @Nullable String digest(@Nullable String text) {
+    return text == null ? null : Long.toHexString(Hashes.of(text));
+  }
+
+  private synchronized void note(ClusterMap map, long nowMillis) {
+    if (map.version() > version && map.featureLevel() >= LEVEL && Timeline.mayDiffer(noted, map)) {
+      var before = new LinkedHashSet<>(timeline.all());
+      if (Shipper.isNeededBy(map)) {
+        timeline.note(map, nowMillis);
+        timeline.trim();
+      } else {
+        timeline = new Timeline();
+      }
+      kept.replace(before, new LinkedHashSet<>(timeline.all()));
+      noted = map;
+      version = map.version();
+    }
+  }
+
+  private synchronized Revisions answer(AskRevisions ask) {
+    return new Revisions(
+        timeline.all().stream()
+            .filter(each -> each.mapVersion() > ask.afterVersion)
+            .map(each -> ask.withTexts ? each : each.withText(digest(each.text())))
+            .toList());
+  }
+}
