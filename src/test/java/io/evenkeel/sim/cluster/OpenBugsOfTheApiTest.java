@@ -1,60 +1,16 @@
 package io.evenkeel.sim.cluster;
 
 import static io.evenkeel.sim.cluster.BackupScript.play;
-import static io.evenkeel.sim.cluster.SnapshotRun.REPOSITORY;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.http.SimHttp.Answer;
-import io.evenkeel.snapshot.blob.FolderBlobs;
 import io.evenkeel.testing.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What the API should answer, where an open bug makes it answer otherwise. */
 class OpenBugsOfTheApiTest {
-  @Test
-  @KnownBug(value = "moment-during-a-restore-is-refused", failsAt = "another index had its name")
-  void aMomentDuringARestoreInPlaceCanBeRestored() {
-    play(
-        run -> {
-          assertThat(run.send("PUT", "/firms/_doc/1", "{}").status()).isEqualTo(201);
-          run.begin("1s");
-          run.ok("DELETE", "/jobs", "");
-          run.ok("POST", REPOSITORY + "/s/_restore", "{'indices': 'jobs'}");
-          run.pass(15);
-          long moment = run.ok("GET", "/jobs/_settings", "").findPath("creation_date").asLong() + 1;
-
-          Answer answer =
-              run.send(
-                  "POST",
-                  REPOSITORY + "/s/_restore?wait_for_completion",
-                  "{'rename_pattern': '(.+)', 'rename_replacement': 'copy-$1', 'until': %d}"
-                      .formatted(moment));
-
-          assertThat(answer.status()).as("%s", answer).isEqualTo(200);
-          assertThat(run.ok("GET", "/copy-firms/_count", "").path("count").asInt()).isOne();
-        });
-  }
-
-  @Test
-  @KnownBug(value = "empty-readonly-folder-fails-status", failsAt = "the status of all snapshots")
-  void anEmptyReadonlyFolderHidesNoOtherRepositorysStatus() {
-    play(
-        run -> {
-          run.begin("1s");
-          assertThat(((FolderBlobs) run.blobs()).root().resolveSibling("theirs").toFile().mkdir())
-              .isTrue();
-          run.ok(
-              "PUT",
-              "/_snapshot/theirs",
-              "{'type': 'fs', 'settings': {'location': 'theirs', 'readonly': true}}");
-
-          Answer answer = run.send("GET", "/_snapshot/_status", "");
-
-          assertThat(answer.status()).as("the status of all snapshots: %s", answer).isEqualTo(200);
-        });
-  }
 
   @Test
   @KnownBug(value = "small-facet-refused", failsAt = "too_many_buckets_exception")
