@@ -1,6 +1,6 @@
 # `load` read a pair of ids as a decimal
 
-Status: partly fixed
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester who followed up reports.
@@ -10,7 +10,8 @@ Kind: wrong answer
 **Cause.** Only singular names counted as those of codes, and any column of such values was taken to have decimal commas.
 
 **Fix.** Plurals count too. Under other names `load` stops, unless the field's type, its name or the rest of the file shows that the comma is a decimal mark.
+The rest of the file does not count for a column that has both a last zero and several widths after the comma, which is what it takes for two pairs to be one decimal. Any other column of pairs is, byte for byte, a column of such a file's decimals.
 
-**Test.** `TwoReadingsTest.pairsOfIdsKeepTheirSpelling` and `aCommaThatMaySeparateAListIsAskedAbout`. `pairsAreAskedAboutThoughOtherColumnsHaveDecimalCommas`, a `@KnownBug`, shows what is left.
+**Test.** `TwoReadingsTest.pairsOfIdsKeepTheirSpelling`, `aCommaThatMaySeparateAListIsAskedAbout` and `pairsAreAskedAboutThoughOtherColumnsHaveDecimalCommas`.
 
-**Cost.** Some files need `--type`. In a file whose decimals have commas, `4,10` under a neutral name is still a decimal.
+**Cost.** Some files need `--type`.

@@ -60,7 +60,9 @@ record DecimalMarks(FileSurvey survey, List<String> numbers, List<String> stated
 
   private void requireNoList(String path) {
     Optional<Example> pair = field(path).marks().possibleList();
-    if (pair.isPresent() && !surelyHasDecimalCommas(path) && !decimalsHaveCommas()) {
+    if (pair.isPresent()
+        && !surelyHasDecimalCommas(path)
+        && (field(path).marks().pairsCouldMerge() || !decimalsHaveCommas())) {
       throw new CommandException(
           "%1$s could be a decimal or a list; pass --type %2$s=keyword to keep it as it is, or else --type %2$s=double."
               .formatted(pair.get(), path));

@@ -1,6 +1,8 @@
 package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.FieldNames;
 import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Terminal;
@@ -34,6 +36,7 @@ final class FieldPlan {
   private final FileSurvey survey;
   private final Map<String, FieldSurvey> surveyed;
   private final Choices choices;
+  private final Map<String, JsonNode> mapped;
   private final Map<String, String> types = new LinkedHashMap<>();
   private final Map<String, @Nullable MixedFormat> formats = new HashMap<>();
   private final Map<String, String> additions = new LinkedHashMap<>();
@@ -50,15 +53,17 @@ final class FieldPlan {
       throw new CommandException(
           "Hits are stored as they are, so --decimal-mark and --date-order cannot apply to them.");
     }
-    Map<String, JsonNode> mapped = Mappings.fieldsOf(mappings);
-    boolean open = mappings.path("dynamic").asText("true").equals("true");
+    mapped = Mappings.fieldsOf(mappings);
     for (String path : surveyed.keySet()) {
       JsonNode mapping = mapped.get(path);
       if (mapping != null) {
         keep(path, mapping);
-      } else if (open && canAdd(path, mapped)) {
+      } else if (canAdd(path, mappings)) {
         add(path);
-      } else if (!open && !path.contains(".")) {
+      } else if (asked(path).isPresent()) {
+        throw new CommandException(
+            "--type names %s, but the index cannot gain a field there.".formatted(Quote.of(path)));
+      } else if (!isDynamic(mappings, true) && !path.contains(".")) {
         unmapped.add(path);
       }
     }
@@ -70,6 +75,19 @@ final class FieldPlan {
   /** The fields that the index lacks, with their types. */
   Map<String, String> additions() {
     return additions;
+  }
+
+  /** The additions as mappings, which must call a nested field so again to add to it. */
+  ObjectNode addedMappings() {
+    var stated = new LinkedHashMap<>(additions);
+    mapped.forEach(
+        (path, mapping) -> {
+          if (typeOf(mapping).equals("nested")
+              && additions.keySet().stream().anyMatch(added -> added.startsWith(path + "."))) {
+            stated.put(path, "nested");
+          }
+        });
+    return Mappings.of(stated);
   }
 
   Converter converter() {
@@ -112,10 +130,7 @@ final class FieldPlan {
   }
 
   private void keep(String path, JsonNode mapping) {
-    String type =
-        mapping.path("enabled").asBoolean(true)
-            ? mapping.path("type").asText("object")
-            : FieldSurvey.UNINDEXED;
+    String type = typeOf(mapping);
     Optional<String> asked = asked(path).filter(other -> !other.equals(type));
     if (asked.isPresent()) {
       throw new CommandException(
@@ -152,21 +167,29 @@ final class FieldPlan {
   }
 
   /** A field left out here is judged by the cluster, row by row. */
-  private boolean canAdd(String path, Map<String, JsonNode> mapped) {
+  private boolean canAdd(String path, JsonNode root) {
+    boolean dynamic = isDynamic(root, true);
     for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
       String parent = path.substring(0, dot);
-      JsonNode mapping = mapped.get(parent);
-      boolean closed =
-          mapping != null
-              && (mapping.has("dynamic")
-                  || !mapping.has("properties")
-                  || !mapping.path("enabled").asBoolean(true));
-      if (closed || additions.containsKey(parent)) {
+      JsonNode mapping = mapped.getOrDefault(parent, MissingNode.getInstance());
+      if (!List.of("object", "nested").contains(additions.getOrDefault(parent, typeOf(mapping)))) {
         return false;
       }
+      dynamic = isDynamic(mapping, dynamic);
     }
-    return !METADATA.matcher(path).matches()
+    return dynamic
+        && !METADATA.matcher(path).matches()
         && List.of(path.split("\\.", -1)).stream().noneMatch(String::isBlank);
+  }
+
+  private static boolean isDynamic(JsonNode mapping, boolean inherited) {
+    return mapping.has("dynamic") ? mapping.path("dynamic").asText().equals("true") : inherited;
+  }
+
+  private static String typeOf(JsonNode mapping) {
+    return mapping.path("enabled").asBoolean(true)
+        ? mapping.path("type").asText("object")
+        : FieldSurvey.UNINDEXED;
   }
 
   private void decideMarks() {

@@ -214,7 +214,7 @@ public final class LoadCommand implements Callable<Integer> {
       pass("Matching", file, survey, loader(survey, converter, reads::add, unheard));
       reads.finish();
     }
-    ObjectNode additions = Mappings.of(plan.additions());
+    ObjectNode additions = plan.addedMappings();
     if (found == null) {
       JsonRows.EXACT
           .withValueToUpdate(wanted)

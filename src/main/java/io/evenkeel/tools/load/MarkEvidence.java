@@ -2,6 +2,7 @@ package io.evenkeel.tools.load;
 
 import io.evenkeel.tools.load.FieldSurvey.Example;
 import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -11,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class MarkEvidence {
   private static final Pattern PAIR = Pattern.compile("[1-9]\\d*,[1-9]\\d*");
 
+  private final BitSet digitsAfterComma = new BitSet();
   private long points;
   private long commas;
   private long either;
   private long pairs;
+  private boolean pairEndsInZero;
   private @Nullable Example firstEither;
   private @Nullable Example firstComma;
 
@@ -24,7 +27,11 @@ final class MarkEvidence {
       points += byPoint == null ? 0 : 1;
     } else if (byPoint == null) {
       firstComma = commas++ == 0 ? value : firstComma;
-      pairs += PAIR.matcher(value.text()).matches() ? 1 : 0;
+      if (PAIR.matcher(value.text()).matches()) {
+        pairs++;
+        pairEndsInZero |= value.text().endsWith("0");
+        digitsAfterComma.set(value.text().length() - value.text().indexOf(',') - 1);
+      }
     } else if (byComma.compareTo(byPoint) != 0 && either++ == 0) {
       firstEither = value;
     }
@@ -43,6 +50,11 @@ final class MarkEvidence {
   /** The first value with a decimal comma, if each could be two whole numbers, as 4,10 could. */
   Optional<Example> possibleList() {
     return Optional.ofNullable(pairs == commas ? firstComma : null);
+  }
+
+  /** Whether they are spelled so that two could be one decimal, as 4,10 and 4,1 are. */
+  boolean pairsCouldMerge() {
+    return pairEndsInZero && digitsAfterComma.cardinality() > 1;
   }
 
   /** Whether some value can be read with this mark only. */

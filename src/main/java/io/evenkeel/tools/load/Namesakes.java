@@ -78,12 +78,25 @@ final class Namesakes {
     }
 
     private void match(BulkItem item) {
-      List<String> free = taken.free(item.id(), CANDIDATES);
+      List<String> free = candidates(item.id());
       String id = choose(item, free);
       if (!taken.take(id).equals(free.getFirst())) {
         outOfTurn.put(seen, id);
       }
       seen++;
+    }
+
+    /** The free ids up to one that was never written, since deletes leave gaps among them. */
+    private List<String> candidates(String wanted) {
+      for (int count = 2; ; count *= 2) {
+        List<String> free = taken.free(wanted, count);
+        fetch(free);
+        List<Stored> old = free.stream().map(id -> requireNonNull(stored.get(id))).toList();
+        if (old.getLast().version() == 0
+            || old.stream().filter(Stored::found).count() >= CANDIDATES) {
+          return free;
+        }
+      }
     }
 
     /** An equal listing's id, or else in the same feed the closest one's, or else a vacant id. */
@@ -92,14 +105,9 @@ final class Namesakes {
       String best = free.getFirst();
       long most = 0;
       for (String id : free) {
-        if (!stored.containsKey(id)) {
-          fetch(free);
-        }
         Stored old = requireNonNull(stored.get(id));
         if (listing.equals(old.source())) {
           return id;
-        } else if (!old.found() && !id.equals(free.getFirst())) {
-          break;
         }
         long equal = sameFeed ? equalFields(listing, old.source()) : 0;
         if (equal > most) {

@@ -75,6 +75,59 @@ class FeedsIT {
   }
 
   @Test
+  void aRowFindsItsListingPastAnyNumberOfDeletedNamesakes() throws Exception {
+    String headings = "job_id,title,city\n";
+    load(
+        IntStream.rangeClosed(1, 40)
+            .mapToObj(n -> "7,Nurse,City " + n + "\n")
+            .collect(Collectors.joining("", headings, "")));
+    for (int n = 1; n < 40; n++) {
+      cluster.send("DELETE", "/jobs/_doc/" + (n == 1 ? "7" : "7~" + n), "").orThrow();
+    }
+
+    load(headings + "7,Nurse,City 40\n");
+    load(headings + "7,Night nurse,City 40\n", "--same-feed");
+
+    assertThat(cluster.send("GET", "/jobs/_doc/7", "").status()).isEqualTo(404);
+    assertThat(source("7~40")).contains("Night nurse");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{}",
+        "{'properties':{'places':{'type':'nested'}}}",
+        "{'properties':{'places':{'type':'object'}}}",
+        "{'properties':{'places':{'type':'nested','properties':{'name':{'type':'text'}}}}}",
+        "{'dynamic':'strict','properties':{'places':{'type':'object','dynamic':true}}}"
+      })
+  void theFieldsOfEveryOpenObjectAreTyped(String mappings) throws Exception {
+    cluster.send("PUT", "/jobs", ("{'mappings':" + mappings + "}").replace('\'', '"')).orThrow();
+
+    load(
+        """
+        {"places":[{"pay":20,"zip":1,"at":{"lat":1.5,"lon":2.5}}]}
+        {"places":[{"pay":22.5,"zip":2}]}
+        """,
+        "--rows=.",
+        "--type=places.zip=keyword",
+        "--type=places=" + (mappings.contains("object") ? "object" : "nested"));
+
+    var places =
+        cluster.send("GET", "/jobs/_mapping", "").json().findPath("places").path("properties");
+    assertThat(Stream.of("pay", "zip", "at").map(name -> places.path(name).path("type").asText()))
+        .containsExactly("double", "keyword", "geo_point");
+  }
+
+  @Test
+  void aTypeThatTheIndexCannotGainIsRefused() {
+    cluster.send("PUT", "/jobs", "{\"mappings\":{\"dynamic\":false}}").orThrow();
+
+    assertThatThrownBy(() -> load("{\"pay\":1}", "--type=pay=double"))
+        .hasMessageContainingAll("--type", "pay");
+  }
+
+  @Test
   void aStandardTextMakesNoTwoEmployersListingsOne() throws Exception {
     String feed =
         "id,title,firm,text\n1,%s nurse,%s,You will assess patients and plan their care on a busy ward\n";

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -76,7 +75,6 @@ class TwoReadingsTest {
   }
 
   @Test
-  @KnownBug(value = "pairs-of-ids-become-decimals", failsAt = "two pairs that read as one decimal")
   void pairsAreAskedAboutThoughOtherColumnsHaveDecimalCommas() {
     assertThatThrownBy(
             () -> read("title;hours;shifts\nKoch;38,5;4,10\nPfleger;37,25;4,1\n"),
