@@ -21,7 +21,7 @@ public @interface KnownBug {
    * Words from the message of the assertion that the bug breaks, such as its {@code as}
    * description. Any other failed assertion fails the test, so a broken setup cannot pass for it.
    */
-  String failsAt() default "";
+  String failsAt();
 
   /** Whether the bug depends on timing, so that the test may pass. */
   boolean sometimes() default false;
