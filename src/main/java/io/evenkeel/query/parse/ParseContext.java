@@ -125,13 +125,6 @@ public final class ParseContext {
     return weights.statistics();
   }
 
-  /** The published terms within some edits of a text, in order, each with its similarity to it. */
-  public Map<String, Float> nearTerms(String field, String text, int edits, int prefixLength) {
-    countClause();
-    countAutomaton();
-    return weights.similarities(field, text, edits, prefixLength);
-  }
-
   public Node startingWith(String field, String prefix) {
     return automata.count(new Node.Prefix(field, ValueQueries.limitedPattern(prefix)));
   }

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -251,6 +252,13 @@ final class Weights {
           Node.Fuzzy.similarity(term.equals(text) ? 0 : close.contains(term) ? 1 : 2, shorter));
     }
     return near;
+  }
+
+  /** The nearest terms of the whole index. There are none until they have been looked for. */
+  List<Choice> nearest(String field, String text, int edits, int prefix, int most) {
+    var word = new Node.Fuzzy(field, text, edits, prefix, true, 0, 1);
+    automata.count(NearTerms.of(word));
+    return Objects.requireNonNullElse(expansions.of(field, word, most), List.of());
   }
 
   private List<String> published(String field, NearTerms near) {

@@ -1,22 +1,26 @@
 package io.evenkeel.query.suggest;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.evenkeel.query.parse.NearWords;
+import io.evenkeel.query.parse.NearWords.Term;
 import io.evenkeel.query.parse.ParseContext;
-import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 
-/** The {@code term} suggester. A word that is too rare to be published counts as missing. */
+/** The {@code term} suggester. */
 final class TermSuggester {
   private enum Mode {
     MISSING,
@@ -29,16 +33,15 @@ final class TermSuggester {
     FREQUENCY
   }
 
-  private record Option(String text, float score, long listings) {}
+  private record Word(String text, ArrayNode options) {}
 
   private final ParseContext context;
   private final String field;
   private final Analyzer analyzer;
   private final Mode mode;
-  private final Comparator<Option> order;
+  private final Comparator<Term> order;
   private final int size;
-  private final int edits;
-  private final int prefixLength;
+  private final NearWords near;
   private final int shortestWord;
   private final float accuracy;
   private final double leastListings;
@@ -55,16 +58,18 @@ final class TermSuggester {
     analyzer =
         named == null ? type.searchAnalyzer() : context.schema().analyzers().searchAnalyzer(named);
     mode = options.choice("suggest_mode", Mode.MISSING);
-    Comparator<Option> byScore = Comparator.comparingDouble(Option::score);
-    Comparator<Option> byListings = Comparator.comparingLong(Option::listings);
+    Comparator<Term> byScore = Comparator.comparingDouble(Term::similarity);
+    Comparator<Term> byListings = Comparator.comparingLong(Term::listings);
     order =
         (options.choice("sort", Sort.SCORE) == Sort.SCORE
                 ? byScore.thenComparing(byListings)
                 : byListings.thenComparing(byScore))
-            .reversed();
+            .reversed()
+            .thenComparing(Term::text, SortValue::compareText);
     size = options.integer("size", 5, 1, Integer.MAX_VALUE);
-    edits = options.integer("max_edits", 2, 1, 2);
-    prefixLength = options.integer("prefix_length", 1, 0, Integer.MAX_VALUE);
+    int edits = options.integer("max_edits", 2, 1, 2);
+    int prefixLength = options.integer("prefix_length", 1, 0, Integer.MAX_VALUE);
+    near = new NearWords(context, field, edits, prefixLength);
     shortestWord = options.integer("min_word_length", 4, 1, Integer.MAX_VALUE);
     accuracy = (float) options.number("accuracy", 0.5);
     leastListings = Math.floor(listings(options.number("min_doc_freq", 0)));
@@ -79,46 +84,48 @@ final class TermSuggester {
   }
 
   void suggest(String text, ArrayNode entries) {
-    try (TokenStream words = analyzer.tokenStream("", text)) {
-      var term = words.addAttribute(CharTermAttribute.class);
-      var offsets = words.addAttribute(OffsetAttribute.class);
-      words.reset();
-      while (words.incrementToken()) {
-        ArrayNode shown =
-            Suggestions.entry(entries, term.toString(), offsets.startOffset(), offsets.endOffset());
-        optionsFor(term.toString())
-            .forEach(
-                option ->
-                    shown
-                        .addObject()
-                        .put("text", option.text)
-                        .put("score", option.score)
-                        .put("freq", option.listings));
+    List<Word> words = new ArrayList<>();
+    try (TokenStream tokens = analyzer.tokenStream("", text)) {
+      var term = tokens.addAttribute(CharTermAttribute.class);
+      var offsets = tokens.addAttribute(OffsetAttribute.class);
+      tokens.reset();
+      while (tokens.incrementToken()) {
+        String word = term.toString();
+        ArrayNode options =
+            Suggestions.entry(entries, word, offsets.startOffset(), offsets.endOffset());
+        if (word.codePoints().count() >= shortestWord) {
+          words.add(new Word(word, options));
+        }
       }
-      words.end();
+      tokens.end();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    var terms = near.of(words.stream().map(Word::text).toList());
+    for (Word word : words) {
+      for (Term option : optionsFor(word.text, Objects.requireNonNull(terms.get(word.text)))) {
+        word.options
+            .addObject()
+            .put("text", option.text())
+            .put("score", option.similarity())
+            .put("freq", option.listings());
+      }
+    }
   }
 
-  private List<Option> optionsFor(String word) {
-    TermStatistics statistics = context.statistics();
-    Map<String, Float> near = context.nearTerms(field, word, edits, prefixLength);
-    long own = near.remove(word) == null ? 0 : statistics.docFreq(field, word);
-    if (word.codePoints().count() < shortestWord
-        || own > (mode == Mode.MISSING ? 0 : mostListings)) {
+  private List<Term> optionsFor(String word, Map<String, Term> terms) {
+    Term itself = terms.get(word);
+    long own = itself == null ? 0 : itself.listings();
+    if (own > (mode == Mode.MISSING ? 0 : mostListings)) {
       return List.of();
     }
-    return near.entrySet().stream()
-        .map(
-            each ->
-                new Option(
-                    each.getKey(), each.getValue(), statistics.docFreq(field, each.getKey())))
+    return terms.values().stream()
         .filter(
             option ->
-                option.score >= accuracy
-                    && (mode == Mode.ALWAYS || option.listings > own)
-                    && option.listings >= leastListings)
+                !option.text().equals(word)
+                    && option.similarity() >= accuracy
+                    && option.listings() > (mode == Mode.ALWAYS ? 0 : own)
+                    && option.listings() >= leastListings)
         .sorted(order)
         .limit(size)
         .toList();
