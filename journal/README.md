@@ -127,4 +127,5 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Changing keys on a running cluster, and stopping a server](rotation-and-stopping.md)
 - [Several indexes, aliases and reindexing](several-indexes.md)
 - [Tasks and scrolls behind stateless routers](long-operations.md)
+- [Scrolls under writes](scrolls-under-writes.md)
 - [What a bulk costs a router](cost-of-a-bulk.md)

@@ -6,7 +6,6 @@ import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Analyses listings and adds them to indexes. Each index has its own thread, so listings take turns
@@ -31,19 +30,21 @@ final class Intake {
 
   private Intake() {}
 
-  /** Removes a listing, and returns what was indexed of it, unless that would need a turn. */
-  static @Nullable AnalysedListing take(LocalIndex index, Listing listing) {
-    if (listing.bytes() <= SMALL_BYTES) {
-      return index.take(listing);
-    }
-    index.remove(listing);
-    return null;
+  /** Whether the listing's values can be held without a turn. */
+  static boolean isSmall(Listing listing) {
+    return listing.bytes() <= SMALL_BYTES;
   }
 
   /** Takes {@code shipped} as {@link Analysis#of} does. */
-  static void add(LocalIndex index, Analysis analysis, int range, Listing listing, byte[] shipped)
+  static void add(
+      LocalIndex index,
+      Analysis analysis,
+      int range,
+      Listing listing,
+      long firstSeqNo,
+      byte[] shipped)
       throws IOException, Analysis.Unreadable {
-    int bytes = listing.bytes() <= SMALL_BYTES ? 0 : (int) Math.min(listing.bytes(), MOST_BYTES);
+    int bytes = isSmall(listing) ? 0 : (int) Math.min(listing.bytes(), MOST_BYTES);
     while (true) {
       if (bytes > 0) {
         BYTES.acquireUninterruptibly(bytes);
@@ -54,7 +55,7 @@ final class Intake {
             Budget.ifWithin(
                 allowed, () -> analysis.of(Visibility.groupIn(range), listing, shipped));
         if (values != null) {
-          index.add(range, listing, values);
+          index.add(range, listing, firstSeqNo, values);
           return;
         }
       } finally {

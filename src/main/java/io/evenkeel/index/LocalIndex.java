@@ -111,10 +111,10 @@ final class LocalIndex implements AutoCloseable {
    * Indexes a listing in a {@linkplain Visibility#range range}. It must not be a tombstone, nor its
    * id have a live slot.
    */
-  void add(int range, Listing listing, AnalysedListing values) throws IOException {
+  void add(int range, Listing listing, long firstSeqNo, AnalysedListing values) throws IOException {
     boolean own = listing.owner().server() == self;
     (own ? served : standby.get(Math.floorMod(listing.owner().server(), STANDBY_SHELVES)))
-        .add(range, listing, values, clock.nowNanos());
+        .add(range, listing, firstSeqNo, values, clock.nowNanos());
     servedChanges += own ? 1 : 0;
     changed = true;
   }
@@ -128,19 +128,25 @@ final class LocalIndex implements AutoCloseable {
     remove(listingId, hash, (_, _) -> {});
   }
 
-  /** Removes every form of a listing, and returns what was indexed of this one, if it was. */
-  @Nullable AnalysedListing take(Listing listing) {
-    long stamp = Identity.stamp(listing);
-    List<@Nullable AnalysedListing> taken = new ArrayList<>(1);
+  /** What was indexed of a listing: its {@link Segment#firstSeqNo}, and its values if wanted. */
+  record Taken(long firstSeqNo, @Nullable AnalysedListing values) {
+    static final Taken NOTHING = new Taken(0, null);
+  }
+
+  /** Removes every form of a listing, and returns what was indexed of this one. */
+  Taken take(Listing listing, boolean withValues) {
+    List<Taken> taken = new ArrayList<>(1);
     remove(
         listing.id(),
         listing.hash(),
         (segment, slot) -> {
-          if (segment.stamp(slot) == stamp) {
-            taken.add(SlotContents.of(segment, slot));
+          if (segment.seqNo(slot) == listing.seqNo()) {
+            boolean read = withValues && segment.stamp(slot) == Identity.stamp(listing);
+            taken.add(
+                new Taken(segment.firstSeqNo(slot), read ? SlotContents.of(segment, slot) : null));
           }
         });
-    return taken.isEmpty() ? null : taken.getFirst();
+    return taken.isEmpty() ? Taken.NOTHING : taken.getFirst();
   }
 
   private void remove(String listingId, long hash, ObjIntConsumer<Segment> each) {

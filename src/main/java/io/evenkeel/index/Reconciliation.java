@@ -75,7 +75,7 @@ final class Reconciliation implements AutoCloseable {
     if (!listing.deleted()
         && !changedSinceScan.contains(listing.id())
         && !unchecked.remove(Identity.stamp(listing))) {
-      Intake.add(index, analysis, range, listing, Change.UNANALYSED);
+      Intake.add(index, analysis, range, listing, 0, Change.UNANALYSED);
     }
     next = scan.next();
     return true;

@@ -129,22 +129,23 @@ final class StoreFollower implements AutoCloseable {
     Listing before = change.before();
     Listing after = change.after();
     int range = Visibility.range(group, mark(group).depth());
-    AnalysedListing moved = null;
+    var taken = LocalIndex.Taken.NOTHING;
     if (reconciling != null && reconciling.group() == group) {
       reconciling.skip(change.latest());
       index.remove(change.latest());
     } else if (before != null && !before.deleted()) {
-      if (change.isMove() && change.analysis().length == 0) {
-        moved = Intake.take(index, before);
-      } else {
-        index.remove(before);
-      }
+      taken =
+          index.take(
+              before, change.isMove() && change.analysis().length == 0 && Intake.isSmall(before));
+    } else {
+      taken = new LocalIndex.Taken(change.latest().seqNo(), null);
     }
+    AnalysedListing moved = taken.values();
     if (moved != null) {
-      index.add(range, change.latest(), moved);
+      index.add(range, change.latest(), taken.firstSeqNo(), moved);
     } else if (after != null && !after.deleted()) {
       try {
-        Intake.add(index, analysis, range, after, change.analysis());
+        Intake.add(index, analysis, range, after, taken.firstSeqNo(), change.analysis());
       } catch (Analysis.Unreadable _) {
         backlog.reset(group); // Its scan will stop at the listing, if that is still there.
       }

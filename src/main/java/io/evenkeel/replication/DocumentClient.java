@@ -1,5 +1,7 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.map.Checkpoint;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Excerpt;
@@ -106,4 +108,10 @@ public interface DocumentClient {
    * @return the names of the servers that did not confirm in time; usually none
    */
   CompletableFuture<List<String>> refreshAll(List<String> indexes);
+
+  /**
+   * A point after every acknowledged write to the index, up to which all are searchable. It needs
+   * {@link Checkpoint#LEVEL}, but no leader, and fails with a 503 if a group cannot be read.
+   */
+  CompletableFuture<Checkpoint> checkpoint(IndexInfo index);
 }

@@ -8,6 +8,7 @@ import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.PeerFigures;
 import io.evenkeel.fanout.Topology;
 import io.evenkeel.index.Edition;
+import io.evenkeel.map.Checkpoint;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.SearchRequest;
@@ -90,6 +91,11 @@ public final class SearchService {
     statistics = new StatisticsClients(costlyLoop, calls, maps, unpacking);
     pins = new CursorWeights(statistics);
     absences = new AbsenceWatch(costlyLoop, maps);
+  }
+
+  /** See {@link DocumentClient#checkpoint}. */
+  public CompletableFuture<Checkpoint> checkpoint(IndexInfo index) {
+    return costly.parts.documents.checkpoint(index);
   }
 
   /** Where the time of its cheap searches has gone. */

@@ -45,6 +45,7 @@ class FoldPriorityTest {
       index.add(
           IndexedServer.groupOf(id),
           listing,
+          0,
           schema.analyse(listing.source(), listing.mappingVersion()));
     }
   }

@@ -189,7 +189,8 @@ public final class IndexBenchmark implements Callable<Integer> {
       Listing listing = loaded(i, copies);
       byte[] analysis = schema.check(listing.source()).analysis();
       generating += THREADS.getCurrentThreadCpuTime() - before;
-      index.add(0, listing, schema.analyse(listing.source(), listing.mappingVersion(), analysis));
+      index.add(
+          0, listing, 0, schema.analyse(listing.source(), listing.mappingVersion(), analysis));
       clockNanos += 100_000;
       if (i % 500 == 0) {
         index.maintain();
@@ -228,7 +229,7 @@ public final class IndexBenchmark implements Callable<Integer> {
     LongHashSet held = index.stamps(GroupFilter.of(Ranges.equal(1), 0));
     for (Listing listing : (Iterable<Listing>) served()::iterator) {
       if (!held.contains(Identity.stamp(listing))) {
-        index.add(0, listing, schema.analyse(listing.source(), listing.mappingVersion()));
+        index.add(0, listing, 0, schema.analyse(listing.source(), listing.mappingVersion()));
       }
     }
   }
@@ -240,7 +241,7 @@ public final class IndexBenchmark implements Callable<Integer> {
 
   private void rewrite(LocalIndex index, Listing listing, Duration gap) throws IOException {
     index.remove(listing);
-    index.add(0, listing, schema.analyse(listing.source(), listing.mappingVersion()));
+    index.add(0, listing, 0, schema.analyse(listing.source(), listing.mappingVersion()));
     clockNanos += gap.toNanos();
     for (index.maintain(); index.isFolding(); index.maintain()) {
       LockSupport.parkNanos(Duration.ofMillis(1).toNanos());

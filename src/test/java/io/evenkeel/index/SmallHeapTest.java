@@ -205,7 +205,7 @@ class SmallHeapTest {
   private static void add(Shelf shelf, Schema schema, int number, String members)
       throws IOException {
     Listing listing = listing(number, members);
-    shelf.add(0, listing, schema.analyse(listing.source(), Integer.MAX_VALUE), 0);
+    shelf.add(0, listing, 0, schema.analyse(listing.source(), Integer.MAX_VALUE), 0);
     var _ = shelf.segments(); // A snapshot's views take room too.
   }
 

@@ -12,6 +12,7 @@ import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.fanout.Topology;
 import io.evenkeel.index.ListingsIndex;
+import io.evenkeel.map.Checkpoint;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.IndexInfo;
@@ -259,6 +260,11 @@ abstract class LopsidedCluster {
 
     @Override
     public CompletableFuture<ScanPage> scan(long indexId, long fromHash, long lastHash, int limit) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Checkpoint> checkpoint(IndexInfo index) {
       throw new UnsupportedOperationException();
     }
 

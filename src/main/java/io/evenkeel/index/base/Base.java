@@ -28,7 +28,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 /** A segment in a file, mapped into memory until its last holder releases it. Thread-safe. */
 public final class Base extends Segment {
   /** Changes whenever a file written before could be misread. Such a file is deleted. */
-  public static final int FORMAT = 12;
+  public static final int FORMAT = 13;
 
   private static final int SIGHTS_KEPT = 64;
 
@@ -180,6 +180,11 @@ public final class Base extends Segment {
   @Override
   public long digest(int slot) {
     return stamp(size + slot); // The digests follow the stamps.
+  }
+
+  @Override
+  public long firstSeqNo(int slot) {
+    return stamp(2 * size + slot);
   }
 
   @Override

@@ -14,7 +14,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * The layout of a base's rows. A row is one cache line with all that a hit shows of its slot. The
- * stamps and then the digests, which no search reads, follow the rows.
+ * stamps, the digests and the first sequence numbers follow the rows.
  */
 final class Rows {
   static final int BYTES = 64;
@@ -43,7 +43,7 @@ final class Rows {
     long start = out.section();
     var row = ByteBuffer.allocate(BYTES).order(ByteOrder.nativeOrder());
     var buffer = new BytesRefBuilder();
-    long[] unread = new long[2 * seating.size()];
+    long[] columns = new long[3 * seating.size()];
     for (int slot = 0; slot < seating.size(); slot++) {
       Segment from = seating.segment(slot);
       int at = seating.sourceSlot(slot);
@@ -61,11 +61,12 @@ final class Rows {
         row.putInt(ID, idPlaces[slot]);
       }
       out.append(MemorySegment.ofArray(row.array()));
-      unread[slot] = from.stamp(at);
-      unread[seating.size() + slot] = from.digest(at);
+      columns[slot] = from.stamp(at);
+      columns[seating.size() + slot] = from.digest(at);
+      columns[2 * seating.size() + slot] = from.firstSeqNo(at);
       cancellation.check();
     }
-    out.append(MemorySegment.ofArray(unread));
+    out.append(MemorySegment.ofArray(columns));
     return start;
   }
 

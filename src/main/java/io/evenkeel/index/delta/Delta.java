@@ -64,11 +64,18 @@ public final class Delta implements AutoCloseable {
 
   private static final int PRIMARY_TERM = 3;
   private static final int DIGEST = 4;
-  private static final int ROW = 5;
+  private static final int FIRST_SEQ_NO = 5;
+  private static final int ROW = 6;
 
   /** What a slot holds besides its listing's values. */
   record Label(
-      String id, Visibility role, long tieBreak, long seqNo, long primaryTerm, long stamp) {}
+      String id,
+      Visibility role,
+      long tieBreak,
+      long seqNo,
+      long firstSeqNo,
+      long primaryTerm,
+      long stamp) {}
 
   private final Map<String, GrowingTerms> terms = new HashMap<>();
   private final Map<String, GrowingNumbers> numbers = new HashMap<>();
@@ -108,12 +115,18 @@ public final class Delta implements AutoCloseable {
 
   /** Puts a listing, which must not be a tombstone, in the next slot. */
   public void add(int group, Listing listing, AnalysedListing values) {
+    add(group, listing, 0, values);
+  }
+
+  /** The same for one whose {@link Segment#firstSeqNo} is known. */
+  public void add(int group, Listing listing, long firstSeqNo, AnalysedListing values) {
     add(
         new Label(
             listing.id(),
             new Visibility(group, listing.owner()),
             Hashes.tieBreak(listing.hash()),
             listing.seqNo(),
+            firstSeqNo,
             listing.term(),
             Identity.stamp(listing)),
         values);
@@ -131,6 +144,7 @@ public final class Delta implements AutoCloseable {
             from.roles().get(from.role(slot)),
             from.tieBreak(slot),
             from.seqNo(slot),
+            from.firstSeqNo(slot),
             from.primaryTerm(slot),
             from.stamp(slot)),
         values);
@@ -144,6 +158,7 @@ public final class Delta implements AutoCloseable {
     commons.takeHeap(8L * (rows.length - rowsBefore) + Integer.BYTES);
     rows[ROW * slot + TIE_BREAK] = label.tieBreak;
     rows[ROW * slot + SEQ_NO] = label.seqNo;
+    rows[ROW * slot + FIRST_SEQ_NO] = label.firstSeqNo;
     rows[ROW * slot + PRIMARY_TERM] = label.primaryTerm;
     rows[ROW * slot + STAMP] = label.stamp;
     rows[ROW * slot + DIGEST] = Identity.digest(values);
@@ -402,6 +417,11 @@ public final class Delta implements AutoCloseable {
     @Override
     public long seqNo(int slot) {
       return rows[ROW * slot + SEQ_NO];
+    }
+
+    @Override
+    public long firstSeqNo(int slot) {
+      return rows[ROW * slot + FIRST_SEQ_NO];
     }
 
     @Override

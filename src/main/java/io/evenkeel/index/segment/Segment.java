@@ -62,6 +62,12 @@ public abstract class Segment {
 
   public abstract long seqNo(int slot);
 
+  /**
+   * The sequence number of the write that created the listing. The record store lacks it, so it is
+   * 0 for a listing that was indexed from a scan.
+   */
+  public abstract long firstSeqNo(int slot);
+
   public abstract long primaryTerm(int slot);
 
   /** See {@link Identity#stamp}. */

@@ -158,12 +158,13 @@ public final class Shelf implements AutoCloseable {
   }
 
   /** Adds a listing whose id has no live slot. If folding is far behind, it waits for that. */
-  public void add(int group, Listing listing, AnalysedListing values, long nowNanos)
+  public void add(
+      int group, Listing listing, long firstSeqNo, AnalysedListing values, long nowNanos)
       throws IOException {
     if (delta.size() == 0) {
       remodel();
     }
-    delta.add(group, listing, values);
+    delta.add(group, listing, firstSeqNo, values);
     rate.add(1);
     room.hold(sealedBytes + delta.weight());
     makeRoom();

@@ -83,6 +83,8 @@ public final class NodeText {
       case Node.Listed n ->
           "normalized score among the " + n.scores().size() + " best of a hybrid query's part";
       case Node.Blend n -> "(" + of(n.query()) + ") rescored by (" + of(n.other()) + ")";
+      case Node.Before n -> (n.unedited() ? "written" : "created") + " before the scroll";
+      case Node.PastCursor n -> of(n.filter());
       case Node.Smallest n -> "min(" + n.field() + "):" + n.text();
     };
   }

@@ -1,5 +1,6 @@
 package io.evenkeel.query.plan;
 
+import io.evenkeel.map.Checkpoint;
 import io.evenkeel.schema.value.VectorSpace;
 import io.evenkeel.wire.Since;
 import java.util.List;
@@ -183,6 +184,17 @@ public sealed interface Node {
   record Within(Near near, double maxDistance, boolean ranked) implements Node {
     public static final int LEVEL = 16;
   }
+
+  /** Those that were created before a checkpoint and, if {@code unedited}, not written since. */
+  @Since(Checkpoint.LEVEL)
+  record Before(Checkpoint checkpoint, boolean unedited) implements Node {}
+
+  /**
+   * The filter's listings. As a plan's whole post filter, it also leaves those that do not follow
+   * the cursor out of the total.
+   */
+  @Since(Checkpoint.LEVEL)
+  record PastCursor(Node filter) implements Node {}
 
   /** Those with these ids, each with its own score. */
   record Listed(Map<String, Float> scores) implements Node {}

@@ -160,6 +160,7 @@ public final class Nodes {
               .anyMatch(Nodes::mayFail);
       case Node.DisMax n -> n.choices().stream().anyMatch(Nodes::mayFail);
       case Node.Constant n -> mayFail(n.filter());
+      case Node.PastCursor n -> mayFail(n.filter());
       case Node.MinScore n -> mayFail(n.query());
       case Node.Nested n -> mayFail(n.query());
       case Node.Blend n -> mayFail(n.query()) || mayFail(n.other());

@@ -28,22 +28,6 @@ public sealed interface SortKey {
     return descending() ? -order : order;
   }
 
-  /** The key of a search's {@code sort} that gives the same listings in the opposite order. */
-  default SortKey reversed() {
-    return switch (this) {
-      case Score k -> new Score(!k.descending);
-      case Id k -> new Id(!k.descending);
-      case Numeric k -> new Numeric(k.field, !k.descending, k.useMax, k.missing);
-      case Keyword k -> new Keyword(k.field, !k.descending, k.useMax, !k.missingFirst);
-      case Distance k -> new Distance(k.field, !k.descending, k.useMax, k.latitude, k.longitude);
-      case Distances k ->
-          new Distances(k.each.stream().map(each -> (Distance) each.reversed()).toList());
-      case Nested k ->
-          new Nested(k.paths, k.filter, k.key.reversed(), k.field, k.useMax, k.missing);
-      case NumberAsText _ -> throw new IllegalStateException("only groups have this key");
-    };
-  }
-
   /** The value is {@code SortValue.ofDouble(score)}. */
   record Score(boolean descending) implements SortKey {}
 

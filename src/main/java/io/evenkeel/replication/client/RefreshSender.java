@@ -1,9 +1,12 @@
 package io.evenkeel.replication.client;
 
+import io.evenkeel.map.Checkpoint;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.replication.AwaitCheckpoint;
 import io.evenkeel.replication.ClientMessage.AwaitSearchable;
 import io.evenkeel.replication.ClientMessage.Searchable;
 import io.evenkeel.replication.Timing;
@@ -11,6 +14,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.NodeRequest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -18,6 +22,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,23 +50,43 @@ final class RefreshSender {
   CompletableFuture<List<String>> await(
       Ranges ranges, Collection<Integer> groups, List<String> indexes) {
     var wait =
-        new Wait(
-            ranges,
-            groups,
-            new AwaitSearchable(indexes),
-            loop.nowNanos() + Timing.REFRESH_DEADLINE.toNanos());
+        new Wait<>(
+            ranges, groups, new AwaitSearchable(indexes), Searchable::mapVersion, () -> false);
     loop.execute(wait::check);
     return wait.done;
   }
 
-  private final class Wait {
+  /** See {@link io.evenkeel.replication.DocumentClient#checkpoint}. */
+  CompletableFuture<Checkpoint> checkpoint(IndexInfo index) {
+    Ranges ranges = maps.current().ranges();
+    var replies = new CheckpointReplies(ranges, loop);
+    var wait =
+        new Wait<>(
+            ranges,
+            IntStream.range(0, ranges.count()).boxed().toList(),
+            new AwaitCheckpoint(index.id(), index.name()),
+            reply -> {
+              replies.add(reply.groups());
+              return reply.mapVersion();
+            },
+            replies::needNoMore);
+    loop.execute(wait::check);
+    return wait.done.thenApplyAsync(_ -> replies.checkpoint(maps.current()), loop);
+  }
+
+  private final class Wait<R> {
     final CompletableFuture<List<String>> done = new CompletableFuture<>();
 
     /** Those in which the groups were named. They may have split since. */
     private final Ranges ranges;
 
     private final Collection<Integer> groups;
-    private final AwaitSearchable request;
+    private final NodeRequest<R> request;
+
+    /** Takes a reply, and gives the version of its server's map. */
+    private final ToLongFunction<R> reader;
+
+    private final BooleanSupplier enough;
     private final long deadlineNanos;
     private final Set<Integer> confirmed = new HashSet<>();
     private final Set<Integer> asked = new HashSet<>();
@@ -67,11 +94,18 @@ final class RefreshSender {
     private final Set<Integer> missing = new TreeSet<>();
     private long newestMap;
 
-    Wait(Ranges ranges, Collection<Integer> groups, AwaitSearchable request, long deadlineNanos) {
+    Wait(
+        Ranges ranges,
+        Collection<Integer> groups,
+        NodeRequest<R> request,
+        ToLongFunction<R> reader,
+        BooleanSupplier enough) {
       this.ranges = ranges;
       this.groups = groups;
       this.request = request;
-      this.deadlineNanos = deadlineNanos;
+      this.reader = reader;
+      this.enough = enough;
+      deadlineNanos = loop.nowNanos() + Timing.REFRESH_DEADLINE.toNanos();
     }
 
     void check() {
@@ -84,7 +118,7 @@ final class RefreshSender {
           .flatMap(group -> map.ranges().heirsOf(group, ranges.depth(group)).stream())
           .forEach(group -> missing.addAll(map.group(group).inSyncServers()));
       missing.removeAll(confirmed);
-      if ((missing.isEmpty() && map.version() >= newestMap)
+      if (((missing.isEmpty() || enough.getAsBoolean()) && map.version() >= newestMap)
           || loop.nowNanos() - deadlineNanos >= 0) {
         done.complete(missing.stream().map(server -> map.server(server).name()).toList());
         return;
@@ -109,13 +143,14 @@ final class RefreshSender {
           .whenCompleteAsync((reply, _) -> answered(server, reply), loop);
     }
 
-    private void answered(ServerInfo server, @Nullable Searchable reply) {
+    private void answered(ServerInfo server, @Nullable R reply) {
       asked.remove(server.id());
       if (reply == null) {
         return;
       }
-      maps.heard(server.address(), reply.mapVersion());
-      newestMap = Math.max(newestMap, reply.mapVersion());
+      long mapVersion = reader.applyAsLong(reply);
+      maps.heard(server.address(), mapVersion);
+      newestMap = Math.max(newestMap, mapVersion);
       if (confirmed.add(server.id()) && missing.remove(server.id()) && missing.isEmpty()) {
         maps.atLeast(newestMap).thenRunAsync(this::check, loop);
       }

@@ -2,8 +2,10 @@ package io.evenkeel.replication.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.Checkpoint;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Probe;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
@@ -205,6 +207,13 @@ public final class RemoteDocuments implements DocumentClient {
   public CompletableFuture<List<String>> refreshAll(List<String> indexes) {
     ClusterMap map = maps.current();
     return refreshes.await(map.ranges(), map.groups().stream().map(Group::id).toList(), indexes);
+  }
+
+  @Override
+  public CompletableFuture<Checkpoint> checkpoint(IndexInfo index) {
+    return maps.current().laidOut()
+        ? refreshes.checkpoint(index)
+        : CompletableFuture.failedFuture(notLaidOut().toException());
   }
 
   private static WriteResult.Failed notLaidOut() {

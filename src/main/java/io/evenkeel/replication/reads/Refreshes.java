@@ -1,10 +1,12 @@
 package io.evenkeel.replication.reads;
 
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.replication.AwaitCheckpoint;
 import io.evenkeel.replication.ClientMessage.Searchable;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,20 @@ public final class Refreshes {
     waiters.add(waiter);
     check();
     return waiter.done;
+  }
+
+  public CompletableFuture<AwaitCheckpoint.Reached> checkpoint(AwaitCheckpoint ask) {
+    host.loop.requireInLoop();
+    var groups = new ArrayList<AwaitCheckpoint.Applied>();
+    for (Member member : members.values()) {
+      Standing standing = member.standing();
+      if (standing != null && standing.leased(host.now())) {
+        long next = member.log().state().marks().nextSeqNo(ask.indexId());
+        groups.add(new AwaitCheckpoint.Applied(member.id, member.depth(), next));
+      }
+    }
+    return await(List.of(ask.index()))
+        .thenApply(searchable -> new AwaitCheckpoint.Reached(searchable.mapVersion(), groups));
   }
 
   public void check() {

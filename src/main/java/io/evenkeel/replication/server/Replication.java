@@ -7,6 +7,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Probe;
 import io.evenkeel.map.Replica;
+import io.evenkeel.replication.AwaitCheckpoint;
 import io.evenkeel.replication.ClientMessage.AwaitSearchable;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
@@ -102,6 +103,7 @@ public final class Replication implements ShareGuard, Mover {
         .serve(AskReadyToSplit.class, loop, ask -> completedFuture(groups.isReadyToSplit(ask)));
     parts.calls().serve(ReadPage.class, loop, ask -> Mending.read(members.get(ask.group()), ask));
     parts.calls().serve(AwaitSearchable.class, loop, ask -> refreshes.await(ask.indexes()));
+    parts.calls().serve(AwaitCheckpoint.class, loop, refreshes::checkpoint);
     parts
         .calls()
         .serve(

@@ -20,7 +20,6 @@ import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +27,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,12 +101,6 @@ record MatchPages(
             Objects.requireNonNull(found.get()));
     var _ = fixed.check();
     return fixed;
-  }
-
-  MatchPages withSize(int size) {
-    var sized = new HashMap<>(parameters);
-    sized.put("size", Integer.toString(size));
-    return new MatchPages(searcher, purpose, index, nowMillis, body, sized, aliases, expansions);
   }
 
   /** The aliases if the search asks for them, and otherwise none. */
@@ -188,11 +182,17 @@ record MatchPages(
    * same {@link #weights}. Blocks.
    */
   SearchResult page(@Nullable JsonNode after, @Nullable Statistics fixed) {
+    return page(after, fixed, search -> search);
+  }
+
+  /** The same for a search that is made from this one. */
+  SearchResult page(
+      @Nullable JsonNode after, @Nullable Statistics fixed, UnaryOperator<SearchRequest> change) {
     ObjectNode search = body.objectNode().setAll(body);
     if (after != null) {
       search.set("search_after", after);
     }
-    return searchWhole(parser -> parse(parser, search), fixed);
+    return searchWhole(parser -> change.apply(parse(parser, search)), fixed);
   }
 
   private SearchResult searchWhole(

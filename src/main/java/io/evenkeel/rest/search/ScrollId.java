@@ -37,8 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param filter that of the alias that the first page came through
  * @param shownSorts how many of its sort fields the client asked for
  * @param total that of the first page
- * @param after the last hit's sort values, how many hits have been shown, and the {@link ScrollEnd}
- *     if that is still to come, as JSON
+ * @param after the {@linkplain ScrollCursor#place cursor}
  */
 record ScrollId(
     String index,
@@ -100,7 +99,7 @@ record ScrollId(
     }
   }
 
-  private static ApiException unreadable() {
+  static ApiException unreadable() {
     return ApiException.badRequest("Cannot parse scroll id");
   }
 

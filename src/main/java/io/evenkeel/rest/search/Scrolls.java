@@ -12,12 +12,12 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
+import io.evenkeel.map.Checkpoint;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.parse.Circumstances.Purpose;
 import io.evenkeel.query.parse.SortField;
 import io.evenkeel.query.plan.SortKey;
-import io.evenkeel.query.result.Hit;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.OpenIndex;
@@ -31,7 +31,6 @@ import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Extract;
 import io.evenkeel.statistics.Statistics;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,8 +45,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record Scrolls(Searcher searcher) {
   private static final String PATH = "/_search/scroll";
-  private static final int MOST_PAST_THE_TOTAL = 50_000;
-  private static final int FURTHER_HITS_AT_ONCE = 1000;
 
   public List<Route> routes() {
     return List.of(
@@ -122,12 +119,14 @@ public record Scrolls(Searcher searcher) {
             sort.size(),
             0,
             null);
-    SearchResult page = matches.page(null, id.statistics());
-    ObjectNode place = Json.object();
-    if (page.page().size() < page.merged().total()) {
-      ScrollEnd.of(matches, id.statistics()).ifPresent(end -> place.put("end", end));
-    }
-    return answer(request, id.next(page.merged().total(), null), place, page);
+    Checkpoint start =
+        searcher.coordination().map().featureLevel() >= Checkpoint.LEVEL
+            ? searcher.service().checkpoint(index.info()).join()
+            : null;
+    var cursor =
+        new ScrollCursor(matches, id.statistics(), ids(), ScrollCursor.origin(ids(), start));
+    SearchResult page = cursor.first();
+    return answer(request, id.next(page.merged().total(), cursor.place()), page);
   }
 
   private static byte @Nullable [] weights(MatchPages matches) {
@@ -204,13 +203,10 @@ public record Scrolls(Searcher searcher) {
             id.parameters(),
             id.aliases(),
             id.expansions());
-    ObjectNode place = id.after() == null ? Json.object() : parse(id.after());
-    long shown = place.path("shown").asLong();
     SearchEndpoints.reserved(request, matches.check());
-    SearchResult page = matches.page(place.get("sort"), id.statistics());
-    if (shown < id.total() && shown + page.page().size() >= id.total()) {
-      page = withTheRest(request, matches, id, place, page);
-    }
+    ObjectNode place = id.after() == null ? Json.object() : parse(id.after());
+    var cursor = new ScrollCursor(matches, id.statistics(), ids(), place);
+    SearchResult page = cursor.next();
     // Under another edition or other synonyms, listings have other scores and sort values, so the
     // cursor would skip or repeat some.
     OpenIndex index = indexOf(id);
@@ -224,37 +220,7 @@ public record Scrolls(Searcher searcher) {
         && matches.meaningIn(index) != id.meaning()) {
       throw ended(id, "given a field or an analyzer that changes what the search means");
     }
-    return answer(request, id, place, page);
-  }
-
-  /**
-   * Many clients stop at the page that reaches the total. Listings that have come to match since
-   * the first page have taken others' places by then, so that page has all that are left, up to its
-   * {@link ScrollEnd}.
-   */
-  private static SearchResult withTheRest(
-      RestRequest request, MatchPages matches, ScrollId id, ObjectNode place, SearchResult page) {
-    List<SearchResult.Shown> all = new ArrayList<>(page.page());
-    for (SearchResult last = page;
-        last.page().size() == last.request().size() && !reachesTheEnd(place, last); ) {
-      MatchPages further =
-          matches.withSize(Math.min(FURTHER_HITS_AT_ONCE, matches.index().schema().resultWindow()));
-      SearchEndpoints.reserved(request, further.check());
-      last = further.page(sortValues(last), id.statistics());
-      all.addAll(last.page());
-      if (all.size() - page.page().size() > MOST_PAST_THE_TOTAL) {
-        throw new ApiException(
-            409,
-            "search_phase_execution_exception",
-            "this scroll has reached its total with over %d matches left, because listings came to match or moved in its order while it ran. Use [search_after], or a query that those do not match"
-                .formatted(MOST_PAST_THE_TOTAL));
-      }
-    }
-    return page.withPage(all);
-  }
-
-  private static boolean reachesTheEnd(ObjectNode place, SearchResult page) {
-    return !place.has("end") || ScrollEnd.isOn(page, place.get("end").asText());
+    return answer(request, id.next(id.total(), cursor.place()), page);
   }
 
   private OpenIndex indexOf(ScrollId id) {
@@ -274,11 +240,9 @@ public record Scrolls(Searcher searcher) {
     return new ScrollIds(searcher.service().pins().notes());
   }
 
-  private RestResponse answer(
-      RestRequest request, ScrollId id, ObjectNode before, SearchResult page) {
+  private RestResponse answer(RestRequest request, ScrollId id, SearchResult page) {
     SearchResponse.Style style = SearchResponse.Style.of(request.params());
-    String nextId =
-        ids().spell(page.page().isEmpty() ? id : id.next(id.total(), place(before, page)));
+    String nextId = ids().spell(id);
     var answer =
         new SearchResponse(
             id.index(), page, new SearchResponse.Scrolled(id.total(), id.shownSorts()), List.of());
@@ -289,22 +253,6 @@ public record Scrolls(Searcher searcher) {
           json.writeStringField("_scroll_id", nextId);
           answer.writeSearch(json, request.elapsedMillis(), style);
         });
-  }
-
-  private static String place(ObjectNode before, SearchResult page) {
-    ObjectNode after = reachesTheEnd(before, page) ? Json.object() : before.deepCopy();
-    after.put("shown", before.path("shown").asLong() + page.page().size());
-    return after.set("sort", sortValues(page)).toString();
-  }
-
-  private static ArrayNode sortValues(SearchResult page) {
-    Hit last = page.page().getLast().hit();
-    List<SortField> fields = page.request().sortFields();
-    ArrayNode values = StrictJson.MAPPER.createArrayNode();
-    for (int i = 0; i < fields.size(); i++) {
-      values.add(fields.get(i).writer().apply(last.sort().get(i)));
-    }
-    return values;
   }
 
   /** There is nothing to free, but clients expect to be told so. */

@@ -99,7 +99,7 @@ class DeltaRoomTest {
     String id = "id" + number;
     byte[] source = "{\"title\": \"%s\"}".formatted(title).getBytes(UTF_8);
     var listing = new Listing(1, Hashes.of(id), id, source, 1, false, number, 1, 1, Owner.of(0));
-    shelf.add(0, listing, SCHEMA.analyse(source, Integer.MAX_VALUE), 0);
+    shelf.add(0, listing, 0, SCHEMA.analyse(source, Integer.MAX_VALUE), 0);
   }
 
   private long deltaBytes() {

@@ -218,7 +218,7 @@ class ShelfTest {
     var listing =
         new Listing(
             1, Hashes.of(id), id, SOURCE, 1, false, added, 1 + added % 7, 1, Owner.of(added % 2));
-    shelf.add(added++ % 3, listing, values, nowNanos);
+    shelf.add(added++ % 3, listing, 0, values, nowNanos);
     nowNanos += gap.toNanos();
     for (shelf.maintain(nowNanos); !shelf.isSettled(); shelf.maintain(nowNanos)) {
       foldsEnded.acquireUninterruptibly();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.testing.TestCluster;
-import io.evenkeel.tools.client.Response;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -87,33 +86,6 @@ class CursorsIT {
     }
   }
 
-  /** The others are new, or are edited into the matches. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aClientThatScrollsUpToTheTotalHasEveryUntouchedMatch(boolean othersExist) {
-    jobs.load("jobs", "a", 10, _ -> "{'open': true}");
-    jobs.load("jobs", "c", LISTINGS, _ -> "{'open': true}");
-    if (othersExist) {
-      jobs.load("jobs", "b", 25, _ -> "{'open': false}");
-    }
-    JsonNode page =
-        jobs.send(
-            "POST",
-            "/jobs/_search?scroll=1m&size=10",
-            "{'sort': '_id', 'query': {'term': {'open': true}}}");
-    int total = page.at("/hits/total/value").asInt();
-    jobs.load("jobs", "b", 25, _ -> "{'open': true}");
-
-    var ids = new ArrayList<>(ids(page));
-    for (int read = 10; read < total; read += 10) {
-      page = next(page).orThrow().json();
-      ids.addAll(ids(page));
-    }
-
-    assertThat(ids).doesNotHaveDuplicates().filteredOn(id -> id.startsWith("c")).hasSize(LISTINGS);
-    assertThat(ids(next(page).orThrow().json())).isEmpty();
-  }
-
   @Test
   void anyNumberOfScrollIdsCanBeCleared() {
     String ids = String.join(",", Collections.nCopies(1000, "'" + "x".repeat(15_000) + "'"));
@@ -121,11 +93,6 @@ class CursorsIT {
     JsonNode reply = jobs.send("DELETE", "/_search/scroll", "{'scroll_id': [" + ids + "]}");
 
     assertThat(reply.get("succeeded").asBoolean()).isTrue();
-  }
-
-  private Response next(JsonNode page) {
-    return jobs.reply(
-        "POST", "/_search/scroll", "{'scroll_id': %s}".formatted(page.get("_scroll_id")));
   }
 
   private static List<String> ids(JsonNode page) {

@@ -1,0 +1,36 @@
+package io.evenkeel.index.match;
+
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.query.plan.Node;
+import java.util.Arrays;
+import org.apache.lucene.util.BytesRefBuilder;
+
+/** The slots of a {@link Node.Before}. */
+final class BeforeClause extends Filter {
+  private final Node.Before node;
+  private final Segment segment;
+  private final BytesRefBuilder buffer = new BytesRefBuilder();
+
+  /** A lower sequence number is early enough in any group, so its id need not be hashed. */
+  private final long lowest;
+
+  BeforeClause(Node.Before node, Segment segment, Scratch scratch) {
+    super(scratch);
+    this.node = node;
+    this.segment = segment;
+    lowest = Arrays.stream(node.checkpoint().nextSeqNos()).min().orElseThrow();
+  }
+
+  @Override
+  protected int keep(int[] slots, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int slot = slots[i];
+      long seqNo = node.unedited() ? segment.seqNo(slot) : segment.firstSeqNo(slot);
+      if (seqNo < lowest || node.checkpoint().covers(segment.hash(slot, buffer), seqNo)) {
+        slots[kept++] = slot;
+      }
+    }
+    return kept;
+  }
+}
