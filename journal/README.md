@@ -26,6 +26,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 
 - [Laying out the record store](record-store.md)
 - [Storing each id's dates, and headers for moves](stamps.md)
+- [A write that is held up gives way, and one that races need not](held-up-writes.md)
 - [Noticing damage, and the scrub](damage-and-scrub.md)
 - [One id that many routers write](busy-ids.md)
 - [What a write costs](write-cost.md)

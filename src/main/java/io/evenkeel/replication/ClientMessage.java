@@ -10,6 +10,7 @@ import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
 import io.evenkeel.wire.Since;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What routers and servers send each other about listings. */
@@ -28,6 +29,7 @@ public sealed interface ClientMessage extends Message {
    * @param bulk whether the whole request has many writes
    * @param original the request whose receipt answers it: its own, unless it asks one half of a
    *     group what became of a part that was sent to the whole
+   * @param heldUp whether a stall may have made a client of its writes give up
    */
   record Part(
       RequestId request,
@@ -40,7 +42,12 @@ public sealed interface ClientMessage extends Message {
       WriteOp.@Nullable Arrival settler,
       boolean bulk,
       Stage stage,
-      RequestId original) {
+      RequestId original,
+      @Since(16) Boolean heldUp) {
+    public Part {
+      heldUp = Objects.requireNonNullElse(heldUp, false);
+    }
+
     /** A part that names no id settles every id of the group, in every index. */
     public boolean settlesAll() {
       return numbers.length == 0 && settled.isEmpty() && stage != Stage.WITHDRAWN;
@@ -64,21 +71,41 @@ public sealed interface ClientMessage extends Message {
               null,
               bulk,
               next,
-              original)
+              original,
+              heldUp)
           : new Part(
-              request, group, depth, indexId, numbers, ops, settled, settler, bulk, next, original);
+              request, group, depth, indexId, numbers, ops, settled, settler, bulk, next, original,
+              heldUp);
     }
 
     /** The same part, with these as the last of its writes. */
     public Part carrying(List<WriteOp> last) {
       return new Part(
-          request, group, depth, indexId, numbers, last, settled, settler, bulk, stage, original);
+          request, group, depth, indexId, numbers, last, settled, settler, bulk, stage, original,
+          heldUp);
+    }
+
+    public Part asHeldUp() {
+      return new Part(
+          request, group, depth, indexId, numbers, ops, settled, settler, bulk, stage, original,
+          true);
     }
 
     /** The part that asks one of the groups into which this one's has split what became of it. */
     public Part inquiry(RequestId own, int half, int halfsDepth) {
       return new Part(
-          own, half, halfsDepth, indexId, numbers, ops, settled, settler, bulk, stage, original);
+          own,
+          half,
+          halfsDepth,
+          indexId,
+          numbers,
+          ops,
+          settled,
+          settler,
+          bulk,
+          stage,
+          original,
+          heldUp);
     }
 
     public boolean isInquiry() {

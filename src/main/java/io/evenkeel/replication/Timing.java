@@ -75,7 +75,7 @@ public final class Timing {
   /** How long a part that was overtaken keeps its place, unless its router sends it again. */
   public static final long PLACE_KEPT = 500 * MILLI;
 
-  /** Writes to a listing that reach their routers within this time are applied in either order. */
+  /** A write by query may take a write for an earlier one, if that came no longer after it. */
   public static final long RACING = 75 * MILLI;
 
   /** The kernel dates a request's arrival by its ticks, which are no longer than this. */

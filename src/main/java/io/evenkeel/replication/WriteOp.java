@@ -2,6 +2,8 @@ package io.evenkeel.replication;
 
 import io.evenkeel.runtime.Arrived;
 import io.evenkeel.store.Change;
+import io.evenkeel.wire.Since;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,15 +34,30 @@ public record WriteOp(
    * When a write's request reached its router, by that router's clock.
    *
    * @param yields whether it must not replace what a later request wrote
-   * @param heldNanos see {@link Arrived}. Less any time for which an update may go on racing
+   * @param heldNanos see {@link Arrived}
+   * @param yieldsIfHeldUp the same as {@code yields}, for a part that has been held up
    */
-  public record Arrival(long nanos, boolean yields, long heldNanos) {
+  public record Arrival(
+      long nanos, boolean yields, long heldNanos, @Since(16) Boolean yieldsIfHeldUp) {
+    public Arrival {
+      yieldsIfHeldUp = Objects.requireNonNullElse(yieldsIfHeldUp, yields);
+    }
+
+    public Arrival(long nanos, boolean yields, long heldNanos) {
+      this(nanos, yields, heldNanos, yields);
+    }
+
     public Arrival(long nanos, boolean yields) {
       this(nanos, yields, 0);
     }
 
     public static Arrival of(Arrived request, boolean yields) {
       return new Arrival(request.nanos(), yields, request.heldNanos());
+    }
+
+    /** That of a write that is merged into what later requests wrote, unless it is held up. */
+    public Arrival merging() {
+      return new Arrival(nanos, false, heldNanos, yieldsIfHeldUp);
     }
 
     /** When its client may have made it, if the router kept that waiting. */
@@ -67,19 +84,9 @@ public record WriteOp(
     }
   }
 
-  /** The same write, for a definition that reads its source the same. */
-  public WriteOp underMapping(int version) {
-    return new WriteOp(
-        kind,
-        indexId,
-        version,
-        id,
-        source,
-        words,
-        analysis,
-        condition,
-        needsNewestMapping,
-        arrival);
+  /** See {@link Condition#NEVER}. */
+  public boolean onlyAsks() {
+    return condition.equals(Condition.NEVER);
   }
 
   public Chain chain() {

@@ -3,6 +3,7 @@ package io.evenkeel.replication;
 import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.Command;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.testing.KnownBug;
@@ -179,8 +180,8 @@ class HeldUpWritesTest {
   @Test
   void writesThatRaceMayComeInEitherOrder() {
     WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
-    rig.run(0.02);
-    written(write(rig.otherRouter, rig.op("a", "raced")));
+    rig.run(0.1);
+    written(write(rig.otherRouter, delete("a")));
 
     written(rig.write(edit));
   }
@@ -299,15 +300,75 @@ class HeldUpWritesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.02, absent", "0.1, absent", "0.09, newer", "0.2, newer"})
+  @CsvSource({"0.02, absent", "0.1, absent", "0.02, newer", "0.09, newer", "0.2, newer"})
   void aWriteThatWasGivenUpQuicklyUndoesNothingEither(double patienceSeconds, String later) {
     WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
+    rig.node(rig.router).pause();
     rig.run(patienceSeconds);
     written(write(rig.otherRouter, later.equals("absent") ? delete("a") : rig.op("a", later)));
-    rig.run(0.1);
+    rig.run(0.3 - patienceSeconds);
+    rig.node(rig.router).resume();
 
     assertThat(rig.write(edit)).isEqualTo(WriteErrors.LATE);
     assertThat(rig.get("a")).isEqualTo(later);
+  }
+
+  @Test
+  void anUpdateWithRetriesIsMergedHoweverLongItHasRaced() {
+    WriteOp update = update("a");
+    rig.run(8);
+    written(write(rig.otherRouter, rig.op("a", "newer")));
+    rig.world.holdBulk(new Address("router-0", 1), Duration.ofMillis(800));
+
+    written(rig.write(update));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"paused router", "cut", "long wait"})
+  void butNotOnceItIsHeldUp(String fault) {
+    written(write(rig.router, rig.op("b", "for a reading of the leader's clock")));
+    var router = new Address("router-0", 1);
+    WriteOp update = update("a");
+    switch (fault) {
+      case "paused router" -> rig.node(rig.router).pause();
+      case "cut" -> rig.world.isolate(router);
+      default -> rig.world.holdBulk(router, Duration.ofSeconds(6));
+    }
+    var result = rig.send(update);
+    rig.run(0.1);
+    written(write(rig.otherRouter, rig.op("a", "newer")));
+    rig.run(0.45);
+    if (!fault.equals("long wait")) {
+      rig.node(rig.router).resume();
+      rig.heal();
+    }
+
+    assertThat(rig.await(result)).isEqualTo(WriteErrors.LATE);
+    assertThat(rig.write(update)).as("its next pass").isEqualTo(WriteErrors.LATE);
+
+    WriteOp sentAgain = update("a");
+    rig.run(0.5);
+    written(write(rig.otherRouter, rig.op("a", "newest")));
+    written(rig.write(sentAgain));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.1, 409", "3, 429"})
+  void aLeaderJudgesARequestByAnIndexThatIsDeleted(double secondsLater, int otherStatus) {
+    rig.run(3);
+    long index = rig.indexId();
+    List<WriteOp> questions =
+        Stream.of("a", "b")
+            .map(id -> arrived(rig.router, WriteOp.delete(index, 0, id, Condition.NEVER)))
+            .toList();
+    rig.run(0.3);
+    written(write(rig.otherRouter, delete("a")));
+    rig.coordinator.apply(new Command.DeleteIndex(index));
+    rig.run(secondsLater);
+
+    assertThat(rig.await(rig.router.write(questions)))
+        .extracting(Rig::status)
+        .containsExactly(429, otherStatus);
   }
 
   @Test
@@ -336,6 +397,11 @@ class HeldUpWritesTest {
     assertThat(rig.await(rig.router.write(edits)).getFirst()).isEqualTo(WriteErrors.LATE);
     assertThat(rig.get("a")).isEqualTo("absent");
     assertThat(rig.get("b")).isEqualTo("edited");
+  }
+
+  private WriteOp update(String id) {
+    return rig.op(id, "merged")
+        .arrived(new WriteOp.Arrival(rig.nowNanos(rig.router), true).merging());
   }
 
   private WriteOp delete(String id) {

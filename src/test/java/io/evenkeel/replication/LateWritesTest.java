@@ -136,7 +136,7 @@ class LateWritesTest {
   }
 
   private WriteOp op(String id) {
-    return rig.op(id, "text").underMapping(index().mappingVersion());
+    return rig.op(id, "text", Condition.NONE, index().mappingVersion());
   }
 
   private IndexInfo index() {

@@ -241,13 +241,21 @@ class LeasesTest {
 
   @Test
   void theLeaderAnswersAtOnceWhileAFrozenFollowerHoldsUpAWrite() {
-    rig.put("a", "one");
-    rig.server(rig.follower(0)).node().pause();
-    var write = rig.send(rig.op("a", "two"));
+    for (int seed = 1; seed <= 20; seed++) {
+      var each = new Rig(3, 1, seed);
+      each.put("a", "one");
+      each.server(each.follower(0)).node().pause();
+      var write = each.send(each.op("a", "two"));
 
-    while (!write.isDone()) {
-      assertThat(rig.time(() -> assertThat(rig.get("a")).isIn("one", "two")))
-          .isLessThan(Duration.ofMillis(10));
+      while (!write.isDone()) {
+        long startNanos = each.world.nowNanos();
+        String found = each.get("a");
+
+        assertThat(found).isIn("one", "two");
+        // Once the edit is committed, a read waits for the indexes, whose steps take up to 10 ms.
+        assertThat(Duration.ofNanos(each.world.nowNanos() - startNanos))
+            .isLessThan(Duration.ofMillis(found.equals("one") ? 10 : 30));
+      }
     }
   }
 

@@ -77,7 +77,11 @@ final class Rig {
   }
 
   long nowNanos(DocumentClient router) {
-    return requireNonNull(routerNodes.get(router)).nowNanos();
+    return node(router).nowNanos();
+  }
+
+  SimNode node(DocumentClient router) {
+    return requireNonNull(routerNodes.get(router));
   }
 
   private SimMaps maps(SimNode node) {
@@ -235,10 +239,14 @@ final class Rig {
   }
 
   WriteOp op(String id, String text, Condition condition) {
+    return op(id, text, condition, 1);
+  }
+
+  WriteOp op(String id, String text, Condition condition, int mappingVersion) {
     return new WriteOp(
         WriteOp.Kind.INDEX,
         indexId(),
-        1,
+        mappingVersion,
         id,
         text.getBytes(UTF_8),
         new long[0],

@@ -353,7 +353,7 @@ class WritesTest {
         .isInstanceOfSatisfying(
             WriteResult.Failed.class, failed -> assertThat(failed.isIndexChange()).isTrue());
     assertThat(rig.get("a")).isEqualTo("absent");
-    written(rig.write(rig.op("a", "one").underMapping(2)));
+    written(rig.write(rig.op("a", "one", Condition.NONE, 2)));
   }
 
   @Test
@@ -367,7 +367,7 @@ class WritesTest {
         .isInstanceOfSatisfying(
             WriteResult.Failed.class, failed -> assertThat(failed.isIndexChange()).isTrue());
     assertThat(rig.get("a")).isEqualTo("one");
-    written(rig.write(delete.underMapping(2)));
+    written(rig.write(WriteOp.delete(rig.indexId(), 2, "a", Condition.NONE)));
   }
 
   @Test

@@ -76,7 +76,7 @@ public final class RemoteDocuments implements DocumentClient {
         Probe.AskCommits.class,
         loop,
         ask -> completedFuture(new Probe.Seen(commits.of(ask.groups()))));
-    writes = new WriteSender(loop, network, maps, commits);
+    writes = new WriteSender(loop, network, calls.lateness(), maps, commits);
     turns = new Turns(loop);
     convoys = new Convoys(writes, turns);
     reads =

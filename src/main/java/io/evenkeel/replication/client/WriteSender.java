@@ -18,6 +18,7 @@ import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.replication.client.PendingPart.History;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Lateness;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Permit;
@@ -100,6 +101,7 @@ final class WriteSender {
   private final SeenCommits commits;
   private final ServerClocks clocks;
   private final SlowWrites slowWrites;
+  private final Holdups holdups;
   private final Detours detours = new Detours();
   private final long router;
   private final Map<Lane, Window> windows = new HashMap<>();
@@ -113,13 +115,14 @@ final class WriteSender {
   private boolean sweeping;
   private volatile boolean swamped;
 
-  WriteSender(Loop loop, Network network, MapSource maps, SeenCommits commits) {
+  WriteSender(Loop loop, Network network, Lateness lateness, MapSource maps, SeenCommits commits) {
     this.commits = commits;
     this.loop = loop;
     this.network = network;
     this.maps = maps;
     clocks = new ServerClocks(loop);
     slowWrites = new SlowWrites("write", loop);
+    holdups = new Holdups(loop, lateness);
     router = loop.random().nextLong();
     network.listen(WriteReply.class, loop, this::receive);
     network.onUnreachable(loop, this::unreachable);
@@ -163,7 +166,8 @@ final class WriteSender {
             null,
             bulk,
             Stage.FRESH,
-            request);
+            request,
+            false);
     return send(part, ops.stream().mapToLong(WriteOp::bytes).sum(), permit, history).results;
   }
 
@@ -193,7 +197,8 @@ final class WriteSender {
                 arrival,
                 false,
                 Stage.FRESH,
-                request),
+                request,
+                false),
             bytes,
             permit,
             new History(false, 0, loop.nowNanos(), loop.nowNanos()));
@@ -325,7 +330,7 @@ final class WriteSender {
         Part part = pending.due(now, epoch);
         if (part != null) {
           pending.sent(attempt.number(), epoch, now);
-          parts.add(part);
+          parts.add(holdups.isHeldUp(pending.part) ? part.asHeldUp() : part);
           bytes += pending.bytes;
         }
       }
@@ -457,6 +462,7 @@ final class WriteSender {
     long now = loop.nowNanos();
     ClusterMap map = maps.current();
     Group group = map.group(pending.part.group());
+    holdups.watch(pending, map.server(group.leader()).address());
     Ranges ranges = map.ranges();
     if (ranges.depth(group.id()) != pending.part.depth()) {
       finish(pending);

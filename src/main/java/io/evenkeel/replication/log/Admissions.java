@@ -315,7 +315,7 @@ public final class Admissions {
   }
 
   private @Nullable Obstacle obstacle(Leader leader, WriteAttempt attempt, Part part) {
-    if (!hasMapping(part)) {
+    if (!hasMapping(part) && !asksAboutDeletedIndex(part)) {
       return host.map.version() >= attempt.mapVersion() ? Obstacle.NO_INDEX : Obstacle.NOT_LEADER;
     }
     if (isOutdated(part)) {
@@ -326,6 +326,13 @@ public final class Admissions {
     }
     boolean backlog = leader.member.log().unappliedBytes() > GROUP_BACKLOG_BYTES;
     return backlog || leader.congested() ? Obstacle.OVERLOADED : null;
+  }
+
+  private boolean asksAboutDeletedIndex(Part part) {
+    return host.map.index(part.indexId()) == null
+        && host.map.lineage().explainsAbsence(part.indexId())
+        && !part.ops().isEmpty()
+        && part.ops().stream().allMatch(WriteOp::onlyAsks);
   }
 
   private boolean hasMapping(Part part) {

@@ -37,6 +37,13 @@ final class Barriers {
     return allRaisedAt > sentAt || raisedAt.getOrDefault(id, sentAt) > sentAt;
   }
 
+  /** Whether a part that came after that time may have written the id, even in a deleted index. */
+  boolean mayBeWrittenAfter(ListingId id, long time, long now) {
+    return time < leadsSince
+        || now - time > Timing.ADMISSION
+        || raisedAt.getOrDefault(id, time) > time;
+  }
+
   void forgetOld(long now) {
     while (!raisedAt.isEmpty() && now - raisedAt.firstEntry().getValue() > Timing.ADMISSION) {
       raisedAt.pollFirstEntry();

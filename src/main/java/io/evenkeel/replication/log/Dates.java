@@ -1,9 +1,10 @@
 package io.evenkeel.replication.log;
 
+import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp.Arrival;
-import io.evenkeel.store.Listing;
 import io.evenkeel.store.Stamps;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +28,10 @@ record Dates(WriteAttempt attempt, long epoch, long sentAt, long now, long cameA
   /**
    * Whether the id was written for a later request. That may have come from this one's client,
    * while a cut or a proxy hides its close from the router.
-   *
-   * @param mayAskAgain whether the router can still send the write with a better date
    */
-  Verdict judge(Arrival request, Listing before, boolean mayAskAgain) {
-    Stamps stored = before.stamps();
+  Verdict judge(Arrival request, Stamps stored, Part part) {
     boolean own = stored.router() == router() && stored.routerNanos() == request.nanos();
-    long allowed = before.deleted() ? Timing.ARRIVAL_TICK : Timing.RACING;
+    long allowed = tolerance(part);
     long atWorst = stored.nanosAskedAfter(earliest(request.earliestNanos()));
     if (own || atWorst <= allowed) {
       return Verdict.IN_TIME;
@@ -41,10 +39,19 @@ record Dates(WriteAttempt attempt, long epoch, long sentAt, long now, long cameA
     if (stored.nanosAskedAfter(ifSentNow(request.earliestNanos())) > allowed) {
       return Verdict.LATE;
     }
-    if (mayAskAgain) {
+    if (part.stage() == Stage.FRESH) {
       return Verdict.VAGUE;
     }
     return atWorst > Timing.SIMULTANEOUS ? Verdict.LATE : Verdict.IN_TIME;
+  }
+
+  /** Any request that this one must give way to came after this time. */
+  long laterFrom(Arrival request, Part part) {
+    return earliest(request.earliestNanos()).askedAt() + tolerance(part);
+  }
+
+  private static long tolerance(Part part) {
+    return part.heldUp() ? Timing.ARRIVAL_TICK : Timing.SIMULTANEOUS;
   }
 
   /** The stamps of a request that came then, if the attempt took no time and the clocks agree. */

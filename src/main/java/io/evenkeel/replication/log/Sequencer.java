@@ -2,7 +2,6 @@ package io.evenkeel.replication.log;
 
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
-import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Versions;
@@ -167,8 +166,7 @@ final class Sequencer {
       obstacle = Obstacle.OVERTAKEN;
       return null;
     }
-    boolean onlyAsks = op.condition().equals(Condition.NEVER);
-    if (!onlyAsks && !Versions.allow(op, before)) {
+    if (!op.onlyAsks() && !Versions.allow(op, before)) {
       leader.barriers.raise(id, dates.cameAt());
       return Versions.conflict(before);
     }
@@ -181,7 +179,7 @@ final class Sequencer {
       refused.add(op.chain());
       return Receipt.Item.LATE;
     }
-    if (onlyAsks) {
+    if (op.onlyAsks()) {
       return Versions.conflict(before);
     }
     if (lacksRoom(op)) {
@@ -273,9 +271,17 @@ final class Sequencer {
 
   private Verdict judge(WriteOp op, @Nullable Listing before) {
     WriteOp.Arrival arrival = op.arrival();
-    return before == null || arrival == null || !arrival.yields()
-        ? Verdict.IN_TIME
-        : dates.judge(arrival, before, part.stage() == Stage.FRESH);
+    if (arrival == null || !(part.heldUp() ? arrival.yieldsIfHeldUp() : arrival.yields())) {
+      return Verdict.IN_TIME;
+    }
+    if (member.host.map.index(op.indexId()) == null) {
+      // Its stamps have gone with the index.
+      var id = new ListingId(op.indexId(), op.id());
+      return leader.barriers.mayBeWrittenAfter(id, dates.laterFrom(arrival, part), dates.now())
+          ? Verdict.LATE
+          : Verdict.IN_TIME;
+    }
+    return before == null ? Verdict.IN_TIME : dates.judge(arrival, before.stamps(), part);
   }
 
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {

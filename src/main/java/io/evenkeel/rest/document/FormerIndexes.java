@@ -23,7 +23,8 @@ final class FormerIndexes {
       WriteErrors.unavailable(
           "its alias has moved, and the index that it left did not answer; the write was not applied");
 
-  private record Question(PendingAction job, OpenIndex former) {}
+  /** It has no {@code former} if that index is deleted. */
+  private record Question(PendingAction job, long indexId, @Nullable OpenIndex former) {}
 
   private final Indexes indexes;
   private final DocumentClient documents;
@@ -53,7 +54,9 @@ final class FormerIndexes {
    */
   boolean refuseLate(List<PendingAction> jobs) {
     var questions = new ArrayList<Question>();
-    jobs.stream().filter(job -> job.yields(arrival)).forEach(job -> addQuestions(job, questions));
+    jobs.stream()
+        .filter(job -> job.arrival(arrival).yieldsIfHeldUp())
+        .forEach(job -> addQuestions(job, questions));
     if (questions.isEmpty()) {
       return true;
     }
@@ -61,7 +64,11 @@ final class FormerIndexes {
         documents.write(questions.stream().map(this::op).toList(), permit).join();
     for (int i = 0; i < answers.size(); i++) {
       if (answers.get(i) instanceof WriteResult.Failed failed && failed.status() != 409) {
-        if (failed.isIndexChange() && !indexes.isCurrent(questions.get(i).former)) {
+        OpenIndex former = questions.get(i).former;
+        if (failed.isIndexChange() && former == null) {
+          continue; // A leader whose newest feature level is 15 knows nothing of a deleted index.
+        }
+        if (failed.isIndexChange() && former != null && !indexes.isCurrent(former)) {
           return false;
         }
         questions.get(i).job.fail((failed.isUnknown() ? UNANSWERED : failed).toException());
@@ -71,22 +78,17 @@ final class FormerIndexes {
     return true;
   }
 
-  /** An index that is deleted took its later writes with it. */
   private void addQuestions(PendingAction job, List<Question> questions) {
     List<Long> ids = idsOf(job.action().index());
     for (int move = job.movesJudged(); move < ids.size() - 1; move++) {
-      OpenIndex former = indexes.catalog().index(ids.get(move));
-      if (former != null) {
-        questions.add(new Question(job, former));
-      }
+      questions.add(new Question(job, ids.get(move), indexes.catalog().index(ids.get(move))));
     }
   }
 
   private WriteOp op(Question question) {
-    OpenIndex index = question.former;
+    int mappingVersion = question.former == null ? 0 : question.former.info().mappingVersion();
     String id = question.job.action().id();
-    return WriteOp.delete(index.id(), index.info().mappingVersion(), id, Condition.NEVER)
-        .arrived(arrival);
+    return WriteOp.delete(question.indexId, mappingVersion, id, Condition.NEVER).arrived(arrival);
   }
 
   private List<Long> idsOf(String name) {

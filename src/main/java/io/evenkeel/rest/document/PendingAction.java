@@ -3,13 +3,11 @@ package io.evenkeel.rest.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Errors;
 import io.evenkeel.http.Json;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.ReadResult;
-import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
@@ -43,11 +41,6 @@ final class PendingAction {
   private boolean settledAsNoop;
   private int lostRaces;
   private int movesJudged;
-
-  /** Hashes of the values that an update replaces, as it read them at first and at last. */
-  private int firstReplaced;
-
-  private int replaced;
   private @Nullable OpenIndex index;
   private WriteOp.Kind kind;
   private Condition condition;
@@ -183,10 +176,7 @@ final class PendingAction {
                   action.id(), wanted.seqNo(), wanted.term(), listing.seqNo(), listing.term()));
     }
     byte[] before = Objects.requireNonNull(listing.source());
-    ObjectNode tree = Json.parseObject(before);
-    replaced = changes.hashOfReplaced(tree);
-    firstReplaced = lostRaces == 0 ? replaced : firstReplaced;
-    byte[] after = changes.applyTo(tree);
+    byte[] after = changes.applyTo(Json.parseObject(before));
     if (after == null) {
       outcome =
           new ActionResult.Done(
@@ -347,23 +337,19 @@ final class PendingAction {
   }
 
   /**
-   * How much later than an update the writes that it is merged into may have come. On a busy id it
-   * falls behind newer requests with each race that it loses. But one conflict over its own fields
-   * is just what it would meet if its client had given up on it, and so earns nothing.
+   * An external version gives its own order, and an update with retries expects to follow other
+   * writes to a listing that exists.
    */
-  private long racingNanos() {
-    return (replaced == firstReplaced ? lostRaces : lostRaces - 1) * Timing.SIMULTANEOUS;
-  }
-
-  /** An external version gives its own order. Any other write must not replace a later one. */
-  boolean yields(WriteOp.Arrival request) {
-    return request.yields() && !(condition instanceof Condition.External);
+  WriteOp.Arrival arrival(WriteOp.Arrival request) {
+    if (condition instanceof Condition.External) {
+      return new WriteOp.Arrival(request.nanos(), false, request.heldNanos());
+    }
+    boolean merges = isUpdate() && action.retries() > 0 && kind == WriteOp.Kind.INDEX;
+    return merges ? request.merging() : request;
   }
 
   WriteOp op(WriteOp.Arrival request) {
-    var arrival =
-        new WriteOp.Arrival(request.nanos(), yields(request), request.heldNanos() - racingNanos());
-    return Objects.requireNonNull(checked).arrived(arrival);
+    return Objects.requireNonNull(checked).arrived(arrival(request));
   }
 
   ActionResult outcome() {

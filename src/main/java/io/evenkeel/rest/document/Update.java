@@ -60,21 +60,6 @@ record Update(
     return merge(listing, changes) || !detectsNoop ? toBytes(listing) : null;
   }
 
-  /** Tells whether two versions of a listing differ in the fields that this sets. */
-  int hashOfReplaced(ObjectNode listing) {
-    return hashOfReplaced(listing, changes);
-  }
-
-  private static int hashOfReplaced(@Nullable JsonNode stored, JsonNode change) {
-    if (!(stored instanceof ObjectNode fields) || !change.isObject()) {
-      return stored == null ? 0 : 31 * stored.hashCode() + 1;
-    }
-    return change
-        .propertyStream()
-        .mapToInt(field -> hashOfReplaced(fields.get(field.getKey()), field.getValue()))
-        .reduce(0, (all, one) -> 31 * all + one);
-  }
-
   byte @Nullable [] upsertSource() {
     return upsert == null ? null : toBytes(upsert);
   }

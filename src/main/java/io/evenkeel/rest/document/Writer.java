@@ -56,7 +56,7 @@ final class Writer {
   private final MemoryBudget.Claim memory;
   private final Bases bases;
   private final List<PendingAction> slice = new ArrayList<>();
-  private final Setbacks setbacks = new Setbacks();
+  private final Setbacks setbacks = new Setbacks(this::meanOneIndex);
   private final FormerIndexes formerIndexes;
 
   /**
@@ -126,9 +126,7 @@ final class Writer {
       if (fruitless == MOST_FRUITLESS_PASSES) {
         fail(
             open,
-            new ApiException(
-                429,
-                "rejected_execution_exception",
+            ApiException.overloaded(
                 "the listing was not written: its index was changed during each try"));
         return;
       }
@@ -173,6 +171,16 @@ final class Writer {
     return jobs.stream()
         .collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()))
         .values();
+  }
+
+  private boolean meanOneIndex(String name, String otherName) {
+    if (only != null || name.equals(otherName)) {
+      return true;
+    }
+    Catalog catalog = indexes.catalog();
+    OpenIndex index = catalog.toWrite(name);
+    OpenIndex other = catalog.toWrite(otherName);
+    return index != null && other != null && index.id() == other.id();
   }
 
   /** Takes jobs that all give one name. */

@@ -58,6 +58,17 @@ class ActivePartsTest {
     var ops = Collections.nCopies(writes, WriteOp.delete(1, 1, "a", Condition.NONE));
     var request = new RequestId(1, 1);
     return new Part(
-        request, 0, 0, 1, new long[writes], ops, List.of(), null, bulk, Stage.FRESH, request);
+        request,
+        0,
+        0,
+        1,
+        new long[writes],
+        ops,
+        List.of(),
+        null,
+        bulk,
+        Stage.FRESH,
+        request,
+        false);
   }
 }

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The alias "jobs" has gone from "old" to "new", and the router has yet to hear so. */
@@ -64,10 +65,14 @@ class MovedAliasTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 6000})
-  void aWriteThatFollowsTheAliasGivesWayToALaterOneInTheOldIndex(int writesBefore) {
+  @CsvSource({"1, false", "6000, false", "1, true", "6000, true"})
+  void aWriteThatFollowsTheAliasGivesWayToALaterOneInTheOldIndex(
+      int writesBefore, boolean deleted) {
     cluster.writeLater("old", "1");
     moveAlias();
+    if (deleted) {
+      cluster.deleteIndex("old");
+    }
     Bytes body = Bytes.of("{ }".getBytes(UTF_8));
     var other = new Action(Action.Type.INDEX, "jobs", "2", Condition.NONE, body, 0);
     var actions = new ArrayList<>(Collections.nCopies(writesBefore, other));

@@ -11,19 +11,15 @@ import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.SmallHeap;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class PendingActionTest {
   @Test
@@ -41,34 +37,7 @@ class PendingActionTest {
     SmallHeap.assertRuns(192, ManyUpdates.class);
   }
 
-  /** The update reads each pay in turn, and loses a race after all but the last. */
-  @ParameterizedTest
-  @CsvSource({"1, 0", "1 2, 0", "1 1, 250", "1 2 3 4, 500"})
-  void anUpdateWithRetriesGivesWayToLaterWritesExceptThoseThatItRaces(String pays, int millis) {
-    var left = new ArrayDeque<>(List.of(pays.split(" ", -1)));
-    var sent = new ArrayList<WriteOp.Arrival>();
-    var cluster =
-        new PlayedCluster(
-            op -> {
-              sent.add(op.arrival());
-              return left.isEmpty()
-                  ? new WriteResult.Written(WriteResult.Effect.UPDATED, 2, 2, 1, 3)
-                  : new WriteResult.Failed(409, "conflict", "it lost a race");
-            },
-            _ -> found("{\"pay\": %s}".formatted(left.remove())));
-    cluster.createIndex("jobs", "{}");
-    cluster.define("jobs", "{\"mappings\": {\"dynamic\": false}}");
-    Bytes body = Bytes.of("{\"doc\": {\"pay\": 9}}".getBytes(UTF_8));
-
-    cluster.apply(List.of(new Action(Action.Type.UPDATE, "jobs", "a", Condition.NONE, body, 5)));
-
-    assertThat(sent).allMatch(WriteOp.Arrival::yields);
-    assertThat(Duration.ofNanos(sent.getLast().earliestNanos())).hasMillis(millis);
-  }
-
-  /** A leader gives a 429 unless the allowance covers the time that the lost race took. */
   @Test
-  @KnownBug(value = "retried-updates-get-429", failsAt = "the update's outcome")
   void anUpdateIsMergedAfterLosingASlowRaceOverOtherFields() {
     long rivalCameAt = Duration.ofSeconds(1).toNanos();
     var sent = new ArrayList<WriteOp>();
@@ -93,6 +62,7 @@ class PendingActionTest {
             List.of(new Action(Action.Type.UPDATE, "jobs", "a", Condition.NONE, body, 5)));
 
     assertThat(results.getFirst()).as("the update's outcome").isInstanceOf(ActionResult.Done.class);
+    assertThat(sent).allMatch(op -> op.arrival().yieldsIfHeldUp());
   }
 
   private static ReadResult found(String source) {

@@ -12,7 +12,6 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.MapHistory;
 import io.evenkeel.replication.ClientMessage.Obstacle;
-import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Timing;
@@ -263,19 +262,18 @@ final class PlayedCluster {
   }
 
   private WriteResult admit(WriteOp op) {
-    if (!op.condition().equals(Condition.NEVER)) {
+    if (!op.onlyAsks()) {
       arriving.run();
     }
     IndexInfo index = map().index(op.indexId());
-    if (index != null
-        && op.mappingVersion()
+    if (index == null
+        ? op.onlyAsks()
+        : op.mappingVersion()
             >= Schema.parse(index.definition()).oldestWritable(index.mappingVersion())) {
       if (writtenLater.contains(new ListingId(op.indexId(), op.id()))) {
         return WriteErrors.LATE;
       }
-      return op.condition().equals(Condition.NEVER)
-          ? Versions.result(op, Versions.conflict(null), 3)
-          : writes.apply(op);
+      return op.onlyAsks() ? Versions.result(op, Versions.conflict(null), 3) : writes.apply(op);
     }
     maps.fetch();
     return WriteErrors.refused(0, index == null ? Obstacle.NO_INDEX : Obstacle.OLD_MAPPING);

@@ -52,6 +52,23 @@ class WriterTest {
         .containsExactly(429, 429, 400, 429);
   }
 
+  @ParameterizedTest
+  @CsvSource({"alias, 429", "other, 200"})
+  void aFailedWriteHoldsBackItsIdInItsOwnIndexOnly(String name, int status) {
+    var servers = new PlayedCluster(this::write, _ -> stored);
+    servers.createIndex("jobs", "{\"alias\": {}}");
+    servers.createIndex("other", "{}");
+    Bytes upsert = Bytes.of("{\"doc\": {}, \"upsert\": {}}".getBytes(UTF_8));
+
+    assertThat(
+            servers.apply(
+                List.of(
+                    action(Action.Type.INDEX, "X", "{}"),
+                    new Action(Action.Type.UPDATE, name, "X", Condition.NONE, upsert, 0))))
+        .extracting(ActionResult::status)
+        .containsExactly(429, status);
+  }
+
   @Test
   void aWriteDoesNotOvertakeAnUpdateWhoseReadFailed() {
     stored = ReadResult.UNCONFIRMED;

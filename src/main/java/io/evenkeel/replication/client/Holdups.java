@@ -1,0 +1,91 @@
+package io.evenkeel.replication.client;
+
+import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Lateness;
+import io.evenkeel.runtime.Loop;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+
+/**
+ * Tells writes that only race from those that are <b>held up</b>: since their request came, this
+ * router or a leader on their way has stopped, or a part there has waited very long. Their clients
+ * may have given up unseen, so they give way to every later request. See journal/held-up-writes.md.
+ * Confined to the loop.
+ */
+final class Holdups {
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final long STOPPED_NANOS = 3 * TICK.toNanos();
+
+  /** On a cold and starved cluster, parts take half of this with no fault. */
+  private static final long LONG_WAIT_NANOS = 5 * Timing.SECOND;
+
+  /** Longer than any request runs. */
+  private static final long MEMORY_NANOS = Duration.ofMinutes(30).toNanos();
+
+  /** The parts of one way wait for each other. A bulk waits for all its groups. */
+  private record Way(long indexId, int group) {
+    Way(Part part) {
+      this(part.indexId(), part.bulk() ? -1 : part.group());
+    }
+  }
+
+  private final Loop loop;
+  private final Lateness lateness;
+
+  /** When each way was last seen to be blocked, oldest first. */
+  private final LinkedHashMap<Way, Long> blockedNanos = new LinkedHashMap<>();
+
+  private long awakeNanos;
+  private long resumedNanos;
+
+  Holdups(Loop loop, Lateness lateness) {
+    this.loop = loop;
+    this.lateness = lateness;
+    awakeNanos = loop.nowNanos();
+    resumedNanos = awakeNanos;
+    loop.every(TICK, this::tick);
+  }
+
+  /** Call on every sweep. Only a ping tells a leader that has stopped from a busy one. */
+  void watch(PendingPart pending, Address leader) {
+    long now = loop.nowNanos();
+    Part part = pending.part;
+    if (pending.leaderlessFor(now) > (part.bulk() ? Timing.RESEND : Timing.TICK.toNanos())) {
+      lateness.suspect(leader);
+    }
+    if (lateness.isGone(leader) || pending.underWayFor(now) > LONG_WAIT_NANOS) {
+      blockedNanos.putLast(new Way(part), now);
+    }
+  }
+
+  boolean isHeldUp(Part part) {
+    noteAwake();
+    Long blocked = blockedNanos.get(new Way(part));
+    return cameBefore(part, resumedNanos) || (blocked != null && cameBefore(part, blocked));
+  }
+
+  private static boolean cameBefore(Part part, long nanos) {
+    return part.ops().stream()
+        .map(WriteOp::arrival)
+        .anyMatch(arrival -> arrival != null && arrival.earliestNanos() - nanos < 0);
+  }
+
+  private void noteAwake() {
+    long now = loop.nowNanos();
+    if (now - awakeNanos > STOPPED_NANOS) {
+      resumedNanos = now;
+    }
+    awakeNanos = now;
+  }
+
+  private void tick() {
+    noteAwake();
+    while (!blockedNanos.isEmpty()
+        && awakeNanos - blockedNanos.firstEntry().getValue() > MEMORY_NANOS) {
+      blockedNanos.pollFirstEntry();
+    }
+  }
+}
