@@ -9,8 +9,10 @@ Kind: crash
 
 **Cause.** An empty record is written as one byte. `ReadResult.Absent` gained its first component, and so lost that byte at the old level too. The table of layouts does not show it.
 
-**Fix.** A record has the byte at every level at which it has no component. Letting a new `@Nullable` component be written as null was tried too, and undone: it changed two frozen layouts.
+**Fix.** A record has the byte at every level at which it has no component.
 
-**Test.** `FeatureLevelTest.aRecordThatWasEmptyKeepsItsByteUntilTheLevelRises`.
+A null that was read at the old level would also have ended a node that sent it on at the new one. A `@Nullable` component of level 16 or later can now be written as null. Older ones keep their frozen layouts.
 
-**Cost.** None.
+**Test.** `FeatureLevelTest.aRecordThatWasEmptyKeepsItsByteUntilTheLevelRises`. `AddedComponentsTest` passes every extended record on from the oldest level to the newest.
+
+**Cost.** A byte for each such component.

@@ -11,6 +11,8 @@ Kind: crash or hang
 
 **Fix.** From feature level 16, a sender drops nothing for its size. The receiver reads a large frame straight into the heap.
 
-**Limit.** A frame of over a third of the receiver's heap closes the connection, with a warning. Calls then fail at once, but a sender that retries needs a larger heap there. No request is known to make such a message.
+A frame of over 128 MiB and a third of the receiver's heap is skipped, with a warning that names the heap it needs. At first that closed the connection, so each retry also lost the messages beside it.
 
-**Test.** `NettyNetworkTest.aMessageLargerThanTheLimitOnWaitingBytesArrivesWhole`.
+**Limit.** Such a message is still not delivered, and a sender that retries needs a larger heap there. No request is known to make one: the definitions in a whole map have 8 Mi characters at most.
+
+**Test.** `NettyNetworkTest.aMessageLargerThanTheLimitOnWaitingBytesArrivesWhole` and `aFrameThatTheHeapCannotHoldCostsTheNextMessageNothing`.

@@ -27,8 +27,7 @@ final class Connection extends ByteToMessageDecoder {
   static final int MAX_BYTES = 128 << 20;
 
   /** A larger frame, with the message that is read from it, could exhaust the heap. */
-  private static final long MAX_FRAME_BYTES =
-      Math.max(MAX_BYTES, Runtime.getRuntime().maxMemory() / 3);
+  static final long MAX_FRAME_BYTES = Math.max(MAX_BYTES, Runtime.getRuntime().maxMemory() / 3);
 
   private static final int JOINED_BYTES = 64 << 10;
   private static final int MAX_HELLO_BYTES = 1024;
@@ -49,6 +48,9 @@ final class Connection extends ByteToMessageDecoder {
 
   /** A large frame that has come in part. The channel's buffer would copy it again and again. */
   private @Nullable ByteBuffer large;
+
+  /** What is left of a frame that is too large to hold. */
+  private int bytesToSkip;
 
   // Changed under this lock. While frames wait and the connection is open, a flush is on its way.
   private List<byte[]> waiting = new ArrayList<>();
@@ -148,6 +150,12 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
     usedNanos = System.nanoTime();
+    if (bytesToSkip > 0) {
+      int skipped = Math.min(bytesToSkip, in.readableBytes());
+      in.skipBytes(skipped);
+      bytesToSkip -= skipped;
+      return;
+    }
     if (large != null && lane != null) {
       readOn(lane.peer(), large, in);
       return;
@@ -156,11 +164,18 @@ final class Connection extends ByteToMessageDecoder {
       return;
     }
     int length = in.getInt(in.readerIndex());
-    if (length < 0 || length > (lane == null ? MAX_HELLO_BYTES : MAX_FRAME_BYTES)) {
+    if (length < 0 || (lane == null && length > MAX_HELLO_BYTES)) {
       in.skipBytes(in.readableBytes());
       throw new MalformedException("it sent a frame of " + length + " bytes");
     }
-    if (length > REUSED_BYTES) {
+    if (length > MAX_FRAME_BYTES) {
+      LOG.warn(
+          "Skipped a message of {} bytes from {}, which needs a heap of three times that",
+          length,
+          context.channel().remoteAddress());
+      in.skipBytes(Integer.BYTES);
+      bytesToSkip = length;
+    } else if (length > REUSED_BYTES) {
       in.skipBytes(Integer.BYTES);
       large = ByteBuffer.allocate(length);
     } else if (in.readableBytes() - Integer.BYTES >= length) {

@@ -37,10 +37,11 @@ final class Layouts {
   static Layout of(AnnotatedType type) {
     Layout present = ofPresent(type);
     Since since = type.getAnnotation(Since.class);
-    if (since != null) {
-      return new Added(present, since.value());
-    }
-    return type.isAnnotationPresent(Nullable.class) ? new Maybe(present) : present;
+    boolean nullable =
+        type.isAnnotationPresent(Nullable.class)
+            && (since == null || since.value() >= Since.FIRST_WITH_NULLS);
+    Layout layout = nullable ? new Maybe(present) : present;
+    return since == null ? layout : new Added(layout, since.value());
   }
 
   private static Layout ofPresent(AnnotatedType type) {

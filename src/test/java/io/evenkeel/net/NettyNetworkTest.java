@@ -18,6 +18,7 @@ import io.evenkeel.tools.local.Wait;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -296,6 +297,33 @@ class NettyNetworkTest {
         .isEqualTo(Arrays.hashCode(bytes));
     assertThat(asker.call(asked.self(), new Echo(new byte[1], false), PATIENT).join().bytes)
         .hasSize(1);
+  }
+
+  @Test
+  void aFrameThatTheHeapCannotHoldCostsTheNextMessageNothing() throws Exception {
+    record Next(int value) implements Message {}
+    Address address = start("c", ADDRESSES.next()).self();
+    var received = new CompletableFuture<Next>();
+    networks.getFirst().listen(Next.class, Runnable::run, (_, next) -> received.complete(next));
+    byte[] hello =
+        new Hello("c", ADDRESSES.next(), PeerLane.Kind.BULKY).encode(address).toByteArray();
+    byte[] next = networks.getFirst().level().encode(new Next(7));
+    byte[] mebibyte = new byte[1 << 20];
+    long mebibytes = (Connection.MAX_FRAME_BYTES >> 20) + 1;
+
+    try (var socket = new Socket(address.host(), address.port());
+        var out = new DataOutputStream(socket.getOutputStream())) {
+      out.writeInt(hello.length);
+      out.write(hello);
+      out.writeInt(Math.toIntExact(mebibytes << 20));
+      for (long i = 0; i < mebibytes; i++) {
+        out.write(mebibyte);
+      }
+      out.writeInt(next.length);
+      out.write(next);
+
+      assertThat(received).succeedsWithin(PATIENT).isEqualTo(new Next(7));
+    }
   }
 
   private Calls start(String cluster, Address address) throws IOException {
