@@ -13,4 +13,4 @@ Kind: wrong answer
 
 **Test.** `WritesTest.aRefreshWaitsForAnEarlierWriteToAnotherGroup`. `boards/expansions.txt` has lost the extra refresh that hid the bug.
 
-**Cost.** Such a write sends a message to every server, and waits for the slowest. One that is frozen delays it until it is out of sync, or until the refresh's deadline.
+**Cost.** Such a write sends a message to every server, and waits for the slowest. One that is frozen [delays it by about 2 s](refresh-waits-for-a-dead-group.md).

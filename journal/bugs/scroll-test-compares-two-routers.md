@@ -1,7 +1,7 @@
 # A scroll's test compared the weights of two routers
 
 Status: fixed
-Kind: test
+Kind: wrong answer
 
 **Found by** CI, once, on a busy machine.
 
@@ -10,6 +10,8 @@ Kind: test
 **Cause.** The scroll was right. The root had counted during the load, at 37 of 60 listings. The load's refresh renewed the weights at its own router, but the search
 went to the other, which pauses for half a second after each announcement. `2e4dda70` gives the same two scores in 19 of 19 loads that are split after the 37th listing.
 
-**Fix.** The test first refreshes through each router, as `TwoRoutersIT` does. Its assertions are the same. After that step the scores agreed in all 38 loads, split or not.
+**Fix.** From feature level 16, a refresh that ends with new counts has the other routers fetch them, and waits for that. The scroll's test also refreshes through each router.
 
-**Limit.** Routers still differ for that half second. To end that, a refresh would have to wait for every router.
+**Test.** `QuietStatisticsTest.afterARefreshEveryRouterHasItsCounts`.
+
+**Cost.** Such a refresh costs every router a message and a fetch. It waits up to 1 s for one that is frozen, and then passes it over while it ignores pings.

@@ -66,8 +66,12 @@ public final class Topology {
     this.directOwners = directOwners;
   }
 
+  public Set<Address> allRouters() {
+    return roster.get().all();
+  }
+
   int routers() {
-    return roster.get().all().size();
+    return allRouters().size();
   }
 
   long sharedNanos() {

@@ -114,4 +114,10 @@ public interface DocumentClient {
    * {@link Checkpoint#LEVEL}, but no leader, and fails with a 503 if a group cannot be read.
    */
   CompletableFuture<Checkpoint> checkpoint(IndexInfo index);
+
+  /**
+   * As {@link #refreshAll}, after writes to these ids. A server that holds none of them is named
+   * without a wait if it is down or cut off.
+   */
+  CompletableFuture<List<String>> refreshAfter(List<String> indexes, List<String> ids);
 }

@@ -19,6 +19,11 @@ public record Refresher(
     return finish(documents.refreshAll(indexes));
   }
 
+  /** The same for a request that wrote these ids, which waits for no failure in other groups. */
+  public CompletableFuture<Shards> after(List<String> indexes, List<String> ids) {
+    return finish(documents.refreshAfter(indexes, ids));
+  }
+
   /**
    * Makes every earlier write searchable, or sure never to be applied. Blocks, and throws if it
    * cannot. Returns the request's {@linkplain DocumentClient#settleAll start} in each group.

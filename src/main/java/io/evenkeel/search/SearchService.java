@@ -88,7 +88,7 @@ public final class SearchService {
         };
     cheap = track.apply(loop, Lane.CHEAP);
     costly = track.apply(costlyLoop, Lane.COSTLY);
-    statistics = new StatisticsClients(costlyLoop, calls, maps, unpacking);
+    statistics = new StatisticsClients(costlyLoop, calls, maps, topology::allRouters, unpacking);
     pins = new CursorWeights(statistics);
     absences = new AbsenceWatch(costlyLoop, maps);
   }

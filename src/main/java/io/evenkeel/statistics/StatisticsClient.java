@@ -159,6 +159,15 @@ public final class StatisticsClient {
     }
   }
 
+  /** Completes once it has the version that another router has, or a newer one. Never fails. */
+  synchronized CompletableFuture<Void> catchUp(int version) {
+    if (version == 0 || version == newest.version()) {
+      return completedFuture(null);
+    }
+    announced(version);
+    return lastFetch;
+  }
+
   private synchronized void fetchIfBehind() {
     announced(announced);
   }

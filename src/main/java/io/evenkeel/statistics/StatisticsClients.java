@@ -2,14 +2,19 @@ package io.evenkeel.statistics;
 
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A router's statistics, for each edition that is searched or being built. Thread-safe. */
 public final class StatisticsClients {
@@ -17,9 +22,12 @@ public final class StatisticsClients {
   private final Function<Edition, StatisticsClient> start;
   private final MapSource maps;
   private final KeptNotes notes;
+  private final OtherRouters others;
 
   /** A new version is unpacked on the executor, which takes too long for the loop. */
-  public StatisticsClients(Loop loop, Calls calls, MapSource maps, Executor unpacking) {
+  public StatisticsClients(
+      Loop loop, Calls calls, MapSource maps, Supplier<Set<Address>> routers, Executor unpacking) {
+    others = new OtherRouters(calls, maps, routers);
     this.maps = maps;
     var keepers = new Keepers(maps);
     notes = new KeptNotes(loop, calls, keepers);
@@ -31,6 +39,16 @@ public final class StatisticsClients {
           Edition.all(map).forEach(this::of);
         });
     new Announcements.Watcher(loop, calls, keepers, this::announced).start();
+    calls.serve(OtherRouters.CatchUp.class, loop, this::catchUp);
+  }
+
+  private CompletableFuture<Boolean> catchUp(OtherRouters.CatchUp request) {
+    return Futures.all(
+            request.versions().entrySet().stream()
+                .filter(each -> byEdition.containsKey(each.getKey()))
+                .map(each -> of(each.getKey()).catchUp(each.getValue()))
+                .toList())
+        .thenApply(_ -> true);
   }
 
   private void announced(Edition edition, int version) {
@@ -48,11 +66,15 @@ public final class StatisticsClients {
     return notes;
   }
 
-  /** As {@link StatisticsClient#refresh}, for every index. */
+  /** As {@link StatisticsClient#refresh}, for every index and at every router. */
   public CompletableFuture<?> refresh() {
-    return Futures.all(
-        maps.current().indexes().stream()
-            .map(index -> of(Edition.searched(index)).refresh())
-            .toList());
+    List<Edition> editions = maps.current().indexes().stream().map(Edition::searched).toList();
+    return Futures.all(editions.stream().map(each -> of(each).refresh()).toList())
+        .thenCompose(
+            _ -> {
+              var versions = new LinkedHashMap<Edition, Integer>();
+              editions.forEach(each -> versions.put(each, of(each).newest().version()));
+              return others.tell(versions);
+            });
   }
 }

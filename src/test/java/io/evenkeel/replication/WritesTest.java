@@ -5,6 +5,7 @@ import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.replication.ClientMessage.WriteReply;
 import io.evenkeel.runtime.Address;
@@ -14,6 +15,7 @@ import io.evenkeel.sim.SimWorld;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -392,12 +394,36 @@ class WritesTest {
     lagging.stall(false);
     wide.put("earlier", "one");
     wide.put("a", "two");
-    var refreshed = wide.router.refreshAll(List.of());
+    var refreshed = wide.router.refreshAfter(List.of(), List.of("a"));
 
     wide.run(0.5);
     assertThat(refreshed).isNotDone();
     lagging.resume();
     assertThat(wide.await(refreshed)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWritesRefreshNamesAnotherGroupThatIsDownAndDoesNotWaitForIt(boolean frozen) {
+    var wide = new Rig(12, 24, 1);
+    List<Integer> own = wide.map().groupOf(Hashes.of("a")).inSyncServers();
+    List<Integer> down =
+        wide.map().groups().stream()
+            .map(Group::inSyncServers)
+            .filter(servers -> Collections.disjoint(servers, own))
+            .findFirst()
+            .orElseThrow();
+    down.forEach(frozen ? server -> wide.server(server).node().pause() : wide::kill);
+    wide.run(14);
+    wide.put("a", "one");
+
+    var first = wide.router.refreshAfter(List.of(), List.of("a"));
+    wide.run(frozen ? 2 : 0.3);
+    var next = wide.router.refreshAfter(List.of(), List.of("a"));
+    wide.run(0.3);
+
+    assertThat(List.of(first, next))
+        .allSatisfy(each -> assertThat(each.getNow(List.of())).hasSameSizeAs(down));
   }
 
   @Test

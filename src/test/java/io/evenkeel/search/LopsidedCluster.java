@@ -269,6 +269,11 @@ abstract class LopsidedCluster {
     }
 
     @Override
+    public CompletableFuture<List<String>> refreshAfter(List<String> indexes, List<String> ids) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<List<String>> refreshAll(List<String> indexes) {
       throw new UnsupportedOperationException();
     }

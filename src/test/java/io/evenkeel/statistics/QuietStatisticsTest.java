@@ -19,9 +19,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,7 @@ class QuietStatisticsTest {
       new LocalCoordinator(FirstAssignment.example(SERVERS, SERVERS, 3, 1), world::nowNanos);
   private final SimNode[] nodes = new SimNode[SERVERS];
   private final ServedListings[] listings = new ServedListings[SERVERS];
+  private final Set<Address> routers = new HashSet<>();
   private SimNode router;
   private StatisticsClients statistics;
 
@@ -55,7 +58,7 @@ class QuietStatisticsTest {
     assertThat(maps.current().indexes()).hasSize(indexes);
     IntStream.range(0, SERVERS).forEach(this::boot);
     router = world.boot(new Address("router", 1));
-    statistics = new StatisticsClients(router, router.calls(), maps, router);
+    statistics = new StatisticsClients(router, router.calls(), maps, () -> routers, router);
     world.runFor(Duration.ofSeconds(10));
     assertTheRouterCounts(SERVERS);
   }
@@ -110,6 +113,27 @@ class QuietStatisticsTest {
     assertThat(world.runUntil(statistics.refresh()::isDone, Duration.ofSeconds(1))).isTrue();
 
     assertThat(nodes[LEAF].messagesSent() - before).isBetween(1L, 2L);
+  }
+
+  @Test
+  void afterARefreshEveryRouterHasItsCounts() {
+    maps.apply(maps.current().raising(OtherRouters.LEVEL));
+    SimNode other = world.boot(new Address("other-router", 1));
+    SimNode frozen = world.boot(new Address("frozen-router", 1));
+    frozen.pause();
+    routers.addAll(List.of(other.self(), frozen.self()));
+    var others = new StatisticsClients(other, other.calls(), maps, () -> routers, other);
+    start(1);
+    router.level().raise(OtherRouters.LEVEL);
+    StatisticsClient theirs = others.of(Edition.searched(maps.current().indexes().getFirst()));
+
+    for (int added = 1; added <= 3; added++) {
+      listings[added] = TWO;
+      Duration allowed = Duration.ofMillis(added == 1 ? 1500 : 500);
+
+      assertThat(world.runUntil(statistics.refresh()::isDone, allowed)).isTrue();
+      assertThat(theirs.newest().docCount("title")).isEqualTo(SERVERS + added);
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.evenkeel.replication.ClientMessage.AwaitSearchable;
 import io.evenkeel.replication.ClientMessage.Searchable;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.CallException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Loop;
@@ -28,7 +29,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the in-sync members of some groups to say when they can search what they have applied. A
+ * Asks the in-sync members of every group to say when they can search what they have applied. A
  * write is applied at all of them before it is acknowledged, so no position needs to be named. A
  * member that has just joined is either in the map that the others reply with, or shows everything
  * before it first answers.
@@ -46,7 +47,11 @@ final class RefreshSender {
     this.maps = maps;
   }
 
-  /** Gives the names of the servers that are still in sync and have not answered in time. */
+  /**
+   * Gives the names of the servers that are still in sync and have not answered in time.
+   *
+   * @param groups those whose members are waited for even while they cannot be reached
+   */
   CompletableFuture<List<String>> await(
       Ranges ranges, Collection<Integer> groups, List<String> indexes) {
     var wait =
@@ -91,7 +96,8 @@ final class RefreshSender {
     private final Set<Integer> confirmed = new HashSet<>();
     private final Set<Integer> asked = new HashSet<>();
     private final Set<Integer> askedDirectly = new HashSet<>();
-    private final Set<Integer> missing = new TreeSet<>();
+    private final Set<Integer> unreachable = new HashSet<>();
+    private final Set<Integer> awaited = new TreeSet<>();
     private long newestMap;
 
     Wait(
@@ -113,18 +119,32 @@ final class RefreshSender {
         return;
       }
       ClusterMap map = maps.current();
-      missing.clear();
+      var missing = new TreeSet<Integer>();
+      map.groups().forEach(group -> missing.addAll(group.inSyncServers()));
+      missing.removeAll(confirmed);
+      awaited.clear();
+      missing.stream().filter(server -> !isDown(map.server(server))).forEach(awaited::add);
       groups.stream()
           .flatMap(group -> map.ranges().heirsOf(group, ranges.depth(group)).stream())
-          .forEach(group -> missing.addAll(map.group(group).inSyncServers()));
-      missing.removeAll(confirmed);
-      if (((missing.isEmpty() || enough.getAsBoolean()) && map.version() >= newestMap)
+          .forEach(group -> awaited.addAll(map.group(group).inSyncServers()));
+      awaited.removeAll(confirmed);
+      if (((awaited.isEmpty() || enough.getAsBoolean()) && map.version() >= newestMap)
           || loop.nowNanos() - deadlineNanos >= 0) {
         done.complete(missing.stream().map(server -> map.server(server).name()).toList());
         return;
       }
-      missing.stream().filter(asked::add).forEach(server -> ask(map.server(server)));
+      for (int server : awaited) {
+        if (asked.add(server)) {
+          ask(map.server(server));
+        } else {
+          calls.lateness().suspect(map.server(server).address());
+        }
+      }
       loop.schedule(CHECK, this::check);
+    }
+
+    private boolean isDown(ServerInfo server) {
+      return unreachable.contains(server.id()) || calls.lateness().isLost(server.address());
     }
 
     /** One that has not answered is next asked through one that has, in case a link is cut. */
@@ -140,18 +160,21 @@ final class RefreshSender {
     private void ask(ServerInfo server) {
       calls
           .call(addressOf(server), request, Timing.REFRESH_DEADLINE.dividedBy(3))
-          .whenCompleteAsync((reply, _) -> answered(server, reply), loop);
+          .whenCompleteAsync((reply, failure) -> answered(server, reply, failure), loop);
     }
 
-    private void answered(ServerInfo server, @Nullable R reply) {
+    private void answered(ServerInfo server, @Nullable R reply, @Nullable Throwable failure) {
       asked.remove(server.id());
+      if (failure instanceof CallException call && call.kind() == CallException.Kind.UNREACHABLE) {
+        unreachable.add(server.id());
+      }
       if (reply == null) {
         return;
       }
       long mapVersion = reader.applyAsLong(reply);
       maps.heard(server.address(), mapVersion);
       newestMap = Math.max(newestMap, mapVersion);
-      if (confirmed.add(server.id()) && missing.remove(server.id()) && missing.isEmpty()) {
+      if (confirmed.add(server.id()) && awaited.remove(server.id()) && awaited.isEmpty()) {
         maps.atLeast(newestMap).thenRunAsync(this::check, loop);
       }
     }

@@ -8,6 +8,7 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Probe;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
@@ -25,6 +26,7 @@ import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Stamps;
+import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -214,6 +216,13 @@ public final class RemoteDocuments implements DocumentClient {
     return maps.current().laidOut()
         ? refreshes.checkpoint(index)
         : CompletableFuture.failedFuture(notLaidOut().toException());
+  }
+
+  @Override
+  public CompletableFuture<List<String>> refreshAfter(List<String> indexes, List<String> ids) {
+    Ranges ranges = maps.current().ranges();
+    return refreshes.await(
+        ranges, ids.stream().map(id -> ranges.groupOf(Hashes.of(id))).distinct().toList(), indexes);
   }
 
   private static WriteResult.Failed notLaidOut() {

@@ -123,7 +123,8 @@ public final class WriteEndpoints {
                     each instanceof ActionResult.Done one ? Stream.of(one.index()) : Stream.empty())
             .distinct()
             .toList();
-    return new WriteResponse(actions, outcomes, forced, refresher.all(written).join().failures());
+    return new WriteResponse(
+        actions, outcomes, forced, refresher.after(written, done).join().failures());
   }
 
   /** Checks the parameters that clients send with any write, and that change nothing here. */

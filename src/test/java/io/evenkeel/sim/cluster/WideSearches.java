@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -160,7 +161,7 @@ final class WideSearches {
       var topology = new Topology(roster::routers, roster::sharedNanos, directOwners);
       Relay.serve(node, node, node.calls(), maps, topology);
       fanOut = new FanOut(node, node.calls(), maps, Lane.CHEAP, topology);
-      statistics = new StatisticsClients(node, node.calls(), process.maps, node);
+      statistics = new StatisticsClients(node, node.calls(), process.maps, Set::of, node);
       process.maps.subscribe(node, map -> node.schedule(SETTLING, () -> settled = map));
     }
 

@@ -120,7 +120,7 @@ final class FrameSender {
     documents =
         new RemoteDocuments(
             RemoteDocuments.Loops.of(loop), network, calls, maps, MemoryBudget.ofHeap());
-    var statistics = new StatisticsClients(loop, calls, maps, Runnable::run);
+    var statistics = new StatisticsClients(loop, calls, maps, Set::of, Runnable::run);
     parser =
         new SearchParser(
             index.name(),
