@@ -1,14 +1,23 @@
 # Damage to a mapped index file can give wrong hits until the next checksum round
 
-Status: open
+Status: partly fixed
 Kind: wrong answer
 
 **Found by** a tester of the manual's caveats, with [a delete by query](flipped-index-bit-deletes-listing.md), which no longer trusts such a hit.
 
-**How it shows.** A bit flips in a file that a server has mapped. Searches match or miss a listing wrongly for up to five minutes, and the index is then rebuilt.
+**How it showed.** A bit flipped in a file that a server had mapped. Searches matched or missed a listing wrongly for up to five minutes, and the index was then rebuilt.
 
-**What would fix it.** Searching only private copies of the files, checked in memory, shuts out a damaged file. It has not been tried. Such copies cannot be evicted, a fold would hold two at once,
-and a standby copy would have to be read in before it serves. Against faulty memory no fix is possible, since a page can change between any check and its use. Checking each hit against its source would catch a false match, but
-never a listing that was missed, or a wrong count.
+**Cause.** A mapping shows every later write to its file, and Linux reads evicted pages again unchecked.
 
-**Test.** `DamagedIndexTest.aBaseThatHasJustBeenDamagedGivesNoWrongHit`.
+**Fix.** Every base, served or standby, is read into private memory and checked there. Searches and folds read only that copy, so the file can even be cut short.
+
+Copies cannot be evicted, so a server reads its machine's and control groups' free memory five times a second. When under a tenth is left, the smallest copies give way: each file is mapped, checked,
+and moved to its copy's address in one step. A damaged file never takes a copy's place. Copies come back when there is room.
+
+**What is left.** A base without room is as open to damage as before, and the server logs that. Refusing to serve it would stop servers that work today. Checking each page as it is read again needs
+`userfaultfd`, which containers usually forbid. Against faulty memory no fix is possible, since a page can change between any check and its use.
+
+**Test.** `DamagedIndexTest.aBaseThatHasJustBeenDamagedGivesNoWrongHit`. `CopyRoomTest` covers giving way, and shows what is left.
+
+**Cost.** The index was resident before too, but as cache. A full server now holds its 1.6 GiB itself, and a fold holds the new base beside the old for a moment. So the manual allows 4 GiB where it allowed 3.
+Searches run the same code.

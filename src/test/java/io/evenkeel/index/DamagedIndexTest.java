@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.base.Base;
+import io.evenkeel.index.base.BaseMemory;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.testing.KnownBug;
 import java.io.File;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -29,7 +32,7 @@ class DamagedIndexTest extends OneIndexedServer {
     server.start();
     writeMany(FOLDED, "nurse");
     server.fold();
-    turnNursesIntoPurses();
+    turnNursesIntoPursesInMemory();
     writeMany(FOLDED / 2, "driver");
     // The clock stays short of the next patrol, so it is the fold that finds the damage.
     server.skip(Duration.ofSeconds(30));
@@ -41,12 +44,11 @@ class DamagedIndexTest extends OneIndexedServer {
     server.start();
     writeMany(FOLDED, "nurse");
     server.fold();
-    turnNursesIntoPurses();
+    turnNursesIntoPursesInMemory();
     awaitRepair(FOLDED, Duration.ofSeconds(30));
   }
 
   @Test
-  @KnownBug(value = "damaged-mapped-page", failsAt = "the nurses found", sometimes = true)
   void aBaseThatHasJustBeenDamagedGivesNoWrongHit() throws IOException {
     server.start();
     writeMany(FOLDED, "nurse");
@@ -66,6 +68,18 @@ class DamagedIndexTest extends OneIndexedServer {
       int at = new String(Files.readAllBytes(file), ISO_8859_1).indexOf("nurse");
       try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
         channel.write(ByteBuffer.wrap("purse".getBytes(UTF_8)), at);
+      }
+    }
+  }
+
+  private void turnNursesIntoPursesInMemory() {
+    try (View view = server.index().open(server.current(), everything())) {
+      for (var shown : view.segments()) {
+        if (shown.segment() instanceof Base base) {
+          MemorySegment memory = BaseMemory.of(base);
+          int at = new String(memory.toArray(ValueLayout.JAVA_BYTE), ISO_8859_1).indexOf("nurse");
+          memory.set(ValueLayout.JAVA_BYTE, at, (byte) 'p');
+        }
       }
     }
   }

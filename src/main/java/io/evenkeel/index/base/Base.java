@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
-/** A segment in a file, mapped into memory until its last holder releases it. Thread-safe. */
+/** A segment in a file, held in memory until its last holder releases it. Thread-safe. */
 public final class Base extends Segment {
   /** Changes whenever a file written before could be misread. Such a file is deleted. */
   public static final int FORMAT = 13;
@@ -90,20 +90,19 @@ public final class Base extends Segment {
    * @throws IOException also if it is unfinished, damaged or of another format
    */
   public static Base open(Path path, Cancellation cancellation) throws IOException {
-    MappedFile file = MappedFile.open(path, cancellation);
+    MappedFile file = MappedFile.open(path, CopyRoom.OF_PROCESS, cancellation);
     return new Base(file, Contents.CODEC.decode(file.table()), new AtomicInteger(1));
   }
 
-  /** Has all its pages brought in shortly. Until then a search may have to wait for some. */
-  public void loadSoon() {
-    file.loadSoon();
+  MappedFile file() {
+    return file;
   }
 
   public Path path() {
     return file.path();
   }
 
-  /** Whether the file still has its checksum. */
+  /** Whether its memory still has its checksum. */
   public boolean isIntact(Cancellation cancellation) {
     return file.isIntact(cancellation);
   }

@@ -4,80 +4,134 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.evenkeel.index.segment.Memory;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file that {@link FileWriter} wrote: sections, a table, and a footer. The footer is where the
  * table starts, the format, and the checksum of all that comes before the checksum.
+ *
+ * <p>Its memory is a <em>copy</em> that was checked after it was read, so no damage to the file can
+ * reach it. While there is no {@link CopyRoom room} for that, the file itself is mapped at the same
+ * address.
  */
 final class MappedFile {
   private static final int FOOTER_BYTES = 16;
-  private static final int CHECKED_AT_ONCE = 4 << 20;
+  private static final int BYTES_AT_ONCE = 4 << 20;
 
-  /** Unmapping a large file takes many milliseconds, and its last holder may be a search. */
+  /**
+   * Makes every change to an open file's memory. That takes many milliseconds, and its last holder
+   * may be a search.
+   */
   static final ScheduledExecutorService CLOSER =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("unmap").daemon().factory());
 
   private final Path path;
-  private final Arena arena;
   private final MemorySegment memory;
+  private final CopyRoom room;
+  private final int checksum;
+  private volatile boolean copied;
 
-  private MappedFile(Path path, Arena arena, MemorySegment memory) {
+  private MappedFile(Path path, MemorySegment memory, boolean copied, CopyRoom room) {
     this.path = path;
-    this.arena = arena;
     this.memory = memory;
+    this.copied = copied;
+    this.room = room;
+    checksum = checksumIn(memory);
   }
 
-  /** Checks it, but keeps none of its pages in the process until {@link #loadSoon}. */
-  @SuppressWarnings("MustBeClosedChecker") // The file that it returns closes the arena.
-  static MappedFile open(Path path, Cancellation cancellation) throws IOException {
-    Arena arena = Arena.ofShared();
+  /** Checks it, and throws if it is not whole. */
+  static MappedFile open(Path path, CopyRoom room, Cancellation cancellation) throws IOException {
+    long bytes = Files.size(path);
+    if (bytes < FOOTER_BYTES) {
+      throw unusable(path);
+    }
+    MemorySegment copy = copy(path, bytes, room);
+    MemorySegment memory =
+        checked(path, copy != null ? copy : Pages.ofFile(path, bytes), cancellation);
+    var file = new MappedFile(path, memory, copy != null, room);
+    room.add(file);
+    return file;
+  }
+
+  /** Gives null if there is no room, which other processes may also take meanwhile. */
+  private static @Nullable MemorySegment copy(Path path, long bytes, CopyRoom room)
+      throws IOException {
+    if (!room.has(bytes, 0)) {
+      return null;
+    }
+    MemorySegment copy = Pages.anonymous(bytes);
+    long at = 0;
     try (var channel = FileChannel.open(path)) {
-      MemorySegment memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-      HugePages.advise(memory);
-      var file = new MappedFile(path, arena, memory);
-      if (!file.check(cancellation, true)) {
-        throw new IOException(path + " is unfinished, damaged or of another format");
+      while (at < bytes && room.has(bytes, at)) {
+        ByteBuffer part = copy.asSlice(at, Math.min(BYTES_AT_ONCE, bytes - at)).asByteBuffer();
+        if (channel.read(part) < 0) {
+          throw unusable(path);
+        }
+        at += part.position();
       }
-      return file;
+      return at < bytes ? null : copy;
+    } finally {
+      if (at < bytes) {
+        Pages.free(copy);
+      }
+    }
+  }
+
+  /** Returns the memory, or else frees it and throws. */
+  private static MemorySegment checked(Path path, MemorySegment memory, Cancellation cancellation)
+      throws IOException {
+    try {
+      if (!isIntact(memory, cancellation)) {
+        throw unusable(path);
+      }
+      return memory;
     } catch (IOException | RuntimeException e) {
-      arena.close();
+      Pages.free(memory);
       throw e;
     }
   }
 
-  /**
-   * Brings in every page, so that no search waits for one. It first gives the files that this one
-   * replaces a moment to go, so that the process never needs room for both.
-   */
-  void loadSoon() {
-    var _ = CLOSER.schedule(this::load, 1, TimeUnit.SECONDS);
+  private static IOException unusable(Path path) {
+    return new IOException(path + " is unfinished, damaged or of another format");
   }
 
-  private void load() {
-    if (memory.scope().isAlive()) {
-      memory.load();
+  boolean isCopied() {
+    return copied;
+  }
+
+  /**
+   * Puts the file in the place of its copy, or a copy in the place of the file. It changes nothing
+   * if the file is damaged or gone, or if a copy has no room. Call it on {@link #CLOSER}.
+   */
+  void exchange() throws IOException {
+    MemorySegment other = copied ? Pages.ofFile(path, bytes()) : copy(path, bytes(), room);
+    if (other == null) {
+      return;
     }
+    if (checksumIn(checked(path, other, new Cancellation())) != checksum
+        || !Pages.move(other, memory)) {
+      Pages.free(other);
+      throw new IOException(path + " cannot be mapped again");
+    }
+    copied = !isCopied();
   }
 
   boolean isIntact(Cancellation cancellation) {
-    return check(cancellation, false);
+    return isIntact(memory, cancellation);
   }
 
-  private boolean check(Cancellation cancellation, boolean unload) {
-    long checked = bytes() - Integer.BYTES;
+  private static boolean isIntact(MemorySegment memory, Cancellation cancellation) {
+    long checked = memory.byteSize() - Integer.BYTES;
     try {
-      if (bytes() < FOOTER_BYTES || Memory.i32(address() + checked - 4) != Base.FORMAT) {
-        return false;
-      }
       var checksum = new CRC32C();
       // Copied first, because a disk that fails under a copy throws, and under a checksum kills.
       byte[] part = new byte[(int) Math.min(checked, 64 << 10)];
@@ -85,17 +139,19 @@ final class MappedFile {
         int length = (int) Math.min(part.length, checked - at);
         MemorySegment.copy(memory, JAVA_BYTE, at, part, 0, length);
         checksum.update(part, 0, length);
-        if (at % CHECKED_AT_ONCE == 0) {
+        if (at % BYTES_AT_ONCE == 0) {
           cancellation.check();
-          if (unload && at > 0) {
-            memory.asSlice(at - CHECKED_AT_ONCE, CHECKED_AT_ONCE).unload();
-          }
         }
       }
-      return (int) checksum.getValue() == Memory.i32(address() + checked);
+      return (int) checksum.getValue() == checksumIn(memory)
+          && Memory.i32(memory.address() + checked - Integer.BYTES) == Base.FORMAT;
     } catch (InternalError unreadable) {
       return false;
     }
+  }
+
+  private static int checksumIn(MemorySegment memory) {
+    return Memory.i32(memory.address() + memory.byteSize() - Integer.BYTES);
   }
 
   Path path() {
@@ -119,8 +175,8 @@ final class MappedFile {
   void close() {
     CLOSER.execute(
         () -> {
-          memory.unload(); // Closing first waits for every thread.
-          arena.close();
+          room.remove(this);
+          Pages.free(memory);
         });
   }
 }

@@ -39,7 +39,6 @@ final class BaseFolder {
       for (Path file : files.sorted().toList()) {
         try {
           bases.add(Base.open(file, new Cancellation()));
-          bases.getLast().loadSoon();
         } catch (IOException e) {
           LOG.warn("{}; its listings will be indexed again", e.getMessage());
           IOUtils.rm(file);

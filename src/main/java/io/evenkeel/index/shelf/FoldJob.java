@@ -117,7 +117,6 @@ final class FoldJob {
   LiveSegment finish(Function<Segment, LiveSegment> now) throws IOException {
     Fold fold = await();
     List<LiveSegment> later = sources.stream().map(source -> now.apply(source.segment())).toList();
-    fold.base().loadSoon();
     Seating seating = fold.seating();
     return LiveSegment.of(fold.base())
         .without(slot -> !later.get(seating.source(slot)).isLive(seating.sourceSlot(slot)));

@@ -1,0 +1,80 @@
+package io.evenkeel.runtime;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * How much more memory the process can take, and still leave a <em>reserve</em> on its machine and
+ * in each of its control groups. Cached files count as free. Thread-safe.
+ *
+ * @param root the folder that has {@code proc} and {@code sys}
+ */
+public record SpareMemory(Path root) {
+  public static final SpareMemory OF_PROCESS = new SpareMemory(Path.of("/"));
+
+  private static final long LEAST_RESERVE_BYTES = 256 << 20;
+
+  /** Where one version of control groups has its figures. */
+  private record Layout(String folder, String limit, String usage, String statPrefix) {}
+
+  private static final Layout V1 =
+      new Layout(
+          "sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_");
+  private static final Layout V2 = new Layout("sys/fs/cgroup", "memory.max", "memory.current", "");
+
+  /** It is negative once some of a reserve is in use. */
+  public long bytes() {
+    List<String> machine = lines(root.resolve("proc/meminfo"));
+    long spare = spare(number(machine, "MemTotal:") << 10, number(machine, "MemAvailable:") << 10);
+    for (String line : lines(root.resolve("proc/self/cgroup"))) {
+      String[] parts = line.split(":", 3);
+      if (parts[1].isEmpty() || parts[1].equals("memory")) {
+        Layout layout = parts[1].isEmpty() ? V2 : V1;
+        Path top = root.resolve(layout.folder);
+        for (Path group = top.resolve(parts[2].substring(1));
+            group != null && group.startsWith(top);
+            group = group.getParent()) {
+          spare = Math.min(spare, spareIn(group, layout));
+        }
+      }
+    }
+    return spare;
+  }
+
+  private static long spareIn(Path group, Layout layout) {
+    long limit = number(lines(group.resolve(layout.limit)), "");
+    if (limit == 0) {
+      return Long.MAX_VALUE;
+    }
+    List<String> stat = lines(group.resolve("memory.stat"));
+    long cached =
+        number(stat, layout.statPrefix + "active_file ")
+            + number(stat, layout.statPrefix + "inactive_file ");
+    return spare(
+        limit, limit - Math.max(0, number(lines(group.resolve(layout.usage)), "") - cached));
+  }
+
+  private static long spare(long total, long free) {
+    return free - Math.max(LEAST_RESERVE_BYTES, total / 10);
+  }
+
+  /** The number in the first line that starts so, or 0 if there is none. */
+  private static long number(List<String> lines, String start) {
+    return lines.stream()
+        .filter(line -> line.startsWith(start))
+        .mapToLong(line -> Long.parseLong("0" + line.replaceAll("\\D", "")))
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** A group that sets no limit may lack the file. */
+  private static List<String> lines(Path file) {
+    try {
+      return Files.readAllLines(file);
+    } catch (IOException _) {
+      return List.of();
+    }
+  }
+}

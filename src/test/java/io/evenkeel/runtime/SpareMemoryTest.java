@@ -1,0 +1,46 @@
+package io.evenkeel.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpareMemoryTest {
+  @TempDir Path root;
+
+  @BeforeEach
+  void describeTheMachine() throws IOException {
+    write("proc/meminfo", "MemTotal:  20000000 kB\nMemFree:  5 kB\nMemAvailable:  12000000 kB");
+  }
+
+  @Test
+  void theTightestLimitAboveTheProcessCounts() throws IOException {
+    write("proc/self/cgroup", "0::/slice/unit");
+    write("sys/fs/cgroup/slice/unit/memory.max", "max");
+    assertThat(new SpareMemory(root).bytes()).isEqualTo(10_000_000L << 10);
+
+    write("sys/fs/cgroup/slice/memory.max", "4000000000");
+    write("sys/fs/cgroup/slice/memory.current", "3900000000");
+    write("sys/fs/cgroup/slice/memory.stat", "file 7\ninactive_file 500000000\nactive_file 100");
+    assertThat(new SpareMemory(root).bytes()).isEqualTo(200_000_100);
+  }
+
+  @Test
+  void aContainerOfTheFirstVersionSeesItsOwnGroupAtTheTop() throws IOException {
+    write("proc/self/cgroup", "5:cpu:/docker/a\n4:memory:/docker/a");
+    write("sys/fs/cgroup/memory/memory.limit_in_bytes", "4000000000");
+    write("sys/fs/cgroup/memory/memory.usage_in_bytes", "3900000000");
+    write("sys/fs/cgroup/memory/memory.stat", "active_file 1\ntotal_active_file 100000000");
+
+    assertThat(new SpareMemory(root).bytes()).isEqualTo(-200_000_000);
+  }
+
+  private void write(String file, String text) throws IOException {
+    Files.createDirectories(root.resolve(file).getParent());
+    Files.writeString(root.resolve(file), text + "\n");
+  }
+}
