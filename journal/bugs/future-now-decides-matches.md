@@ -9,8 +9,9 @@ Kind: wrong answer
 
 **Cause.** [A fix](fresh-first-pages-repeat.md) took optional clauses and functions to change only scores.
 
-**Fix.** Searches with `min_score`, and named clauses, use the real time.
+**Fix.** A query with a `min_score` or a name is parsed a second time if its scores read the clock. The real time decides what matches, and the rounded time gives the scores.
+At first such queries went wholly by the real time, and their cursors repeated listings.
 
-**Test.** `CursorsIT.aClockThatDecidesMatchesIsNotRoundedUp`, which was not run without the fix.
+**Test.** `CursorsTest.aClockThatAlsoDecidesMatchesMovesNoScoreBetweenPages` and `aMinScoreGoesByTheRealTime`, and `CursorsIT.aClockThatDecidesMatchesIsNotRoundedUp`.
 
-**Cost.** Their scores follow the clock from page to page, so such a cursor can still repeat a listing. That has no test.
+**Cost.** Servers run such a query twice. Under a sort by `_score`, a hit that is within two minutes of falling below `min_score` already shows the lower score.

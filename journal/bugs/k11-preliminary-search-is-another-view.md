@@ -9,7 +9,7 @@ Kind: wrong answer
 
 **Cause.** The last search took ids and scores from searches of an earlier moment. So did `rescore`, and words with a low `max_expansions`. The default depth of `hybrid` grew with `from`.
 
-**Fix.** The last step checks what the earlier ones found, and starts again on held views if it has changed. See [one view](../one-view.md). The default depth no longer depends on `from`, and a page beyond it needs a `pagination_depth`.
+**Fix.** The last step checks what the earlier ones found, and starts again on held views if it has changed. See [one view](../one-view.md). The default depth no longer depends on `from`, and a page beyond it needs a `pagination_depth`. OpenSearch's plugin needs one for every page but the first.
 
 **Test.** `OneViewIT`. `HeldViewsTest` was written with the fix.
 

@@ -1,6 +1,6 @@
 # A cursor could silently get other weights
 
-Status: fixed
+Status: partly fixed
 Kind: wrong answer
 
 **Found by** a review of the promises, and shown by a tester of the known bugs.
@@ -12,9 +12,12 @@ Kind: wrong answer
 **Fix.** A root numbers its versions one by one. A new root leaps 65,000 to 500,000 numbers ahead of the keepers' newest, past any that the old one gave to routers alone.
 A note keeps its key, and a router that finds a key taken tries the next. Blocks of numbers from the map were dropped, since scores would then wait for the coordinators.
 
-Chance is left in two places. After all three keepers have lost their memory, numbering starts at random. A change of an index's analysis or fields shifts its marks by a hash.
-A cursor from before either is then taken for a kept one at most once in 65,000 times.
+Each keeper notes its newest number and a digest of those counts in the index's folder. So after all three have restarted, the same counts get the same number, and any others leap ahead of it.
+At first numbering then started at random, and every cursor in order of score was a 404, though `2e4dda70` and OpenSearch go on.
 
-**Test.** `KeepersTest.eachVersionHasTheNextNumber` and `aNoteKeepsItsKeyWhenAnotherAsksForIt`.
+Chance is left where a root has no such note, and where a change of an index's analysis or fields shifts its marks by a hash. A cursor from before is then taken for a kept one at most once in 65,000 times.
+A counter in place of that hash would change the marks of `2e4dda70`, whose routers share cursors with later ones during an upgrade.
 
-**Cost.** A cursor in order of score is a 404 after a restart of all three keepers, even if nothing was written. A new note takes two rounds to most keepers, where it took one to any.
+**Test.** `KeepersTest.eachVersionHasTheNextNumber`, `aVersionOutlivesARestartOfAllServersOnlyIfItsCountsDo` and `aNoteKeepsItsKeyWhenAnotherAsksForIt`. `CursorsTest.noMarkStandsForTwoKeptVersionsAsFieldsAreAdded` shows what is left.
+
+**Cost.** A new note takes two rounds to most keepers, where it took one to any.

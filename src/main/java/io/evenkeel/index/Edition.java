@@ -43,7 +43,7 @@ public record Edition(long indexId, int number) {
         : number <= index.mappingVersion() && !equals(searched(index)) && !equals(next(index));
   }
 
-  String folderName() {
+  public String folderName() {
     return number == 0 ? Long.toString(indexId) : indexId + "-" + number;
   }
 }

@@ -46,8 +46,7 @@ record SearchQuery(
     LongSupplier scoreMillis =
         () -> {
           // Other purposes keep the first page's time themselves.
-          if (circumstances.purpose() == Circumstances.Purpose.SEARCH
-              && !scoresDecideMatches(search)) {
+          if (circumstances.purpose() == Circumstances.Purpose.SEARCH && !isHybrid(search)) {
             period.set(period(search, nowMillis));
           }
           return period.get() == 0 ? nowMillis : ScoreMarks.endMillis(period.get());
@@ -57,9 +56,9 @@ record SearchQuery(
         .withScoresAt(scoreMillis, () -> read(context, search, circumstances, period));
   }
 
-  private static boolean scoresDecideMatches(Options search) {
+  private static boolean isHybrid(Options search) {
     JsonNode query = search.get("query");
-    return search.has("min_score") || (query != null && query.findValue("min_score") != null);
+    return query != null && query.size() == 1 && query.has("hybrid");
   }
 
   /** That of the search's first page, or 0 if it does not sort by score. */
@@ -95,7 +94,7 @@ record SearchQuery(
     context.forgetFields();
 
     JsonNode json = search.get("query");
-    boolean hybrid = json != null && json.size() == 1 && json.has("hybrid");
+    boolean hybrid = isHybrid(search);
     Fusion fusion =
         hybrid || search.get("search_pipeline") != null
             ? fusion(context, search, circumstances)
@@ -109,11 +108,14 @@ record SearchQuery(
             "[hybrid] does not support [search_after] by [_score], since writes move its scores");
       }
       Options options = search.object("query").object("hybrid");
-      scoring = fusion.hybrid(context, options, defaultDepth(context, search, options));
+      var fused = fusion.hybrid(context, options, defaultDepth(context, search, options));
+      scoring = among -> context.withMinScore(fused.apply(among), search);
     } else {
       Node unasked =
           search.has("suggest") && aggs == null ? Node.NONE : Nodes.constant(Node.ALL, 1);
-      Node plain = json == null ? unasked : new QueryParser(context).parse(json, 1);
+      Node plain =
+          context.withMinScore(
+              search, _ -> json == null ? unasked : new QueryParser(context).parse(json, 1));
       scoring = _ -> plain;
     }
     if (!search.list("rescore").isEmpty()
@@ -121,15 +123,14 @@ record SearchQuery(
       throw ApiException.badRequest("[rescore] cannot be used with [sort] or [collapse]");
     }
     var rescorers = new Rescorers(context, search);
-    Node query =
-        rescorers.apply(context.withMinScore(scoring.apply(postFilter), search), postFilter);
+    Node query = rescorers.apply(scoring.apply(postFilter), postFilter);
     Node ofFacets = query;
     Node counted = null;
     boolean matchesDiffer = hybrid && search.has("min_score");
     if (postFilterJson != null
         && aggs != null
         && (matchesDiffer || aggs.findValue("top_hits") != null)) {
-      Node unfiltered = context.withMinScore(scoring.apply(Node.ALL), search);
+      Node unfiltered = scoring.apply(Node.ALL);
       ofFacets = rescorers.apply(unfiltered, Node.ALL);
       counted = matchesDiffer ? Nodes.unscored(Nodes.filtered(unfiltered, scope)) : null;
     }

@@ -36,11 +36,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
       InstantSource time) {
     var index =
         ServerIndexes.start(
-            host.folder().resolve("index"),
-            self.server(),
-            host.store(),
-            host.maps(),
-            host.headroom());
+            host.indexFolder(), self.server(), host.store(), host.maps(), host.headroom());
     var wiring =
         new ServerWiring(
             cluster,

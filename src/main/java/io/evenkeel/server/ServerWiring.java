@@ -70,7 +70,11 @@ public final class ServerWiring implements AutoCloseable {
       RecordStore store,
       Headroom headroom,
       ReplicationParts.Limits limits,
-      Path folder) {}
+      Path folder) {
+    Path indexFolder() {
+      return folder.resolve("index");
+    }
+  }
 
   /**
    * The search index, as each of the other parts sees it.
@@ -197,7 +201,8 @@ public final class ServerWiring implements AutoCloseable {
         host.maps,
         index.served,
         this::hasIndexedItsShares,
-        host.threads.backgroundPool("term-counts", 1));
+        host.threads.backgroundPool("term-counts", 1),
+        host.indexFolder());
   }
 
   private boolean hasIndexedItsShares(Edition edition) {

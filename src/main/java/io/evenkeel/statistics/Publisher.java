@@ -18,6 +18,7 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Question;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.wire.Since;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -99,7 +100,8 @@ public final class Publisher {
       Keepers keepers,
       Sizes sizes,
       Announcements announcements,
-      ShapeCache<Optional<Set<Integer>>> owners) {}
+      ShapeCache<Optional<Set<Integer>>> owners,
+      Path indexFolder) {}
 
   private final Edition edition;
   private final ShapeCache<Optional<Set<Integer>>> owners;
@@ -111,7 +113,7 @@ public final class Publisher {
   private final Announcements announcements;
   private final Calls calls;
   private final EditionVersions versions = new EditionVersions();
-  private final VersionNumbers numbers = new VersionNumbers();
+  private final VersionNumbers numbers;
 
   /** The version that each other keeper has been sent. */
   private final Map<Replica, Integer> shared = new HashMap<>();
@@ -135,6 +137,7 @@ public final class Publisher {
     sizes = host.sizes;
     announcements = host.announcements;
     owners = host.owners;
+    numbers = new VersionNumbers(host.indexFolder.resolve(edition.folderName(), "statistics"));
     mirror = new Mirror(edition, loop, calls, tree);
     recounts = new RecountSchedule(loop.nowNanos());
   }
@@ -151,7 +154,8 @@ public final class Publisher {
       MapSource maps,
       ServingIndex index,
       Predicate<Edition> ready,
-      Executor counting) {
+      Executor counting,
+      Path indexFolder) {
     Function<Edition, Size> own =
         edition -> {
           boolean isReady = ready.test(edition);
@@ -160,7 +164,7 @@ public final class Publisher {
               maps.current(),
               served -> new Size(served.count(), served.revision(), isReady && served.whole()));
         };
-    startMeasuring(loop, calls, tree, maps, index, own, counting);
+    startMeasuring(loop, calls, tree, maps, index, own, counting, indexFolder);
   }
 
   /** The same, given this server's size of each edition. */
@@ -171,7 +175,8 @@ public final class Publisher {
       MapSource maps,
       ServingIndex index,
       Function<Edition, Size> own,
-      Executor counting) {
+      Executor counting,
+      Path indexFolder) {
     var host =
         new Host(
             loop,
@@ -181,7 +186,8 @@ public final class Publisher {
             new Keepers(maps),
             new Sizes(loop, calls, tree, maps, own),
             new Announcements(),
-            new ShapeCache<>(Publisher::ownersIfAllServe));
+            new ShapeCache<>(Publisher::ownersIfAllServe),
+            indexFolder);
     Supplier<Limit> passedUp = () -> Limit.passedUp(maps.current().indexes().size());
     tree.register(
         AskCounts.class,
@@ -388,6 +394,7 @@ public final class Publisher {
   }
 
   private void keep(Published published) {
+    numbers.note(published);
     versions.keep(published, maps.current().indexes().size());
     announcements.announce();
   }

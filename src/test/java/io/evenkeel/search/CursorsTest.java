@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.index.Recheck;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.query.ScoreBasis;
 import io.evenkeel.query.ScoreMarks;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
@@ -15,7 +17,11 @@ import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -88,6 +94,53 @@ class CursorsTest {
   void whatDecidesMatchesFollowsTheRealTime(String query) {
     assertThat(parse(query, "", 0).basis().period()).isZero();
     assertThat(parse(query, "", 1).plan().query()).isNotEqualTo(parse(query, "", 0).plan().query());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'function_score': {DECAY}}, 'min_score': 0.1",
+        "{'function_score': {DECAY, 'min_score': 0.1}}",
+        "{'function_score': {DECAY, 'min_score': 0.1}}, 'min_score': 0.2",
+        "{'bool': {'must': {'match_all': {}}, 'should': {'function_score': {DECAY, '_name': 'a'}}}}",
+        "{'bool': {'must': {'match_all': {}}, 'should': {'bool': {'must': FRESH, '_name': 'a'}}}}"
+      })
+  void aClockThatAlsoDecidesMatchesMovesNoScoreBetweenPages(String shape) {
+    String query = shape.replace("DECAY", "'exp': {'posted': {'scale': '1d'}}");
+    SearchRequest first = parse(query, "", 0);
+    float score = hitOfYesterday(first).score();
+    String cursor = ", 'search_after': [%s, '']".formatted(ScoreMarks.marked(score, markOf(first)));
+
+    assertThat(hitOfYesterday(parse(query, cursor, 10)).score()).isEqualTo(score);
+  }
+
+  @Test
+  void aMinScoreGoesByTheRealTime() {
+    String query = "{'bool': {'must': {'match_all': {}}, 'should': FRESH}}, 'min_score': 1.5";
+
+    assertThat(hitOfYesterday(parse(query, "", 0))).isNotNull();
+    assertThat(hitOfYesterday(parse(query, "", 1))).isNull();
+  }
+
+  @Test
+  @KnownBug(value = "k13-cursor-gets-other-weights", failsAt = "the distinct marks")
+  void noMarkStandsForTwoKeptVersionsAsFieldsAreAdded() {
+    var marks = new HashSet<Integer>();
+    for (int field = 0; field < 1000; field++) {
+      var scoring = new CursorWeights.Scoring(INDEX, new ScoreBasis(field, true, 0));
+      for (int version = 1; version <= 256; version++) {
+        marks.add(CursorWeights.mark(scoring, version));
+      }
+    }
+
+    assertThat(marks.size()).as("the distinct marks").isEqualTo(256_000);
+  }
+
+  private static Hit hitOfYesterday(SearchRequest search) {
+    byte[] source =
+        "{\"posted\": %d}".formatted(Duration.ofDays(19_999).toMillis()).getBytes(UTF_8);
+    var listing = new Listing(1, 0, "a", source, 1, false, 0, 1, 1, new Owner(0, 0, 0));
+    return Recheck.hit(Schema.parse(INDEX.definition()), Cursors.unmarked(search.plan()), listing);
   }
 
   private static SearchRequest parse(String query, String cursor, int minutes) {

@@ -17,13 +17,16 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.tree.Tree;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeepersTest {
   private static final int SERVERS = 4;
   private static final byte[] NOTE = {1, 2};
+
+  @TempDir Path folder;
 
   private final SimWorld world = new SimWorld(1);
   private final LocalCoordinator maps =
@@ -201,6 +206,19 @@ class KeepersTest {
   }
 
   @Test
+  void aVersionOutlivesARestartOfAllServersOnlyIfItsCountsDo() {
+    listings[1]++;
+    int last = newRouter().newest().version();
+    IntStream.range(0, SERVERS).forEach(this::boot);
+    assertThat(newRouter().newest().version()).isEqualTo(last);
+
+    listings[1]++;
+    IntStream.range(0, SERVERS).forEach(this::boot);
+    int leap = Math.floorMod(newRouter().newest().version() - last, (1 << 24) - 1);
+    assertThat(leap).isBetween(1 << 16, 1 << 19);
+  }
+
+  @Test
   void aNoteInUseOutlivesEveryKeeper() {
     KeptNotes notes = newRoutersNotes();
     for (int server = 0; server < SERVERS; server++) {
@@ -234,6 +252,12 @@ class KeepersTest {
     return new KeptNotes(node, node.calls(), new Keepers(maps));
   }
 
+  private Path indexFolder(int server) {
+    Path own = folder.resolve("server-" + server);
+    Edition.all(maps.current()).forEach(each -> own.resolve(each.folderName()).toFile().mkdirs());
+    return own;
+  }
+
   private void boot(int server) {
     SimNode node = world.boot(maps.current().server(server).address());
     nodes[server] = node;
@@ -246,7 +270,8 @@ class KeepersTest {
           }
         };
     var tree = new Tree(node.self(), maps, node.calls());
-    Publisher.start(node, node.calls(), tree, maps, index, _ -> !rebuilding[server], node);
+    Publisher.start(
+        node, node.calls(), tree, maps, index, _ -> !rebuilding[server], node, indexFolder(server));
   }
 
   private StatisticsClient newRouter() {

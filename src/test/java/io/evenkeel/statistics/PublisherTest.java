@@ -16,6 +16,7 @@ import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.statistics.Publisher.Size;
 import io.evenkeel.tree.Tree;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -23,10 +24,13 @@ import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** When the root of three servers has them count their terms. */
 class PublisherTest {
   private static final int LOST = 2;
+
+  @TempDir Path folder;
 
   private final SimWorld world = new SimWorld(1);
   private final LocalCoordinator maps =
@@ -43,7 +47,14 @@ class PublisherTest {
       SimNode node = world.boot(server.address());
       var tree = new Tree(node.self(), maps, node.calls());
       Publisher.startMeasuring(
-          node, node.calls(), tree, maps, this::count, _ -> new Size(listingsEach, 0, true), node);
+          node,
+          node.calls(),
+          tree,
+          maps,
+          this::count,
+          _ -> new Size(listingsEach, 0, true),
+          node,
+          folder);
     }
     assertThat(countingsInAMinute()).isEqualTo(3);
   }

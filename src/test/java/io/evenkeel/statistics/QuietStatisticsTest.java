@@ -15,6 +15,7 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.tree.Tree;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,6 +39,8 @@ class QuietStatisticsTest {
   private static final ServedListings ONE = new ServedListings(SmallIndex.ofTitles("nurse"), 0);
   private static final ServedListings TWO =
       new ServedListings(SmallIndex.ofTitles("nurse", "cook"), 1);
+
+  @TempDir Path folder;
 
   private final SimWorld world = new SimWorld(1);
   private final LocalCoordinator maps =
@@ -173,6 +177,7 @@ class QuietStatisticsTest {
         maps,
         index,
         _ -> true,
-        node);
+        node,
+        folder);
   }
 }

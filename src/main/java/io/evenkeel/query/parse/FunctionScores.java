@@ -35,7 +35,7 @@ final class FunctionScores {
     options.get("min_score"); // Read now, so that it is not taken for a function.
     float boost = ParseContext.boost(options, outer);
     // As in Lucene, a boost of 0 changes no match, and makes every score 0 whatever the functions.
-    Node query = context.withMinScore(rescored(options, boost == 0 ? 1 : boost), options);
+    Node query = context.withMinScore(options, given -> rescored(given, boost == 0 ? 1 : boost));
     return boost == 0 ? Nodes.unscored(query) : query;
   }
 
@@ -66,7 +66,7 @@ final class FunctionScores {
 
   /** A filter that picks the listings whose scores change. */
   private Node scoring(JsonNode filter) {
-    return context.clock().forScores(List.of(filter), () -> queries.filter(filter));
+    return context.clock().forScores(() -> queries.filter(filter));
   }
 
   Node boosting(Options options, float outer) {

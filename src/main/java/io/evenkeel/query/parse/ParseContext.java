@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -271,16 +273,47 @@ public final class ParseContext {
     return new DateMath(mapped, ZoneOffset.UTC, clock::millis);
   }
 
-  /** Notes a query's {@code _name}, if it has one, and returns the query. */
-  Node named(@Nullable String name, Node query) {
-    if (name != null) {
-      named = named.isEmpty() ? new HashMap<>() : named;
-      named.put(name, Nodes.unscored(query));
+  /** A query as it scores, and as it matches, which always goes by the real time. */
+  private record Readings(Node scoring, @Nullable Node otherMatching) {}
+
+  private Readings read(Options options, Function<Options, Node> parse) {
+    Options unread = options.copy();
+    int reads = clock.readsForScores();
+    int clausesBefore = clauses;
+    Node scoring = parse.apply(options);
+    if (reads == clock.readsForScores()) {
+      return new Readings(scoring, null);
     }
-    return query;
+    clauses = clausesBefore;
+    List<Nesting.InnerHits> innerHits = nesting.takeInnerHits();
+    Node matching = clock.atRealTime(() -> parse.apply(unread));
+    nesting.setInnerHits(innerHits);
+    return new Readings(scoring, matching);
   }
 
-  /** The query, with the {@code min_score} among the options if there is one. */
+  /** Parses a query, and notes its {@code _name} if it has one. */
+  Node named(@Nullable String name, Options options, Function<Options, Node> parse) {
+    if (name == null) {
+      return parse.apply(options);
+    }
+    Readings query = read(options, parse);
+    named = named.isEmpty() ? new HashMap<>() : named;
+    named.put(name, Nodes.unscored(Objects.requireNonNullElse(query.otherMatching, query.scoring)));
+    return query.scoring;
+  }
+
+  /** Parses a query, with the {@code min_score} among the options if there is one. */
+  public Node withMinScore(Options options, Function<Options, Node> parse) {
+    if (options.number("min_score", 0) <= 0) {
+      return parse.apply(options);
+    }
+    Readings query = read(options, parse);
+    return query.otherMatching == null
+        ? withMinScore(query.scoring, options)
+        : Nodes.filtered(query.scoring, withMinScore(query.otherMatching, options));
+  }
+
+  /** The same for a query that was parsed at the real time. */
   public Node withMinScore(Node query, Options options) {
     float least = (float) options.number("min_score", 0);
     filtersByScore |= least > 0;

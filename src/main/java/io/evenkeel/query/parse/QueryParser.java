@@ -52,7 +52,7 @@ public final class QueryParser {
     try {
       // A query on one field has its name among the field's options.
       String name = ON_ONE_FIELD.contains(type) ? null : options.optionalText("_name");
-      Node node = context.named(name, parse(type, options, boost));
+      Node node = context.named(name, options, given -> parse(type, given, boost));
       options.finish();
       depth--;
       return node;
@@ -163,7 +163,8 @@ public final class QueryParser {
     boolean whole = body.isObject() || shortKey == null;
     Options options =
         ParseContext.options(whole ? body : StrictJson.newObject().set(shortKey, body), type);
-    Node node = context.named(options.optionalText("_name"), parser.apply(field, options));
+    Node node =
+        context.named(options.optionalText("_name"), options, given -> parser.apply(field, given));
     options.finish();
     return node;
   }
@@ -176,9 +177,7 @@ public final class QueryParser {
     boolean optional = minimum == 0 && !(must.isEmpty() && options.list("filter").isEmpty());
     List<Node> should =
         optional
-            ? context
-                .clock()
-                .forScores(options.list("should"), () -> clauses(options, "should", boost))
+            ? context.clock().forScores(() -> clauses(options, "should", boost))
             : clauses(options, "should", boost);
     List<Node> filter = clauses(options, "filter", 1);
     List<Node> mustNot = clauses(options, "must_not", 1);

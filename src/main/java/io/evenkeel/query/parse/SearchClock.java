@@ -1,7 +1,5 @@
 package io.evenkeel.query.parse;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +13,7 @@ public final class SearchClock {
   private final long searchMillis;
   private @Nullable LongSupplier scoreMillis;
   private boolean scoring;
+  private int readsForScores;
 
   SearchClock(long searchMillis) {
     this.searchMillis = searchMillis;
@@ -41,14 +40,25 @@ public final class SearchClock {
     }
   }
 
-  /** The same for clauses, unless one has a name, by which hits show that they match it. */
-  <T> T forScores(List<JsonNode> clauses, Supplier<T> parse) {
-    return clauses.stream().anyMatch(clause -> clause.findValue("_name") != null)
-        ? parse.get()
-        : forScores(parse);
+  /** How often it has given another time than the real one. */
+  int readsForScores() {
+    return readsForScores;
+  }
+
+  /** Parses something with the real time throughout. */
+  <T> T atRealTime(Supplier<T> parse) {
+    LongSupplier before = scoreMillis;
+    scoreMillis = null;
+    try {
+      return parse.get();
+    } finally {
+      scoreMillis = before;
+    }
   }
 
   long millis() {
-    return scoring && scoreMillis != null ? scoreMillis.getAsLong() : searchMillis;
+    long millis = scoring && scoreMillis != null ? scoreMillis.getAsLong() : searchMillis;
+    readsForScores += millis == searchMillis ? 0 : 1;
+    return millis;
   }
 }

@@ -35,6 +35,13 @@ public final class Options {
     read = object.size() <= FEW_KEYS ? new ArrayList<>(object.size()) : new HashSet<>();
   }
 
+  /** The same options, of which the same have been read so far. */
+  public Options copy() {
+    var copy = new Options(json, name, errorType);
+    copy.read.addAll(read);
+    return copy;
+  }
+
   public ApiException error(String problem) {
     return new ApiException(400, errorType, "[" + name + "] " + problem);
   }

@@ -26,6 +26,7 @@ import io.evenkeel.statistics.Publisher;
 import io.evenkeel.statistics.StatisticsClients;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.Tree;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -100,7 +101,15 @@ final class WideSearches {
     SimNode node = run.node();
     var tree = new Tree(node.self(), server.maps, node.calls());
     MapBarrier.serve(tree, server.maps, _ -> CompletableFuture.completedFuture(null));
-    Publisher.start(node, node.calls(), tree, server.maps, WideSearches::read, _ -> true, node);
+    Publisher.start(
+        node,
+        node.calls(),
+        tree,
+        server.maps,
+        WideSearches::read,
+        _ -> true,
+        node,
+        Path.of("/dev/null"));
 
     ShareServer.serve(
         run.self().server(),
