@@ -10,8 +10,6 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import java.io.File;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -76,9 +74,7 @@ class DamagedIndexTest extends OneIndexedServer {
     try (View view = server.index().open(server.current(), everything())) {
       for (var shown : view.segments()) {
         if (shown.segment() instanceof Base base) {
-          MemorySegment memory = BaseMemory.of(base);
-          int at = new String(memory.toArray(ValueLayout.JAVA_BYTE), ISO_8859_1).indexOf("nurse");
-          memory.set(ValueLayout.JAVA_BYTE, at, (byte) 'p');
+          BaseMemory.replace(base, "nurse", "purse");
         }
       }
     }

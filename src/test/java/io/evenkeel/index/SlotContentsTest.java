@@ -1,10 +1,10 @@
 package io.evenkeel.index;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.base.Base;
+import io.evenkeel.index.base.BaseMemory;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Fold;
 import io.evenkeel.index.base.SlotContents;
@@ -17,9 +17,7 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -83,8 +81,7 @@ class SlotContentsTest {
     Base base =
         Fold.write(SmallIndex.deltas(IRREGULAR, List.of(NESTED)), file, new Cancellation()).base();
 
-    String damaged = Files.readString(file, ISO_8859_1).replace("zebra", "cobra");
-    Files.writeString(file, damaged, ISO_8859_1, StandardOpenOption.WRITE);
+    BaseMemory.replace(base, "zebra", "cobra");
 
     assertThat(SlotContents.of(base, 0)).isNull();
     base.release();

@@ -80,7 +80,7 @@ public record Fold(Base base, Seating seating) {
       idPlaces = name.equals(LuceneLayout.ID) ? writer.placesOfSoleKeywords() : idPlaces;
     }
     Map<Visibility, Integer> roles = new LinkedHashMap<>();
-    long rowsAt = Rows.write(seating, idPlaces, roles, out, cancellation);
+    long rowsAt = Rows.write(seating, ofObjects, idPlaces, roles, out, cancellation);
     List<Contents.Nested> nested =
         ChildrenWriter.write(
             seating, names(seating, segment -> segment.children().keySet()), out, cancellation);

@@ -14,7 +14,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * The layout of a base's rows. A row is one cache line with all that a hit shows of its slot. The
- * stamps, the digests and the first sequence numbers follow the rows.
+ * stamps, the digests and the first sequence numbers follow the rows. Nested objects lack the last.
  */
 final class Rows {
   static final int BYTES = 64;
@@ -35,6 +35,7 @@ final class Rows {
   /** Writes the section and returns where it starts. It numbers the roles that it meets. */
   static long write(
       Seating seating,
+      boolean ofObjects,
       int[] idPlaces,
       Map<Visibility, Integer> roles,
       FileWriter out,
@@ -66,7 +67,9 @@ final class Rows {
       columns[2 * seating.size() + slot] = from.firstSeqNo(at);
       cancellation.check();
     }
-    out.append(MemorySegment.ofArray(columns));
+    out.append(
+        MemorySegment.ofArray(columns)
+            .asSlice(0, (ofObjects ? 2L : 3L) * Long.BYTES * seating.size()));
     return start;
   }
 

@@ -1,16 +1,22 @@
 package io.evenkeel.index.base;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 
 /** Lets a test play faulty memory. */
 public final class BaseMemory {
   private BaseMemory() {}
 
-  /** The base's copy, which can be written. */
-  public static MemorySegment of(Base base) {
+  /** Replaces some text in the base's copy by as much. */
+  public static void replace(Base base, String text, String other) {
     if (!base.file().isCopied()) {
       throw new IllegalStateException(base.path() + " is mapped");
     }
-    return MemorySegment.ofAddress(base.file().address()).reinterpret(base.bytes());
+    MemorySegment memory = MemorySegment.ofAddress(base.file().address()).reinterpret(base.bytes());
+    String damaged =
+        new String(memory.toArray(ValueLayout.JAVA_BYTE), ISO_8859_1).replace(text, other);
+    memory.copyFrom(MemorySegment.ofArray(damaged.getBytes(ISO_8859_1)));
   }
 }

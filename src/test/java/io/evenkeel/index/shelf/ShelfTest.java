@@ -1,11 +1,11 @@
 package io.evenkeel.index.shelf;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.index.base.Base;
+import io.evenkeel.index.base.BaseMemory;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
@@ -132,11 +132,10 @@ class ShelfTest {
   void absorbingStopsAtDamageToAnId() throws IOException {
     add(6750 + 1024, CALM);
     restart();
-    Path small = ((Base) shelf.segments().get(1).segment()).path();
-    String damaged = Files.readString(small, ISO_8859_1).replace("id7000", "xx7000");
-    Files.writeString(small, damaged, ISO_8859_1, StandardOpenOption.WRITE);
+    var small = (Base) shelf.segments().get(1).segment();
+    BaseMemory.replace(small, "id7000", "xx7000");
 
-    assertThatThrownBy(() -> add(50, CALM)).hasMessage(small + " is damaged");
+    assertThatThrownBy(() -> add(50, CALM)).hasMessage(small.path() + " is damaged");
   }
 
   /** Afterwards, a delta of 50 listings begins to absorb a small base. */
