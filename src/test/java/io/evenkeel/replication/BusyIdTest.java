@@ -23,6 +23,12 @@ class BusyIdTest {
     rig.run(1);
     routers.forEach(router -> rig.await(router.write(List.of(rig.op("a", "alone")))));
     Duration alone = rig.time(() -> rig.put("a", "alone"));
+    var attempts = new AtomicInteger();
+    rig.world.filter(
+        (_, _, message) -> {
+          attempts.addAndGet(message instanceof ClientMessage.WriteAttempt ? 1 : 0);
+          return false;
+        });
 
     var edits = routers.stream().map(each -> each.write(List.of(rig.op("a", "edit")))).toList();
     Duration together = rig.time(() -> edits.forEach(rig::await));
@@ -30,6 +36,7 @@ class BusyIdTest {
     assertThat(edits.stream().map(edit -> written(edit.join().getFirst()).version()))
         .doesNotHaveDuplicates();
     assertThat(together).as("in simulated time").isLessThan(alone.multipliedBy(10));
+    assertThat(attempts.get()).isBetween(100, 400);
   }
 
   @Test
