@@ -12,6 +12,6 @@ The new field then missed about 4,700 of the bulk's 4,900 listings.
 
 **Fix.** [One rule at the leader](../outdated-writes.md).
 
-**Test.** `WritesTest.aWriteIsRefusedByALeaderThatKnowsALaterMapping`. `MovedAliasTest.aDynamicFieldDuringEveryTryCostsAWriteNoMore` shows that dynamic fields starve no write.
+**Test.** `MovedAliasTest.aBulkWithARefusedListingIsCheckedAgainUnderAMappingThatComesWhileItIsSent`, which fails with the old router, and `WritesTest.aWriteIsRefusedByALeaderThatKnowsALaterMapping`. `MovedAliasTest.aDynamicFieldDuringEveryTryCostsAWriteNoMore` shows that dynamic fields starve no write.
 
 **Cost.** As there. A dynamic field no longer costs other writes a second try.

@@ -13,6 +13,6 @@ to overlap the request. But a write that is logged after a change, and after a r
 
 **Fix.** [One rule at the leader](../outdated-writes.md), which the router cannot waive.
 
-**Test.** `WritesTest.aWriteIsRefusedByALeaderThatKnowsALaterMapping` for the leader, and `MovedAliasTest` for the router. Both classes used to assert the exemption.
+**Test.** `WritesTest.aWriteIsRefusedByALeaderThatKnowsALaterMapping` for the leader, and `MovedAliasTest` for the router. Both classes used to assert the exemption. At first they passed with the old router too, since the played leader ignored the waiver. It now heeds it, and `aBulkWithARefusedListingFollowsAnAliasThatMovesWhileItIsSent` fails without the fix.
 
 **Cost.** Each stated change to an index has the writes that wait at its leaders checked and sent again.

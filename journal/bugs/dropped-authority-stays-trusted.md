@@ -11,6 +11,6 @@ Kind: security
 
 **Fix.** The bytes that are compared are the ones that are parsed. They are noted only once they are in use, so a failure is tried again each second, and logged once. The HTTPS certificate and the file of users had the same fault, and share the fix.
 
-**Test.** `ReloadedTest`. It was not run against the old code, whose interface differs.
+**Test.** `ReloadedTest`. Both its tests fail with the fix taken out.
 
 **Cost.** Unusable files are parsed every second until they are mended.

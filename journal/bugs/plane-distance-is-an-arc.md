@@ -1,12 +1,16 @@
-# `distance_type: plane` measures the arc
+# `distance_type: plane` measured the arc
 
-Status: open
-Kind: other
+Status: fixed
+Kind: wrong answer
 
 **Found by** a comparison with OpenSearch.
 
-**How it showed.** A sort by `_geo_distance` with `distance_type: plane` gives 4,604 km from 60°N 0°E to 60°N 90°E. On a plane it is 5,004 km. [The manual](../../docs/search.md) lists the difference.
+**How it showed.** A sort with `distance_type: plane` gave 4,605 km from 60°N 0°E to 60°N 90°E. On a plane it is 5,004 km.
 
-**Cause.** The option is accepted, but every distance is measured as an arc.
+**Cause.** The option was accepted, but every distance was measured as an arc.
 
-**Test.** `OpenBugsOfTheApiTest.aPlaneDistanceIsMeasuredOnAPlane`, a `@KnownBug`.
+**Fix.** Sorts and the `geo_distance` facet measure on a plane from feature level 16. A plane's distance is never less than the arc's, so the circles that narrow them still hold. As in OpenSearch, a radius and a plain ascending sort in metres keep the arc.
+
+**Test.** `PlaneDistancesTest`.
+
+**Cost.** A sort on a plane counts as a costly search.

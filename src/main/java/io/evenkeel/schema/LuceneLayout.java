@@ -1,6 +1,7 @@
 package io.evenkeel.schema;
 
 import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.geo.GeoUtils;
 import org.apache.lucene.util.NumericUtils;
 import org.apache.lucene.util.SloppyMath;
 
@@ -43,5 +44,15 @@ public final class LuceneLayout {
         longitude,
         GeoEncodingUtils.decodeLatitude((int) (point >> 32)),
         GeoEncodingUtils.decodeLongitude((int) point));
+  }
+
+  /** As {@link #meters}, on a plane with the scale of the middle latitude. It is never less. */
+  public static double planeMeters(double latitude, double longitude, long point) {
+    double own = GeoEncodingUtils.decodeLatitude((int) (point >> 32));
+    double east =
+        Math.IEEEremainder(GeoEncodingUtils.decodeLongitude((int) point) - longitude, 360);
+    double scale = StrictMath.cos(Math.toRadians((own + latitude) / 2));
+    return Math.toRadians(StrictMath.hypot(east * scale, own - latitude))
+        * GeoUtils.EARTH_MEAN_RADIUS_METERS;
   }
 }

@@ -36,6 +36,7 @@ public final class PlanCost {
     for (SortKey key : sort) {
       if (key instanceof SortKey.Keyword
           || key instanceof SortKey.Distances
+          || key instanceof SortKey.OnPlane
           || key instanceof SortKey.Nested) {
         return true;
       }

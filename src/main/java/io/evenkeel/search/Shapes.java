@@ -69,6 +69,7 @@ final class Shapes {
       case SortKey.Distance k ->
           new SortKey.Distance(field.apply(k.field()), k.descending(), k.useMax(), 0, 0);
       case SortKey.Distances k -> bare(k.each().getFirst(), field);
+      case SortKey.OnPlane k -> bare(k.distances(), field);
       case SortKey.Nested k -> bare(k.key(), field);
     };
   }

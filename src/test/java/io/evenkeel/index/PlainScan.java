@@ -131,7 +131,8 @@ final class PlainScan {
     return switch (key) {
       case SortKey.Score _ -> SortValue.ofDouble(score);
       case SortKey.Id _ -> SortValue.of(id);
-      case SortKey.Nested _ -> throw new IllegalArgumentException(key.toString());
+      case SortKey.Nested _, SortKey.OnPlane _ ->
+          throw new IllegalArgumentException(key.toString());
       case SortKey.Distances k ->
           SortValue.of(
               pick(

@@ -37,7 +37,7 @@ final class Outlines {
     return values.stream().mapToDouble(Double::doubleValue).toArray();
   }
 
-  static Clause ring(NumberField field, Node.Ring ring, Scratch scratch) {
+  static Clause ring(NumberField field, Node.Ring ring, boolean onPlane, Scratch scratch) {
     Clause around =
         ring.toMeters() > GeoUtils.EARTH_MEAN_RADIUS_METERS
             ? Clause.ALL
@@ -50,7 +50,10 @@ final class Outlines {
         new ValueClause(
             field,
             point -> {
-              double meters = LuceneLayout.meters(ring.latitude(), ring.longitude(), point);
+              double meters =
+                  onPlane
+                      ? LuceneLayout.planeMeters(ring.latitude(), ring.longitude(), point)
+                      : LuceneLayout.meters(ring.latitude(), ring.longitude(), point);
               return meters >= ring.fromMeters() && meters < ring.toMeters();
             },
             scratch));

@@ -8,6 +8,7 @@ import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
+import io.evenkeel.schema.LuceneLayout;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +24,13 @@ final class ByDistance extends Measure {
   private static final float LARGEST_GUESSED_PART = 0.03f;
 
   private final SortKey.Distance key;
+  private final boolean onPlane;
   private final @Nullable NumberField field;
   private final Scratch scratch;
 
-  ByDistance(SortKey.Distance key, @Nullable NumberField field, Scratch scratch) {
+  ByDistance(SortKey.Distance key, boolean onPlane, @Nullable NumberField field, Scratch scratch) {
     this.key = key;
+    this.onPlane = onPlane;
     this.field = field;
     this.scratch = scratch;
   }
@@ -38,11 +41,17 @@ final class ByDistance extends Measure {
     if (field != null) {
       for (int start = field.start(slot), index = start; index < field.end(slot); index++) {
         scratch.budget.spend(1);
-        double next = key.meters(field.value(index));
+        double next = meters(field.value(index));
         meters = index == start || next > meters == key.useMax() ? next : meters;
       }
     }
     return NumericUtils.doubleToSortableLong(meters);
+  }
+
+  private double meters(long point) {
+    return onPlane
+        ? SortKey.Distance.round(LuceneLayout.planeMeters(key.latitude(), key.longitude(), point))
+        : key.meters(point);
   }
 
   /** Widens a circle until it holds the wanted part of the segment. */

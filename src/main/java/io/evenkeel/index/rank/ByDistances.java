@@ -13,12 +13,12 @@ final class ByDistances extends Measure {
   private final boolean useMax;
   private final Scratch scratch;
 
-  ByDistances(SortKey.Distances key, Segment segment, Scratch scratch) {
+  ByDistances(SortKey.Distances key, boolean onPlane, Segment segment, Scratch scratch) {
     this.scratch = scratch;
     useMax = key.each().getFirst().useMax();
     each =
         key.each().stream()
-            .map(one -> new ByDistance(one, segment.numbers(one.field()), scratch))
+            .map(one -> new ByDistance(one, onPlane, segment.numbers(one.field()), scratch))
             .toList();
   }
 

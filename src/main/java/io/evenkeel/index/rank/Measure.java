@@ -16,8 +16,9 @@ abstract class Measure {
       case SortKey.Score _ -> new ByScore();
       case SortKey.Numeric k -> new ByNumber(k, segment, query, scratch);
       case SortKey.NumberAsText k -> new ByNumberAsText(segment.numbers(k.field()));
-      case SortKey.Distance k -> new ByDistance(k, segment.numbers(k.field()), scratch);
-      case SortKey.Distances k -> new ByDistances(k, segment, scratch);
+      case SortKey.Distance k -> new ByDistance(k, false, segment.numbers(k.field()), scratch);
+      case SortKey.Distances k -> new ByDistances(k, false, segment, scratch);
+      case SortKey.OnPlane k -> new ByDistances(k.distances(), true, segment, scratch);
       case SortKey.Nested k -> new ByChildren(k, segment, query, scratch);
       case SortKey.Keyword k -> new ByKeyword(k, segment.terms(k.field()), scratch);
       case SortKey.Id k ->

@@ -37,11 +37,14 @@ final class GeoAggregations {
     String field = field(context, options, "geo_distance");
     GeoPoint origin = GeoPoint.parse(options.require("origin"));
     double unit = Units.metersPer(options.text("unit", "m"));
-    GeoQueries.readDistanceType(options);
+    boolean onPlane = GeoQueries.isOnPlane(context, options);
     return RangeBuckets.ofDistances(
         options,
-        (from, to) ->
-            new Node.Ring(field, origin.latitude(), origin.longitude(), from * unit, to * unit),
+        (from, to) -> {
+          var ring =
+              new Node.Ring(field, origin.latitude(), origin.longitude(), from * unit, to * unit);
+          return onPlane ? new Node.PlaneRing(ring) : ring;
+        },
         subs);
   }
 

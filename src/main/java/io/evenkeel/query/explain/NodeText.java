@@ -77,6 +77,7 @@ public final class NodeText {
       case Node.Ring n ->
           "%s:%s,%s at [%s TO %s} meters"
               .formatted(n.field(), n.latitude(), n.longitude(), n.fromMeters(), n.toMeters());
+      case Node.PlaneRing n -> of(n.ring()) + " on a plane";
       case Node.Near n ->
           n.field() + ":nearness by " + lower(n.space()) + (n.boost() == 1 ? "" : "^" + n.boost());
       case Node.Within n -> n.near().field() + ":distance of at most " + n.maxDistance();

@@ -2,6 +2,7 @@ package io.evenkeel.query.parse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
@@ -26,7 +27,7 @@ public final class GeoQueries {
     if (meters == 0) {
       throw options.error("[distance] must be greater than zero");
     }
-    readDistanceType(options);
+    options.choice("distance_type", Measure.ARC); // As in OpenSearch, a radius is always an arc.
     boolean ignoreUnmapped = common(options);
     String path = options.soleRemaining("field");
     GeoPoint centre = GeoPoint.parse(options.require(path));
@@ -35,9 +36,10 @@ public final class GeoQueries {
         : Node.NONE;
   }
 
-  /** {@code plane} only permits a quicker estimate of the arc, so the arc is always measured. */
-  public static void readDistanceType(Options options) {
-    options.choice("distance_type", Measure.ARC);
+  /** Reads {@code distance_type}. Servers of an earlier feature level measure only arcs. */
+  public static boolean isOnPlane(ParseContext context, Options options) {
+    return options.choice("distance_type", Measure.ARC) == Measure.PLANE
+        && context.circumstances().featureLevel() >= SortKey.OnPlane.LEVEL;
   }
 
   static Node box(ParseContext context, Options options) {

@@ -28,9 +28,13 @@ final class NestedSort {
             ? Node.ALL
             : nesting.at(levels, () -> new QueryParser(context).filter(filterJson));
     SortKey key = deeper == null ? ofField : nesting.at(levels, () -> of(context, deeper, ofField));
-    return switch (ofField instanceof SortKey.Distances several
-        ? several.each().getFirst()
-        : ofField) {
+    SortKey first =
+        switch (ofField) {
+          case SortKey.Distances k -> k.each().getFirst();
+          case SortKey.OnPlane k -> k.distances().each().getFirst();
+          default -> ofField;
+        };
+    return switch (first) {
       case SortKey.Numeric k ->
           new SortKey.Nested(paths, filter, key, k.field(), k.useMax(), SortValue.of(k.missing()));
       case SortKey.Keyword k ->

@@ -59,13 +59,19 @@ final class RangeQueries {
 
   private static Bound bound(
       ParseContext context, Options options, String exclusive, String plain, String includeKey) {
+    List<String> order = List.copyOf(options.remaining());
     var bound = new Bound(options.optionalText(plain), options.flag(includeKey, true));
     for (String key : List.of(exclusive, exclusive + "e")) {
       String value = options.optionalText(key);
       if (value != null && bound.value() != null) {
         throw options.error("has two bounds on the side of [" + key + "]");
       }
-      bound = value == null ? bound : new Bound(value, !key.equals(exclusive));
+      // As in OpenSearch, the later of two keys decides.
+      boolean included =
+          order.indexOf(includeKey) > order.indexOf(key)
+              ? bound.included()
+              : !key.equals(exclusive);
+      bound = value == null ? bound : new Bound(value, included);
     }
     if (options.flag(includeKey, bound.included()) != bound.included()) {
       context.refuseInWrite("an [" + includeKey + "] that contradicts its bound");

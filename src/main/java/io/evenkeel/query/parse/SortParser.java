@@ -98,7 +98,7 @@ public final class SortParser {
         boolean byDistance = name.equals("_geo_distance");
         SortField sort =
             byDistance
-                ? distance(options, descending, useMax)
+                ? distance(options, descending, useMax, nested != null)
                 : mapped(name, options, descending, useMax);
         // An unmapped field has no value in any object, and its path may be unmapped too.
         yield nested == null || (!byDistance && context.schema().field(name) == null)
@@ -221,9 +221,9 @@ public final class SortParser {
     return SortValue.of(List.of("", "false", "true", "~").get(Math.clamp(number, -1, 2) + 1));
   }
 
-  private SortField distance(Options options, boolean descending, boolean useMax) {
+  private SortField distance(Options options, boolean descending, boolean useMax, boolean nested) {
     double unit = Units.metersPer(options.text("unit", "m"));
-    GeoQueries.readDistanceType(options);
+    boolean onPlane = GeoQueries.isOnPlane(context, options);
     options.allowOnly("validation_method", "strict");
     boolean ignoreUnmapped = options.flag("ignore_unmapped", false);
     String path = options.soleRemaining("field");
@@ -240,8 +240,12 @@ public final class SortParser {
           new SortKey.Distance(
               context.luceneName(path), descending, useMax, from.latitude(), from.longitude()));
     }
+    // OpenSearch leaves this one sort to Lucene, which measures the arc whatever is asked.
+    boolean alwaysArc = each.size() == 1 && unit == 1 && !descending && !useMax && !nested;
+    var all = new SortKey.Distances(each);
+    SortKey arc = each.size() == 1 ? each.getFirst() : all;
     return new SortField(
-        each.size() == 1 ? each.getFirst() : new SortKey.Distances(each),
+        onPlane && !alwaysArc ? new SortKey.OnPlane(all) : arc,
         value -> DoubleNode.valueOf(value.asDouble() / unit),
         json -> {
           double distance = LuceneLayout.toDouble(stored(NumberKind.DOUBLE, json), true);

@@ -172,6 +172,10 @@ public sealed interface Node {
   record Ring(String field, double latitude, double longitude, double fromMeters, double toMeters)
       implements Node {}
 
+  /** As its ring, but measured as by {@link SortKey.OnPlane}. */
+  @Since(SortKey.OnPlane.LEVEL)
+  record PlaneRing(Ring ring) implements Node {}
+
   /** Those with a vector, scored by its nearness to this one, times a boost. */
   record Near(String field, float[] vector, VectorSpace space, float boost) implements Node {}
 

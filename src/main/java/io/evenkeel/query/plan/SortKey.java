@@ -1,6 +1,7 @@
 package io.evenkeel.query.plan;
 
 import io.evenkeel.schema.LuceneLayout;
+import io.evenkeel.wire.Since;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -88,6 +89,17 @@ public sealed interface SortKey {
     @Override
     public boolean descending() {
       return each.getFirst().descending();
+    }
+  }
+
+  /** As its distances, but by {@link LuceneLayout#planeMeters}. */
+  @Since(OnPlane.LEVEL)
+  record OnPlane(Distances distances) implements SortKey {
+    public static final int LEVEL = 16;
+
+    @Override
+    public boolean descending() {
+      return distances.descending();
     }
   }
 

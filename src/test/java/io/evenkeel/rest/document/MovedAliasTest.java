@@ -29,6 +29,7 @@ class MovedAliasTest {
   private static final String ALIAS = "{\"jobs\": {}}";
 
   private final List<String> applied = new ArrayList<>();
+  private final List<Integer> appliedVersions = new ArrayList<>();
   private final PlayedCluster cluster = new PlayedCluster(this::write, _ -> ReadResult.ABSENT);
   private Runnable afterAWrite = () -> {};
 
@@ -119,6 +120,19 @@ class MovedAliasTest {
     cluster.apply(List.of(put("jobs", "{}")));
 
     assertThat(applied).containsExactly("new {}");
+  }
+
+  @Test
+  void aBulkWithARefusedListingIsCheckedAgainUnderAMappingThatComesWhileItIsSent() {
+    cluster.onArriving(
+        () -> {
+          cluster.onArriving(() -> {});
+          cluster.define("other", "{\"mappings\": {\"_meta\": {\"stage\": 2}}}");
+        });
+
+    cluster.apply(List.of(put("other", "{\"n\": [1, \"bad\"]}"), put("other", "{}")));
+
+    assertThat(appliedVersions).containsExactly(cluster.index("other").mappingVersion());
   }
 
   @Test
@@ -220,6 +234,7 @@ class MovedAliasTest {
 
   private WriteResult write(WriteOp op) {
     applied.add(cluster.map().index(op.indexId()).name() + " " + new String(op.source(), UTF_8));
+    appliedVersions.add(op.mappingVersion());
     afterAWrite.run();
     return new WriteResult.Written(WriteResult.Effect.CREATED, 1, 1, 1, 3);
   }

@@ -266,10 +266,12 @@ final class PlayedCluster {
       arriving.run();
     }
     IndexInfo index = map().index(op.indexId());
+    // A leader of level 15 checks only the writes that ask for it.
     if (index == null
         ? op.onlyAsks()
-        : op.mappingVersion()
-            >= Schema.parse(index.definition()).oldestWritable(index.mappingVersion())) {
+        : (!op.needsNewestMapping()
+            || op.mappingVersion()
+                >= Schema.parse(index.definition()).oldestWritable(index.mappingVersion()))) {
       if (writtenLater.contains(new ListingId(op.indexId(), op.id()))) {
         return WriteErrors.LATE;
       }

@@ -49,27 +49,4 @@ class OpenBugsOfTheApiTest {
               .containsExactly("f2999", "f2998", "f2997");
         });
   }
-
-  @Test
-  @KnownBug(value = "plane-distance-is-an-arc", failsAt = "kilometres along the parallel")
-  void aPlaneDistanceIsMeasuredOnAPlane() {
-    play(
-        run -> {
-          run.ok("PUT", "/new", "{'mappings': {'properties': {'at': {'type': 'geo_point'}}}}");
-          assertThat(run.send("PUT", "/new/_doc/1?refresh", "{'at': '60,90'}").status())
-              .isEqualTo(201);
-
-          var hits =
-              run.ok(
-                      "POST",
-                      "/new/_search",
-                      "{'sort': [{'_geo_distance': {'at': '60,0', 'unit': 'km', 'distance_type': 'plane'}}]}")
-                  .at("/hits/hits");
-
-          assertThat(hits).hasSize(1);
-          assertThat(hits.at("/0/sort/0").asDouble())
-              .as("kilometres along the parallel")
-              .isBetween(5_000.0, 5_010.0);
-        });
-  }
 }
