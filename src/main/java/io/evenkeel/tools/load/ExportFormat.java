@@ -82,7 +82,12 @@ final class ExportFormat {
       return version == null && isExternal(json)
           ? new FileRow.Unreadable(line, "its external _version is not a whole number")
           : new FileRow.Listing(
-              line, source, json.get("_id"), version, Verbatim.member(text.get(), "_source"));
+              line,
+              source,
+              json.get("_id"),
+              version,
+              Verbatim.member(text.get(), "_source"),
+              origin(json));
     }
     if (version != null
         && json.path(DELETED).booleanValue()
@@ -103,6 +108,12 @@ final class ExportFormat {
             json.get(END).asLong() + json.path("deleted").asLong(),
             json.has("definition") ? Index.read(json) : null)
         : null;
+  }
+
+  /** No index has a slash in its name. */
+  private static String origin(JsonNode hit) {
+    return hit.path("_index").asText()
+        + (hit.has("_routing") ? "/" + hit.get("_routing").asText() : "");
   }
 
   private static FileRow.@Nullable Version version(JsonNode json) {

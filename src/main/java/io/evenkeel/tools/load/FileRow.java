@@ -11,16 +11,18 @@ sealed interface FileRow {
    * A listing, with what the file says of it apart from its fields.
    *
    * @param stored the text of a listing that a cluster has stored, which is to be sent as it is
+   * @param origin the index and routing of a hit, or empty
    */
   record Listing(
       long line,
       ObjectNode fields,
       @Nullable JsonNode id,
       @Nullable Version version,
-      @Nullable String stored)
+      @Nullable String stored,
+      String origin)
       implements FileRow {
     Listing(long line, ObjectNode fields, @Nullable JsonNode id) {
-      this(line, fields, id, null, null);
+      this(line, fields, id, null, null, "");
     }
   }
 

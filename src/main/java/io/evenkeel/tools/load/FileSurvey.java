@@ -23,6 +23,8 @@ final class FileSurvey implements Consumer<FileRow> {
   private long withIds;
   private long deleted;
   private boolean hasHits;
+  private @Nullable String origin;
+  private boolean mixesOrigins;
   private long unreadable;
   private FileRow.@Nullable Unreadable firstUnreadable;
   private FileRow.@Nullable ExportStart exportStart;
@@ -35,6 +37,8 @@ final class FileSurvey implements Consumer<FileRow> {
         listings++;
         withIds += listing.id() == null ? 0 : 1;
         if (exportStart == null) {
+          mixesOrigins |= origin != null && !origin.equals(listing.origin());
+          origin = listing.origin();
           hasHits = hasHits || listing.stored() != null;
           addFields(listing, "", listing.fields());
         }
@@ -86,6 +90,11 @@ final class FileSurvey implements Consumer<FileRow> {
   /** Whether any row is a search hit, whose values are not respelled. */
   boolean hasHits() {
     return hasHits;
+  }
+
+  /** Whether its hits come from several indexes or routings. */
+  boolean mixesOrigins() {
+    return mixesOrigins;
   }
 
   /** Whether any row has an {@code _id}. */

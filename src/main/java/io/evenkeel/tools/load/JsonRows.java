@@ -68,7 +68,7 @@ final class JsonRows {
   /** One object, with its numbers as they are written. */
   static ObjectNode object(byte[] json) throws IOException {
     try (JsonParser spelled = new SpelledDecimals(EXACT.createParser(json))) {
-      return EXACT.readValue(spelled, ObjectNode.class);
+      return ONE_VALUE.readValue(spelled, ObjectNode.class);
     }
   }
 

@@ -318,7 +318,9 @@ public final class LoadCommand implements Callable<Integer> {
       FileSurvey survey, Converter converter, Consumer<BulkItem> sink, RowTally tally) {
     Loader.Versions ofHits = externalVersions ? Loader.Versions.EXTERNAL : Loader.Versions.MARKED;
     Loader.Versions versions = survey.exported() == null ? ofHits : Loader.Versions.EXPORTED;
-    return new Loader(converter, ids(survey), versions, sink, tally);
+    boolean keepsIds = idField == null || idField.equals(Ids.OWN);
+    Origins origins = keepsIds && survey.mixesOrigins() ? new Origins() : null;
+    return new Loader(converter, ids(survey), origins, versions, sink, tally);
   }
 
   private Ids ids(FileSurvey survey) {
@@ -366,7 +368,7 @@ public final class LoadCommand implements Callable<Integer> {
     try {
       return JsonRows.object(Files.readAllBytes(definitionFile));
     } catch (JacksonException e) {
-      throw new CommandException(definitionFile + " is not a JSON object.", e);
+      throw new CommandException(definitionFile + " is not one JSON object.", e);
     }
   }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.load.BulkItem.Guard;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A later pass over a file: converts each row, gives it its id and hands it on as a write. */
 final class Loader implements Consumer<FileRow> {
@@ -22,15 +23,26 @@ final class Loader implements Consumer<FileRow> {
   private final Converter converter;
   private final Ids ids;
   private final FormerIds formerIds;
+  private final @Nullable Origins origins;
   private final Versions versions;
   private final Consumer<BulkItem> sink;
   private final RowTally tally;
   private long rows;
 
-  /** A write whose id was guessed comes with the guard {@code EQUAL}. */
-  Loader(Converter converter, Ids ids, Versions versions, Consumer<BulkItem> sink, RowTally tally) {
+  /**
+   * A write whose id was guessed comes with the guard {@code EQUAL}. Without {@code origins}, any
+   * row may repeat an id.
+   */
+  Loader(
+      Converter converter,
+      Ids ids,
+      @Nullable Origins origins,
+      Versions versions,
+      Consumer<BulkItem> sink,
+      RowTally tally) {
     this.converter = converter;
     this.ids = ids;
+    this.origins = origins;
     this.formerIds = new FormerIds(converter);
     this.versions = versions;
     this.sink = sink;
@@ -59,6 +71,13 @@ final class Loader implements Consumer<FileRow> {
     Ids.Id stated = ids.stated(row);
     if (stated == null && ids.mustBeStatedBy(row)) {
       tally.refuse(row.line(), "it has no id in " + Quote.of(ids.source()));
+      return;
+    }
+    if (stated != null && origins != null && !origins.claim(stated.text(), row.origin())) {
+      tally.refuse(
+          row.line(),
+          "the hit %s of %s shares its id with one of another index or routing; load each index apart, or pass --id-field or --content-ids"
+              .formatted(Quote.of(stated.text()), Quote.of(row.origin())));
       return;
     }
     String former = stated == null ? formerIds.of(row) : null;

@@ -301,6 +301,31 @@ class FeedsIT {
     assertThat(source("4")).contains("\"-\"", "Ely");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"_index", "_routing"})
+  void aHitIsReportedIfAnotherListingHasTakenItsId(String key) {
+    String hit = "{'" + key + "':'%1$s','_id':'%2$s','_version':1,'_source':{'board':'%1$s'}}\n";
+    String hits =
+        hit.formatted("no", 1)
+            + hit.formatted("se", 1)
+            + hit.formatted("se", 2)
+            + hit.formatted("no", 1);
+
+    assertThatThrownBy(() -> load(hits.replace('\'', '"'), "--external-versions"))
+        .hasMessageContaining("not loaded: 1;");
+
+    assertThat(source("1")).contains("no");
+    assertThat(ids()).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void aDefinitionThatGoesOnToAnotherIndexIsRefused() throws Exception {
+    Path two = Files.writeString(folder.resolve("index.json"), "{},\"jobs-se\":{}");
+
+    assertThatThrownBy(() -> load("id,title\n1,Cook\n", "--definition=" + two))
+        .hasMessageContaining("is not one JSON object");
+  }
+
   private void load(String text, String... options) throws Exception {
     Path file = Files.writeString(folder.resolve("feed"), text);
     Stream<Object> usual = Stream.of(file, "--url=" + cluster.url(), "--index=jobs");
