@@ -17,7 +17,7 @@ processes, and both fail at `47c6f86`.
 | A file with the last synced sequence number | Any loss from the end | A hole in the middle |
 
 We ship the last two together, and the second for a store that has no such file yet. The file is written after each sync and
-synced once a second: syncing it every time would double a write's fsyncs. The check opens the store read-only first, because
+synced too, which [doubles a write's fsyncs](bugs/k8-rare-losses.md). The check opens the store read-only first, because
 opening it for writing deletes everything after the bad record, and a damaged store may be the last copy.
 
 A coordinator's `map.log` had the same fault. There, a sound record after a bad one marks damage, and the file counts as empty.

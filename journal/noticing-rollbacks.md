@@ -22,8 +22,14 @@ Each acknowledgement carries a committed position, and its router keeps the furt
 |---|---|
 | Asked at a restart, not reported all the time | Reports would again miss the last second, and grow with routers times groups. |
 | A silent router is passed over | Routers may be removed without notice, so waiting could last for ever. |
-| Asked once for each epoch of a group | Otherwise the answers would undo `accept-rollback`. A new leader asks again, so the operator may have to repeat it. |
-| A router forgets a group that has restarted | If the map was put back too, epochs are used again, and a position that was given up would outrank later ones. |
+| Asked once for each epoch of a group | Otherwise every repeat of a restart would wait for a silent router. |
+| A router forgets nothing | The restart that made it forget could be put back too. So a commit that is given up keeps its place at the coordinators, and the group skips past its epoch. |
+
+## Images of memory
+
+Resumed servers are the same runs, so nothing restarts. But their connections break. A router then sends each run the commits that it had, and the leading coordinator does when a probe shows less than it knows.
+A run that has been in sync since such a commit's epoch, and whose log ends before it, marks its copy untrusted and tells its peers.
+Ending the run instead was dropped: its peers would go on in a later epoch, which outranks the lost commit.
 
 ## No false alarm
 
@@ -31,7 +37,7 @@ Each acknowledgement carries a committed position, and its router keeps the furt
 |---|---|
 | A restart or a power cut | A position is reported once it is applied, by when every holder has synced it. |
 | A restored `map.log` | It knows earlier positions, which prove less. |
-| Positions used again after a loss was accepted | Logs compare by epoch first, and the group goes on in a new one. The old position is dropped, and a report from an earlier epoch is ignored. |
+| Positions used again after a loss was accepted | Logs compare by epoch first, and the group goes on in a new one. The old position loses its writes, and a report from an earlier epoch is ignored. |
 | A backup that lacks only moves or new epochs | Each position has a hash of the indexes' sequence numbers, and an equal hash means that no write is missing. That also keeps an idle cluster's log still. |
 
 The check is in the coordinators' state machine, where the restart is decided, so it cannot race with a report.

@@ -13,10 +13,10 @@ Kind: lost data
 The test also showed that routers kept a lost map if the whole cluster was put back within a few seconds, since they had never been out of touch. Word from a node that is behind no longer counts as touch.
 
 **What is left.** If the routers that acknowledged the writes are gone too, and the coordinators had not heard, nothing differs from a run without those writes, which must go on.
-Servers that resume from images of their memory restart no group. Noticing that would take a position in every write and read.
+Servers that resume from images of their memory are [reminded](../noticing-rollbacks.md#images-of-memory), but answer until then, and new writes can carry a log past the lost position first. Closing that would take a position in every read and search.
 
 A group that goes on from an older copy [searches all of it](orphans-after-rollback.md), a damaged copy that is ahead [stops an older one from winning](three-bad-bytes.md), and an older map [erases nothing](old-map-erases-index.md).
 
-**Test.** `RollbackTest.writesThatOnlyRoutersKnowOfAreMissedAloudAndOnce`, which stops the servers at the instant of the write.
+**Test.** `RollbackTest.writesThatOnlyRoutersKnowOfAreMissedAloudAndOnce`, which stops the servers at the instant of the write. `ResumedServersTest` gives the witnesses later commits; no real image was resumed.
 
 **Cost.** Some 20 bytes in each acknowledgement, and a message of feature level 16. A group's restart takes one more round trip and log entry, 1 s more if a router is frozen, and waits until the leading coordinator has run for 2 s.

@@ -1,13 +1,20 @@
 # Rare losses on damaged disks and old maps
 
-Status: open
+Status: partly fixed
 Kind: lost data
 
 **Found by** a review of the manual and this journal. Each takes several faults together.
 
-| Loss | Cause | Fix to try | Test, expected to fail |
+| Loss | Cause | Fix | Test |
 |---|---|---|---|
-| Damage to the last second of every copy's log, with a power cut, passes for old disks. It is [noticed](all-copies-from-old-disks.md) if the router survives. | `SYNCED` is synced once a second. | Sync it after each sync of the log, which doubles a write's syncs. | `RescueTest.noWriteIsReportedSyncedBeforeTheMarkThatWouldShowItsLoss` |
-| A bad byte in the last disk's write-ahead log costs the rest of a batch. | A rescue reads a batch only up to its first bad piece. | Search the rest for rows. | `RescueTest.aBadByteInTheWriteAheadLogCostsOneListing` |
-| Of two forked maps that changed one mapping, the one that changed it more often wins. | Definitions compare by number. | Have each definition name its parent's hash. | `MapMergerTest.aMappingThatBothMapsChangedLosesNoField` |
-| Two clusters that early releases founded from one `cluster.json` are [not told apart](second-new-cluster.md). | Both have the founding 0. | Draw one at the upgrade. | None |
+| Damage to the last second of every copy's log, with a power cut, passed for old disks. | `SYNCED` was synced once a second. | It is synced after each sync of the log. | `RescueTest.noWriteIsReportedSyncedBeforeTheMarkThatWouldShowItsLoss` |
+| A bad byte in the last disk's write-ahead log cost the rest of a batch. | A rescue read a batch only up to its first bad piece. | The record's CRC corrects one byte. After wider damage, the later pieces are searched for rows. | `RescueTest.aBadByteInTheWriteAheadLogCostsNoListing` and the next two |
+| Of two forked maps that changed one mapping, the one that changed it more often won. | Definitions compared by number. | From level 16 a merge joins their added fields. A parent's hash would only have kept the maps apart. | `ForkedMapsTest.aMappingThatBothChangedLosesNoField` |
+| Two clusters that early releases founded from one `cluster.json` were [not told apart](second-new-cluster.md), and a merge deleted indexes. | Both have the founding 0. | A map is another cluster's if it has an index that the other must have had, and has not. | `MapMergerTest.twoClustersWithoutAFoundingAreToldApartByTheirIndexes` |
+
+**Cost.** Each batch of writes takes two syncs in turn. Wider damage passes for one byte in at most 1 of 500 records, and a rescued listing can then be wrong.
+
+**What is left.**
+- Wider damage costs its record, of up to 32 KiB. Its rows have no checksums of their own, so searching it would give wrong listings.
+- A field that two forks gave different types has one of them, and fields are not joined across a redefinition.
+- Early clusters are not told apart by coordinators' stores, or if one made all its indexes at later versions than the other's upgrade. Drawing a founding at the upgrade was dropped: a leftover folder has none, and a backup from before would get another.

@@ -15,6 +15,4 @@ Kind: lost data
 
 **Cost.** Such a server reads those groups over the network before it joins.
 
-**Limit.** It keeps no deletes, nor writes that it had logged but not applied. Nor does it look at a copy if one of its former partners is still in the cluster.
-
 **Test.** `ReturnedServerIT`.

@@ -8,6 +8,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.CoordinatorCalls.Standing;
+import io.evenkeel.map.KnownRouters;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapFeed;
 import io.evenkeel.map.MapState;
@@ -48,7 +49,7 @@ public final class Coordinator {
   private final MapFeed feed;
   private final LevelRaiser levels;
   private final Set<Address> routers;
-  private final CompletableFuture<Boolean> routersHaveReported = new CompletableFuture<>();
+  private final KnownRouters witnesses;
   private @Nullable Leadership leadership;
 
   private Coordinator(
@@ -68,7 +69,7 @@ public final class Coordinator {
     membership = new Membership(parts, index, disk, calls, excuses);
     feed = MapFeed.forCoordinator(loop, network, this::inTouch, this::heard);
     routers = RouterRoster.keep(loop, calls);
-    loop.schedule(RouterRoster.LISTED, () -> routersHaveReported.complete(true));
+    witnesses = new KnownRouters(loop, calls);
     levels =
         new LevelRaiser(
             network.level().newest(),
@@ -132,7 +133,7 @@ public final class Coordinator {
 
   public Standing standing() {
     boolean working = membership.isWorking();
-    String detail = !working ? membership.activity() : leads() ? "leads" : "follows";
+    String detail = !working ? membership.activity() : leads() ? Standing.LEADS : "follows";
     Leadership duties = leadership();
     boolean awaits = duties != null && duties.awaitsMap();
     return new Standing(
@@ -193,9 +194,9 @@ public final class Coordinator {
 
   private CompletableFuture<List<Address>> routersToPoll() {
     parts.network().level().raise(map().featureLevel());
-    return map().featureLevel() < Probe.AskCommits.LEVEL
+    return map().featureLevel() < Probe.AskCommits.LEVEL || !map().laidOut()
         ? completedFuture(List.of())
-        : routersHaveReported.thenApply(_ -> List.copyOf(routers));
+        : witnesses.all();
   }
 
   private @Nullable Leadership leadership() {
@@ -271,6 +272,9 @@ public final class Coordinator {
 
   private CompletableFuture<CoordinatorCalls.Reply> submit(CoordinatorCalls.Submit request) {
     Leadership duties = leadership();
+    if (request.commands().stream().anyMatch(Command.RegisterServer.class::isInstance)) {
+      witnesses.serverRuns();
+    }
     List<Command.Recover> restarts =
         request.commands().stream()
             .filter(Command.Recover.class::isInstance)

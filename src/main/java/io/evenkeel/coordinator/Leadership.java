@@ -9,8 +9,10 @@ import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.MapMerger;
+import io.evenkeel.map.Probe;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,7 @@ final class Leadership {
 
   private final RaftRunner runner;
   private final Loop loop;
+  private final FeatureLevel level;
   private final Bypass calls;
   private final Excuses excuses;
   private final CommandBatcher sequencer;
@@ -51,15 +54,12 @@ final class Leadership {
     this.calls = calls;
     this.excuses = excuses;
     loop = parts.loop();
+    level = parts.network().level();
     sequencer = new CommandBatcher(runner, loop, () -> census.map().servers().size());
-    routerPoll = new RouterPoll(loop, calls, routers, commands -> submit(commands, false));
+    routerPoll =
+        new RouterPoll(loop, calls, runner::map, routers, commands -> submit(commands, false));
     planner = new GroupPlanner(parts.cluster(), parts.tuning().grace(), loop.random());
-    prober =
-        new Prober(
-            loop,
-            calls,
-            this::submitOwn,
-            (server, level) -> planner.noteDisk(server, level, loop.nowNanos()));
+    prober = new Prober(loop, calls, this::submitOwn, this::probed);
     links = new CutLinks(loop, calls, planner.shortGrace());
     vouchers =
         new Vouchers(
@@ -159,6 +159,17 @@ final class Leadership {
         prober.takeCommits().stream().filter(runner.commits()::isNews).distinct().toList();
     if (!news.isEmpty()) {
       submitOwn(new Command.NoteCommits(news));
+    }
+  }
+
+  /** A server that has applied less than is known is usually just slow. Only it can tell. */
+  private void probed(ServerInfo server, Probe.Reply reply) {
+    planner.noteDisk(server.id(), reply.disk(), loop.nowNanos());
+    List<LogPosition> ahead = runner.commits().beyond(reply.commits());
+    if (!ahead.isEmpty() && level.current() >= Probe.AskCommits.LEVEL) {
+      var _ =
+          calls.call(
+              server.address(), new Probe.Remind(reply.bootId(), ahead), Probe.Remind.TIMEOUT);
     }
   }
 

@@ -14,6 +14,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.MapState;
+import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.microraft.MembershipChangeMode;
@@ -40,6 +41,7 @@ final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration DISK_PAUSE = Duration.ofSeconds(1);
+  private static final Duration RIVAL_PAUSE = Duration.ofSeconds(1);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration ADMIT_TIMEOUT = Duration.ofSeconds(2);
 
@@ -178,7 +180,7 @@ final class Membership {
             .thenComposeAsync(findings -> handOver(own, findings), loop),
         loop,
         taken -> {
-          seekingRival = false;
+          loop.schedule(RIVAL_PAUSE, () -> seekingRival = false);
           yielding = Boolean.TRUE.equals(taken) ? own : null;
         });
   }
@@ -196,11 +198,23 @@ final class Membership {
     if (!later || isForeign(report, Survey.Holding::differsFrom)) {
       return completedFuture(false);
     }
-    LOG.warn("{} leads too. Handing it this map.", RaftMember.name(rival.leader()));
+    String name = RaftMember.name(rival.leader());
     var merge = new CoordinatorCalls.Submit(List.of(new Command.Merge(own.map())), null, false);
     return calls
         .call(cluster.coordinators().get(rival.leader()), merge, HANDOVER_TIMEOUT)
-        .thenApply(CoordinatorCalls.Done.class::isInstance);
+        .thenApplyAsync(reply -> wasMerged(reply, name), loop);
+  }
+
+  private boolean wasMerged(CoordinatorCalls.Reply reply, String rival) {
+    if (!(reply instanceof CoordinatorCalls.Done(List<Outcome> outcomes))) {
+      return false;
+    }
+    if (outcomes.getFirst() instanceof Outcome.Rejected refusal) {
+      announce("keeps its map, though %s leads too: %s".formatted(rival, refusal.detail()));
+      return false;
+    }
+    announce("has handed its map to " + rival + ", which leads too");
+    return true;
   }
 
   private boolean takesItselfForLeader() {

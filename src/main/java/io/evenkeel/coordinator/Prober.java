@@ -8,7 +8,6 @@ import io.evenkeel.map.Probe;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.CallException;
-import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
@@ -51,7 +50,7 @@ final class Prober {
   private final Loop loop;
   private final Bypass calls;
   private final Consumer<Command> submit;
-  private final BiConsumer<Integer, Level> onDisk;
+  private final BiConsumer<ServerInfo, Probe.Reply> onReply;
   private final Map<Replica, Long> silentSinceNanos = new HashMap<>();
   private final Set<Integer> asked = new HashSet<>();
   private final BitSet unreachable = new BitSet();
@@ -59,11 +58,15 @@ final class Prober {
   private int suspectCursor;
   private int cursor;
 
-  Prober(Loop loop, Bypass calls, Consumer<Command> submit, BiConsumer<Integer, Level> onDisk) {
+  Prober(
+      Loop loop,
+      Bypass calls,
+      Consumer<Command> submit,
+      BiConsumer<ServerInfo, Probe.Reply> onReply) {
     this.loop = loop;
     this.calls = calls;
     this.submit = submit;
-    this.onDisk = onDisk;
+    this.onReply = onReply;
   }
 
   void round(Census census) {
@@ -178,7 +181,7 @@ final class Prober {
     boolean answers = reply != null && reply.bootId() == server.bootId();
     if (reply != null && answers) {
       commits.addAll(reply.commits());
-      onDisk.accept(server.id(), reply.disk());
+      onReply.accept(server, reply);
     }
     if (answers || !server.live()) {
       silentSinceNanos.remove(server.replica());

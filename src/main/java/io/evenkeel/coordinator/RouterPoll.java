@@ -1,6 +1,9 @@
 package io.evenkeel.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.map.Bypass;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.LogPosition;
@@ -28,26 +31,31 @@ final class RouterPoll {
   /** When a whole cluster starts, many groups share each question. */
   private static final Duration GAP = Duration.ofMillis(100);
 
+  private static final int SERVERS_TRIED = 3;
+
   private record Poll(long epoch, CompletableFuture<Boolean> noted) {}
 
   private final Loop loop;
   private final Bypass calls;
+  private final Supplier<ClusterMap> map;
   private final Supplier<CompletableFuture<List<Address>>> routers;
   private final Function<List<Command>, CompletableFuture<CoordinatorCalls.Reply>> submit;
   private final SpacedCall<Boolean> rounds;
 
-  /** By group. A second poll in one epoch would bring back what an operator has just given up. */
+  /** By group. A restart that is proposed again need not wait again for a silent router. */
   private final Map<Integer, Poll> polls = new HashMap<>();
 
-  private final Map<Integer, Long> unaskedEpochs = new TreeMap<>();
+  private final Map<Integer, Command.Recover> unasked = new TreeMap<>();
 
   RouterPoll(
       Loop loop,
       Bypass calls,
+      Supplier<ClusterMap> map,
       Supplier<CompletableFuture<List<Address>>> routers,
       Function<List<Command>, CompletableFuture<CoordinatorCalls.Reply>> submit) {
     this.loop = loop;
     this.calls = calls;
+    this.map = map;
     this.routers = routers;
     this.submit = submit;
     rounds = new SpacedCall<>(loop, () -> GAP, () -> askAndNote(takeUnasked()));
@@ -63,40 +71,52 @@ final class RouterPoll {
   private CompletableFuture<Boolean> pollFor(Command.Recover restart) {
     Poll poll = polls.get(restart.group());
     if (poll == null || poll.epoch < restart.epoch() || !poll.noted.getNow(true)) {
-      unaskedEpochs.put(restart.group(), restart.epoch());
+      unasked.put(restart.group(), restart);
       poll = new Poll(restart.epoch(), rounds.get());
       polls.put(restart.group(), poll);
     }
     return poll.noted;
   }
 
-  private Map<Integer, Long> takeUnasked() {
-    var epochs = new TreeMap<>(unaskedEpochs);
-    unaskedEpochs.clear();
-    return epochs;
+  private Map<Integer, Command.Recover> takeUnasked() {
+    var restarts = new TreeMap<>(unasked);
+    unasked.clear();
+    return restarts;
   }
 
-  private CompletableFuture<Boolean> askAndNote(Map<Integer, Long> epochs) {
-    var question = new Probe.AskCommits(List.copyOf(epochs.keySet()));
+  private CompletableFuture<Boolean> askAndNote(Map<Integer, Command.Recover> restarts) {
+    ClusterMap now = map.get();
+    var question =
+        new Probe.AskCommits(
+            now.lineage().founding(), now.ranges(), List.copyOf(restarts.keySet()));
+    List<Address> hops =
+        restarts.values().stream()
+            .map(restart -> restart.replica().server())
+            .filter(server -> server < now.servers().size())
+            .distinct()
+            .limit(SERVERS_TRIED)
+            .map(server -> now.server(server).address())
+            .toList();
     return routers
         .get()
-        .thenCompose(all -> Futures.all(all.stream().map(each -> ask(each, question)).toList()))
-        .thenComposeAsync(answers -> note(answers, epochs), loop);
+        .thenCompose(
+            all -> Futures.all(all.stream().map(each -> ask(hops, each, question)).toList()))
+        .thenComposeAsync(answers -> note(answers, restarts), loop);
   }
 
-  private CompletableFuture<List<LogPosition>> ask(Address router, Probe.AskCommits question) {
+  private CompletableFuture<List<LogPosition>> ask(
+      List<Address> hops, Address router, Probe.AskCommits question) {
     return calls
-        .callByAnyWay(router, question, TIMEOUT)
+        .askAlsoThrough(hops, router, question, TIMEOUT)
         .handle((seen, _) -> seen == null ? List.of() : seen.commits());
   }
 
-  /** A router forgets a commit when its group restarts, so one of an earlier epoch still holds. */
   private CompletableFuture<Boolean> note(
-      List<List<LogPosition>> answers, Map<Integer, Long> epochs) {
+      List<List<LogPosition>> answers, Map<Integer, Command.Recover> restarts) {
     var furthest = new TreeMap<Integer, LogPosition>();
     answers.stream()
         .flatMap(List::stream)
-        .map(seen -> seen.of(seen.group(), epochs.getOrDefault(seen.group(), 0L)))
+        .map(seen -> seen.of(seen.group(), requireNonNull(restarts.get(seen.group())).epoch()))
         .forEach(seen -> furthest.merge(seen.group(), seen, LogPosition::orLater));
     return furthest.isEmpty()
         ? CompletableFuture.completedFuture(true)

@@ -61,19 +61,9 @@ final class Vouchers {
     return enough;
   }
 
-  /**
-   * Whether each group has a holder that was heard, and at most one that was not. A write needs two
-   * copies, so the map then has every index with a listing, though a machine or a zone is down.
-   */
+  /** A server whose map conflicts counts as heard, since only a deletion can end the conflict. */
   boolean coverEveryGroup() {
-    ClusterMap now = map.get();
-    return enough || now.groups().stream().map(now::holdersLeft).allMatch(this::areHeard);
-  }
-
-  /** A server whose map conflicts counts, since only a deletion can end the conflict. */
-  private boolean areHeard(List<Integer> holders) {
-    long unheard = holders.stream().filter(id -> !vouching.get(id) && !conflicting.get(id)).count();
-    return unheard <= (holders.size() > 1 ? 1 : 0);
+    return enough || map.get().isSpannedBy(id -> vouching.get(id) || conflicting.get(id));
   }
 
   /** This leader lays the groups out, so nobody can know more. */

@@ -28,6 +28,8 @@ public final class Bypass {
   /** A request that a coordinator passes on. */
   public sealed interface Passable<R> extends NodeRequest<R>
       permits Knock,
+          RouterBeacon.Running,
+          Probe.Remind,
           Probe,
           Probe.Reach,
           Probe.Hearing,
@@ -88,8 +90,15 @@ public final class Bypass {
   /** The same, for a caller that already suspects the direct way. */
   public <R> CompletableFuture<R> callByAnyWay(Address to, Passable<R> request, Duration timeout) {
     return request instanceof CoordinatorCalls.Submit || request.bulky()
-        ? race(to, new Knock(), timeout).thenCompose(way -> callBy(way.hop, to, request, timeout))
-        : race(to, request, timeout).thenApply(First::reply);
+        ? race(List.of(), to, new Knock(), timeout)
+            .thenCompose(way -> callBy(way.hop, to, request, timeout))
+        : askAlsoThrough(List.of(), to, request, timeout);
+  }
+
+  /** The first reply that comes directly, or by way of a coordinator or one of those nodes. */
+  public <R> CompletableFuture<R> askAlsoThrough(
+      List<Address> hops, Address to, Passable<R> question, Duration timeout) {
+    return race(hops, to, question, timeout).thenApply(First::reply);
   }
 
   /** The replies that come by way of those nodes. The receiver itself stands for the direct way. */
@@ -107,12 +116,13 @@ public final class Bypass {
   }
 
   /** Asks by every way at once. If none answers, it fails as the direct way did. */
-  private <R> CompletableFuture<First<R>> race(Address to, Passable<R> request, Duration timeout) {
+  private <R> CompletableFuture<First<R>> race(
+      List<Address> hops, Address to, Passable<R> request, Duration timeout) {
     var first = new CompletableFuture<First<R>>();
     CompletableFuture<First<R>> direct =
         callBy(to, to, request, timeout).thenApply(reply -> new First<>(to, reply));
     var ways = new ArrayList<>(List.of(direct));
-    for (Address hop : coordinators) {
+    for (Address hop : Stream.concat(coordinators.stream(), hops.stream()).toList()) {
       if (!hop.equals(to) && !hop.equals(calls.self())) {
         ways.add(callBy(hop, to, request, timeout).thenApply(reply -> new First<>(hop, reply)));
       }

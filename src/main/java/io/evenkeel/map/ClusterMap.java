@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,6 @@ public record ClusterMap(
     @Since(9) Growth growth) {
 
   static final String LEVEL_ENTRY = "feature-level";
-  private static final String DATE_ENTRY = "registry-date";
-  private static final int DATED_FROM_LEVEL = 16;
 
   /** The map of a cluster in which nothing has happened, and of a node that has heard nothing. */
   public static final ClusterMap EMPTY =
@@ -91,18 +90,6 @@ public record ClusterMap(
   /** The command that sets another. */
   public Command raising(int level) {
     return new Command.SetEntry(LEVEL_ENTRY, registry.get(LEVEL_ENTRY), Integer.toString(level));
-  }
-
-  /** The version that last changed the registry, or 0 below the feature level that notes it. */
-  long registryDate() {
-    return Long.parseLong(registry.getOrDefault(DATE_ENTRY, "0"));
-  }
-
-  /** The command that makes this version the registry's date. */
-  Command datingRegistry() {
-    return featureLevel() < DATED_FROM_LEVEL
-        ? Command.NOTHING
-        : new Command.SetEntry(DATE_ENTRY, registry.get(DATE_ENTRY), Long.toString(version));
   }
 
   /** The parts that every server stores whenever they change: all but the servers and groups. */
@@ -257,6 +244,16 @@ public record ClusterMap(
             ? servers.stream().map(ServerInfo::id)
             : Stream.concat(group.holders().stream(), group.inSyncServers().stream());
     return awaited.distinct().filter(this::isPresent).toList();
+  }
+
+  /**
+   * Whether each group has a holder among those servers, and at most one that is not. A write needs
+   * two copies, so they know of every index with a listing, though a machine or a zone is down.
+   */
+  public boolean isSpannedBy(Predicate<Integer> heard) {
+    return groups.stream()
+        .map(this::holdersLeft)
+        .allMatch(all -> all.stream().filter(heard.negate()).count() <= (all.size() > 1 ? 1 : 0));
   }
 
   private boolean isPresent(int server) {

@@ -3,6 +3,8 @@ package io.evenkeel.map;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far each group is known to have committed, so that it does not restart from older disks
@@ -11,6 +13,9 @@ import java.util.TreeMap;
  * <p>Invariant: every holder of a group has synced its known commit. So only a loss on all their
  * disks leaves the best log short of it. Knowledge that is old, or lost, proves less and nothing
  * false.
+ *
+ * <p>Routers never forget a commit. So one that is given up keeps its place here, with only the
+ * writes that are left, and is never news again. The group goes on in a later epoch than its own.
  */
 public final class Commits {
   /**
@@ -38,6 +43,16 @@ public final class Commits {
   public boolean isNews(LogPosition commit) {
     LogPosition last = known.get(commit.group());
     return last == null || last.lacksWritesOf(commit);
+  }
+
+  /** The known commits that lie beyond those positions, in whatever epoch. */
+  public List<LogPosition> beyond(List<LogPosition> positions) {
+    return positions.stream()
+        .flatMap(
+            each ->
+                Stream.ofNullable(known.get(each.group()))
+                    .filter(commit -> commit.position() > each.position()))
+        .toList();
   }
 
   /** One for each group that waits for newer disks, or for an operator. */
@@ -71,18 +86,33 @@ public final class Commits {
     }
   }
 
-  void restarted(int group, boolean mayLackWrites) {
-    refused.remove(group);
+  /** The last epoch in which the group is known to have run. A map that was put back has less. */
+  long lastEpoch(Group group) {
+    LogPosition commit = known.get(group.id());
+    return Math.max(group.epoch(), commit == null ? 0 : commit.entryEpoch());
+  }
+
+  void restarted(Command.Recover restart, boolean mayLackWrites, Draft draft) {
+    refused.remove(restart.group());
     if (mayLackWrites) {
-      known.remove(group);
+      giveUp(restart.group(), restart.end(), draft);
     }
   }
 
-  void accept(List<LogPosition> ends) {
+  void accept(List<LogPosition> ends, Draft draft) {
     for (LogPosition end : ends) {
       if (refused.remove(end.group(), end)) {
-        known.remove(end.group());
+        giveUp(end.group(), end, draft);
       }
+    }
+  }
+
+  private void giveUp(int group, @Nullable LogPosition end, Draft draft) {
+    if (end == null || draft.featureLevel() < Probe.AskCommits.LEVEL) {
+      known.remove(group);
+    } else {
+      known.computeIfPresent(
+          group, (_, commit) -> end.lacksWritesOf(commit) ? commit.withWritesOf(end) : commit);
     }
   }
 }

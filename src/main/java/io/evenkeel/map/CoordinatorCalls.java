@@ -65,6 +65,12 @@ public final class CoordinatorCalls {
       List<String> awaited,
       List<LogPosition> rolledBack) {
 
+    public static final String LEADS = "leads";
+
+    public boolean leads() {
+      return working && detail.equals(LEADS);
+    }
+
     static Standing silent(String name) {
       return new Standing(name, false, "does not answer", List.of(), List.of());
     }

@@ -89,6 +89,14 @@ final class Draft {
     registry = Hold.settled(registry, base, deletedIndexes());
   }
 
+  /** To be called last. */
+  void dateChanges() {
+    ClusterMap next = whole();
+    if (next.featureLevel() >= ChangeDates.FROM_LEVEL) {
+      registry = ChangeDates.after(base, next).registry(next.featureLevel());
+    }
+  }
+
   private List<Long> deletedIndexes() {
     return base.indexes().stream()
         .map(IndexInfo::id)
@@ -111,6 +119,7 @@ final class Draft {
   /** Jobs have room of their own, and one that is listed can always save its progress. */
   private boolean hasRoom(Command.SetEntry command, Map<String, String> next) {
     var counted = new TreeMap<>(next);
+    counted.remove(ChangeDates.ENTRY);
     counted.keySet().removeIf(key -> key.startsWith(Hold.KEYS));
     if (base.featureLevel() >= JOBS_APART_LEVEL) {
       boolean job = command.key().startsWith(JOBS);

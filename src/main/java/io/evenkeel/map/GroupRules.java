@@ -73,10 +73,10 @@ final class GroupRules {
       commits.checkRestart(command.end());
     }
     change(
-        withMoreOwners(group, command.owners()),
+        withMoreOwners(group, command.owners()).withEpoch(commits.lastEpoch(group)),
         new Command.ChangeGroup(group.id(), group.epoch(), best.server(), List.of(best), true),
         holdersLost);
-    commits.restarted(group.id(), mayLackWrites);
+    commits.restarted(command, mayLackWrites, draft);
   }
 
   void resign(Command.Resign command) {

@@ -50,6 +50,10 @@ public record Lineage(long founding, List<Deleted> deleted, @Since(7) Long pinne
         .orElse(0);
   }
 
+  boolean wasUpgradedOnce() {
+    return deleted.stream().filter(each -> each.createdMillis == Deleted.UNRECORDED).count() == 1;
+  }
+
   /** Whether a release that drew no founding may have made the cluster. */
   public boolean mayBeOfAnEarlierRelease() {
     return founding == 0 || equals(LOST);

@@ -11,14 +11,23 @@ package io.evenkeel.map;
 public record LogPosition(int group, long groupEpoch, long entryEpoch, long position, long writes) {
   /** Whether a log that ends here lacks a write that the other has. */
   boolean lacksWritesOf(LogPosition other) {
-    boolean earlier =
-        entryEpoch == other.entryEpoch ? position < other.position : entryEpoch < other.entryEpoch;
-    return earlier && writes != other.writes;
+    return precedes(other) && writes != other.writes;
   }
 
-  /** This one, unless the other has more writes. */
+  private boolean precedes(LogPosition other) {
+    return entryEpoch == other.entryEpoch
+        ? position < other.position
+        : entryEpoch < other.entryEpoch;
+  }
+
+  /** The later of the two. */
   public LogPosition orLater(LogPosition other) {
-    return lacksWritesOf(other) ? other : this;
+    return precedes(other) ? other : this;
+  }
+
+  /** This entry, as if it had no writes but the other's. */
+  LogPosition withWritesOf(LogPosition other) {
+    return new LogPosition(group, groupEpoch, entryEpoch, position, other.writes);
   }
 
   /** The same entry, as said of a half of the group or in another epoch. */

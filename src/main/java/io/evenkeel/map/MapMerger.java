@@ -3,11 +3,9 @@ package io.evenkeel.map;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +23,8 @@ public final class MapMerger {
   private record Essentials(
       Lineage lineage, List<String> servers, List<Long> epochs, List<IndexInfo> indexes) {}
 
+  private static final String OTHER_CLUSTER =
+      "is that of another cluster, which --new-cluster made from the same settings";
   private static final Codec<Essentials> ESSENTIALS = Codec.of(Essentials.class);
   private static final Codec<ClusterMap> WHOLE = Codec.of(ClusterMap.class);
 
@@ -41,7 +41,8 @@ public final class MapMerger {
                 map.servers().stream().map(ServerInfo::name).toList(),
                 map.groups().stream().map(Group::epoch).toList(),
                 map.indexes()));
-    return Hashes.of(bytes, 0, bytes.length) + map.registryDate();
+    return Hashes.of(bytes, 0, bytes.length)
+        + Hashes.of(map.registry().getOrDefault(ChangeDates.ENTRY, ""));
   }
 
   /** Two maps with one checksum are equal. */
@@ -57,7 +58,7 @@ public final class MapMerger {
         && map.version() >= known.version()
         && map.lineage().upgradedAt() >= known.lineage().upgradedAt()
         && map.lineage().pinnedAt() >= known.lineage().pinnedAt()
-        && map.registryDate() >= known.registryDate()
+        && coversRegistry(map, known)
         && map.servers().size() >= known.servers().size()
         && map.groups().size() >= known.groups().size()
         && splitUpTo(map.groups().size(), known).stream()
@@ -66,21 +67,47 @@ public final class MapMerger {
         && map.indexes().stream().noneMatch(known.lineage()::deletes);
   }
 
+  private static boolean coversRegistry(ClusterMap map, ClusterMap known) {
+    return !ChangeDates.areIn(known)
+        || (ChangeDates.areIn(map) && ChangeDates.of(map).covers(ChangeDates.of(known)));
+  }
+
   private static boolean covers(ClusterMap map, IndexInfo known) {
     IndexInfo listed = map.index(known.id());
     return map.lineage().deletes(known)
-        || (listed != null
-            && (listed.equals(known) || listed.mappingVersion() > known.mappingVersion()));
+        || (listed != null && definition(listed, known, ChangeDates.areIn(map)).equals(listed));
   }
 
   /** Why the two cannot be joined, as the end of a sentence about the coordinators' map. */
   public static @Nullable String conflict(ClusterMap map, ClusterMap known) {
+    String obstacle = obstacle(map, known);
+    return obstacle == null && (lacksThePastOf(map, known) || lacksThePastOf(known, map))
+        ? OTHER_CLUSTER
+        : obstacle;
+  }
+
+  /**
+   * Tells apart clusters that have no founding. A map that was upgraded no later than another has
+   * had each of the other's indexes that had been made by then, unless either has been merged.
+   */
+  private static boolean lacksThePastOf(ClusterMap map, ClusterMap other) {
+    long upgradedAt = map.lineage().upgradedAt();
+    return Stream.of(map, other)
+            .allMatch(each -> each.laidOut() && each.lineage().wasUpgradedOnce())
+        && upgradedAt <= other.lineage().upgradedAt()
+        && other.indexes().stream()
+            .filter(index -> index.id() <= upgradedAt)
+            .anyMatch(index -> map.index(index.id()) == null && !map.lineage().deletes(index));
+  }
+
+  /** Those conflicts that the state machine knows, which must be the same in every release. */
+  static @Nullable String obstacle(ClusterMap map, ClusterMap known) {
     if (!map.laidOut() || known.lineage().equals(Lineage.LOST)) {
       return null;
     }
     if (map.lineage().founding() != known.lineage().founding()
         || (known.laidOut() && known.ranges().founded() != map.ranges().founded())) {
-      return "is that of another cluster, which --new-cluster made from the same settings";
+      return OTHER_CLUSTER;
     }
     if (!known.laidOut()
         && !map.needsUpgrade()
@@ -118,6 +145,8 @@ public final class MapMerger {
             .with(found.lineage().deleted())
             .with(unrecordedDeletions(map, found))
             .pinnedAt(pinned.lineage().pinnedAt());
+    ChangeDates items = ChangeDates.of(later).mergedWith(ChangeDates.of(earlier));
+    boolean dated = ChangeDates.areIn(later) && ChangeDates.areIn(earlier);
     return new ClusterMap(
         later.version(),
         IntStream.range(0, Math.max(later.servers().size(), earlier.servers().size()))
@@ -125,23 +154,12 @@ public final class MapMerger {
             .toList(),
         groups(later, earlier),
         indexes(map, found, lineage),
-        pinned.pinnedWords(),
+        dated ? items.pinnedWords() : pinned.pinnedWords(),
         lineage,
-        registry(later, earlier),
+        dated
+            ? items.registry(Math.max(later.featureLevel(), earlier.featureLevel()))
+            : (earlier.featureLevel() > later.featureLevel() ? earlier : later).registry(),
         (map.growth().wanted() > found.growth().wanted() ? map : found).growth());
-  }
-
-  /** A map's version does not date its registry: an old map's version can have run ahead. */
-  private static Map<String, String> registry(ClusterMap later, ClusterMap earlier) {
-    boolean keepsEarlier = earlier.registryDate() > later.registryDate();
-    ClusterMap newer = keepsEarlier ? earlier : later;
-    int otherLevel = (keepsEarlier ? later : earlier).featureLevel();
-    if (otherLevel <= newer.featureLevel()) {
-      return newer.registry();
-    }
-    var entries = new TreeMap<>(newer.registry());
-    entries.put(ClusterMap.LEVEL_ENTRY, Integer.toString(otherLevel));
-    return Collections.unmodifiableMap(entries);
   }
 
   private static List<Group> groups(ClusterMap later, ClusterMap earlier) {
@@ -193,10 +211,11 @@ public final class MapMerger {
   }
 
   private static List<IndexInfo> indexes(ClusterMap map, ClusterMap found, Lineage lineage) {
+    boolean joinsFields = ChangeDates.areIn(map) || ChangeDates.areIn(found);
     var byId = new TreeMap<Long, IndexInfo>();
     Stream.concat(map.indexes().stream(), found.indexes().stream())
         .filter(index -> !lineage.deletes(index))
-        .forEach(index -> byId.merge(index.id(), index, MapMerger::definition));
+        .forEach(index -> byId.merge(index.id(), index, (a, b) -> definition(a, b, joinsFields)));
     // A write may have created a missing index again. The first of that name keeps it.
     var byAge = new ArrayList<>(byId.values());
     byAge.sort(Comparator.comparingLong(IndexInfo::createdMillis));
@@ -210,12 +229,16 @@ public final class MapMerger {
   }
 
   /** Of two definitions with one number, the server's is the one that listings were written to. */
-  private static IndexInfo definition(IndexInfo listed, IndexInfo found) {
-    if (listed.equals(found) || listed.mappingVersion() > found.mappingVersion()) {
+  private static IndexInfo definition(IndexInfo listed, IndexInfo found, boolean joinsFields) {
+    if (listed.equals(found)) {
       return listed;
     }
-    return listed.mappingVersion() < found.mappingVersion()
-        ? found
-        : found.definedAs(found.definition());
+    boolean keepsListed = listed.mappingVersion() > found.mappingVersion();
+    IndexInfo kept = keepsListed ? listed : found;
+    String other = (keepsListed ? found : listed).definition();
+    String joined = joinsFields ? AddedFields.join(kept.definition(), other) : kept.definition();
+    return joined.equals(kept.definition()) && listed.mappingVersion() != found.mappingVersion()
+        ? kept
+        : kept.definedAs(joined);
   }
 }

@@ -96,7 +96,7 @@ public final class MapState {
       } else if (command instanceof Command.Adopt(ClusterMap found)) {
         skipAheadWith(found.version() > map.version() ? found : map);
       } else if (command instanceof Command.Merge(ClusterMap found)
-          && MapMerger.conflict(map, found) == null) {
+          && MapMerger.obstacle(map, found) == null) {
         skipAheadWith(MapMerger.merge(map, found));
       }
     }
@@ -109,8 +109,8 @@ public final class MapState {
         .forEachOrdered(i -> rejections[i] = attempt(draft, batch.get(i)));
     draft.settleHolds();
     MapDelta delta = draft.delta();
-    if (delta != null && delta.registry() != null) {
-      var _ = attempt(draft, draft.whole().datingRegistry());
+    if (delta != null && (delta.registry() != null || delta.pinnedWords() != null)) {
+      draft.dateChanges();
       delta = draft.delta();
     }
     map = delta == null ? map : delta.applyTo(map);
@@ -146,7 +146,7 @@ public final class MapState {
         case Command.Recover recover -> groups.recover(recover, commits);
         case Command.Resign resign -> groups.resign(resign);
         case Command.NoteCommits note -> commits.note(note.commits(), draft);
-        case Command.AcceptRollback accept -> commits.accept(accept.ends());
+        case Command.AcceptRollback accept -> commits.accept(accept.ends(), draft);
         case Command.PublishGeneration publish -> groups.publish(publish);
         case Command.DropOwner drop -> groups.dropOwner(drop);
         case Command.SetMembers members -> groups.setMembers(members);
@@ -159,7 +159,11 @@ public final class MapState {
         case Command.SetEntry entry -> draft.setEntry(entry);
         case Command.DatePins _ -> draft.datePins();
         case Command.Found(long founding) -> draft.found(founding);
-        case Command.Adopt _, Command.Merge _, Command.Upgrade _ -> {}
+        case Command.Merge(ClusterMap found) -> {
+          String obstacle = MapMerger.obstacle(map, found);
+          Rejection.unless(obstacle == null, Outcome.Reason.CONFLICT, "its map " + obstacle);
+        }
+        case Command.Adopt _, Command.Upgrade _ -> {}
         case Command.AsOf(long version, Command.Order order) -> {
           boolean current = version == map.version() && draft.delta() == null;
           Rejection.unless(current, Outcome.Reason.OUTDATED, "the map has changed");

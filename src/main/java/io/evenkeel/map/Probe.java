@@ -3,6 +3,7 @@ package io.evenkeel.map;
 import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.wire.Since;
+import java.time.Duration;
 import java.util.List;
 
 /** The leading coordinator's question to a server: are you running, and which map do you have? */
@@ -28,15 +29,25 @@ public record Probe() implements Bypass.Passable<Probe.Reply> {
    */
   public record Successor(int heard, List<Integer> owners) {}
 
-  /** Asks a router how far it has seen these groups commit. */
+  /** Asks a router how far it has seen these groups commit, as the asker's map has them. */
   @Since(AskCommits.LEVEL)
-  public record AskCommits(List<Integer> groups) implements Bypass.Passable<Seen> {
+  public record AskCommits(long founding, Ranges ranges, List<Integer> groups)
+      implements Bypass.Passable<Seen> {
     public static final int LEVEL = 16;
   }
 
   /** A router's answer to that. It leaves out the groups of which it has seen nothing. */
   @Since(AskCommits.LEVEL)
   public record Seen(List<LogPosition> commits) {}
+
+  /**
+   * Tells one run of a server of commits that it should have, unless it has gone back in time. It
+   * answers false if it is to be told again.
+   */
+  @Since(AskCommits.LEVEL)
+  public record Remind(long bootId, List<LogPosition> commits) implements Bypass.Passable<Boolean> {
+    public static final Duration TIMEOUT = Duration.ofSeconds(2);
+  }
 
   /** Tells a coordinator that the sender knows a map which the coordinators' may not cover. */
   public record Offer() implements Message {}

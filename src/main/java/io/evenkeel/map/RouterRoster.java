@@ -33,7 +33,7 @@ public final class RouterRoster {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
   /** Every running router reports within this time. */
-  public static final Duration LISTED = PERIOD.multipliedBy(2);
+  private static final Duration LISTED = PERIOD.multipliedBy(2);
 
   /** So a coordinator that has just come back, and has heard from few, makes nobody forgotten. */
   private static final int REMEMBERED_ROUNDS = 3;

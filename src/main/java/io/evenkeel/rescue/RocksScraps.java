@@ -4,16 +4,21 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.evenkeel.store.BlobFile;
 import io.evenkeel.store.Disk;
+import io.evenkeel.store.Keys;
+import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.RocksBytes;
 import io.evenkeel.store.RocksFolder;
 import io.evenkeel.store.RocksLogFile;
+import io.evenkeel.wire.MalformedException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RocksScraps {
   private static final Logger LOG = LoggerFactory.getLogger(RocksScraps.class);
+  private static final int BATCH_HEAD_BYTES = Long.BYTES + Integer.BYTES;
 
   /** Told of each put and delete of one key in a table or a log, wherever its value is. */
   interface Steps {
@@ -32,14 +38,24 @@ final class RocksScraps {
     void step(byte[] key, long sequence, boolean put);
   }
 
-  private RocksScraps() {}
+  private final Consumer<Disk.Row> rows;
+  private final Steps steps;
+
+  /** That of one log's next step. In a fragment it is too low, but still in order. */
+  private long sequence;
+
+  private RocksScraps(Consumer<Disk.Row> rows, Steps steps) {
+    this.rows = rows;
+    this.steps = steps;
+  }
 
   static void read(RocksFolder folder, Consumer<Disk.Row> rows, Steps steps) throws IOException {
     for (Path file : folder.files()) {
       String name = file.getFileName().toString();
       try (Arena arena = Arena.ofConfined()) {
         if (name.endsWith(".log")) {
-          RocksLogFile.soundWrites(contents(file, arena), batch -> readBatch(batch, rows, steps));
+          var log = new RocksScraps(rows, steps);
+          RocksLogFile.soundWrites(contents(file, arena), log::readBatch, log::readFragment);
         } else if (name.endsWith(".sst")) {
           TableFile.soundRows(contents(file, arena), rows, steps);
         } else if (name.endsWith(".blob")) {
@@ -64,10 +80,34 @@ final class RocksScraps {
    * A batch is a sequence number, a count, and steps. A step is a tag, the table if it is not the
    * first, and one or two strings of bytes.
    */
-  private static void readBatch(ByteBuffer batch, Consumer<Disk.Row> rows, Steps steps) {
+  private void readBatch(ByteBuffer batch) {
+    if (batch.limit() >= BATCH_HEAD_BYTES) {
+      sequence = batch.order(LITTLE_ENDIAN).getLong(0);
+      readSteps(batch.position(BATCH_HEAD_BYTES));
+    }
+  }
+
+  /** Reads on from the first listing that is under its own key. */
+  private void readFragment(ByteBuffer fragment) {
+    IntStream.range(0, fragment.limit())
+        .filter(at -> fragment.get(at) == 1 && isAListingsRow(fragment.position(at + 1)))
+        .findFirst()
+        .ifPresent(at -> readSteps(fragment.position(at)));
+  }
+
+  private static boolean isAListingsRow(ByteBuffer bytes) {
     try {
-      long sequence = batch.order(LITTLE_ENDIAN).getLong();
-      var _ = batch.getInt();
+      byte[] key = RocksBytes.take(bytes, RocksBytes.length(bytes));
+      byte[] value = RocksBytes.take(bytes, RocksBytes.length(bytes));
+      return Keys.isOfKind(key, Keys.LISTING)
+          && Arrays.equals(key, Keys.listing(Keys.slotOf(key), RecordStore.LISTING.decode(value)));
+    } catch (BufferUnderflowException | MalformedException _) {
+      return false;
+    }
+  }
+
+  private void readSteps(ByteBuffer batch) {
+    try {
       for (; batch.hasRemaining(); sequence++) {
         int tag = batch.get();
         if (tag == 4 || tag == 5 || tag == 14) {

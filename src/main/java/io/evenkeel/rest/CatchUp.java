@@ -19,7 +19,8 @@ import java.util.function.Supplier;
 /**
  * Confirms that a router's map has every change that was acknowledged so far. The coordinators can
  * say so. So can the running servers, which have a change before it is acknowledged, but only all
- * of them together: some may be cut off with the router. Thread-safe.
+ * of them together: some may be cut off with the router. They must also span the groups, since
+ * those that an old map takes to be down may be the ones that know better. Thread-safe.
  */
 final class CatchUp {
   /** How long the coordinators have before the servers are asked too. */
@@ -106,7 +107,8 @@ final class CatchUp {
                         reached ->
                             reached
                                 && !roll.present().isEmpty()
-                                && roll.absent(maps.current()).isEmpty()));
+                                && roll.absent(maps.current()).isEmpty()
+                                && maps.current().isSpannedBy(roll.present()::contains)));
   }
 
   private static CompletableFuture<Boolean> within(Duration time, CompletableFuture<Boolean> yes) {

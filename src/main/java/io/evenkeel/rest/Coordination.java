@@ -78,7 +78,7 @@ public final class Coordination {
     }
   }
 
-  private record Poll(long begunNanos, List<Standing> standings) {}
+  private record Poll(long begunNanos, List<Standing> standings, RivalLeaders rivals) {}
 
   private final ClusterConfig cluster;
   private final MapSource maps;
@@ -96,7 +96,7 @@ public final class Coordination {
   private volatile Supplier<List<String>> lateLogs = List::of;
   private final AtomicInteger failedChecks = new AtomicInteger();
   private final AtomicReference<Poll> lastPoll =
-      new AtomicReference<>(new Poll(Platform.nanoTime(), List.of()));
+      new AtomicReference<>(new Poll(Platform.nanoTime(), List.of(), RivalLeaders.NONE));
 
   /** {@code standings} asks each coordinator how it is. */
   public Coordination(
@@ -202,6 +202,7 @@ public final class Coordination {
                 ? ofMap.in(map)
                 : healthOfServers(map, silent, running),
             map);
+    known = Objects.requireNonNull(lastPoll.get()).rivals().addTo(known);
     boolean coordinated = isCoordinated();
     var problems = new ArrayList<String>(coordinated ? List.of() : List.of(UNCOORDINATED));
     boolean stuck = !coordinated && !silent.isEmpty();
@@ -317,7 +318,10 @@ public final class Coordination {
             answers -> {
               lastPoll.updateAndGet(
                   last ->
-                      last.begunNanos() - begunNanos > 0 ? last : new Poll(begunNanos, answers));
+                      last.begunNanos() - begunNanos > 0
+                          ? last
+                          : new Poll(
+                              begunNanos, answers, last.rivals().after(answers, begunNanos)));
               return answers;
             });
   }

@@ -63,7 +63,7 @@ record DiskProblems(List<DiskReport> reports) {
         Health.Status.YELLOW,
         DiskReport::hasSetAside,
         DiskReport::server,
-        "Listings that the cluster lacks, and that may have been deleted, are set aside in data/unconfirmed on %s. Load those that you want, and remove the files.");
+        "Writes that the cluster lacks, and that may be outdated, are set aside in data/unconfirmed on %s. Apply those that you want, and remove the files.");
   }
 
   private Health add(

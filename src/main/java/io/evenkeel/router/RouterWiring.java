@@ -6,6 +6,7 @@ import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.Topology;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.RouterBeacon;
 import io.evenkeel.map.RouterRoster;
 import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.runtime.Address;
@@ -51,6 +52,7 @@ public record RouterWiring(
       MemoryBudget memory) {
     Loop search = threads.loop("search");
     var coordinators = new RemoteCoordinators(cluster, maps, loop, calls);
+    new RouterBeacon(cluster.coordinators(), maps, loop, network, coordinators.bypass()).start();
     var tree = new Tree(network.self(), maps, calls);
     var loops = new RemoteDocuments.Loops(loop, threads.loop("reads"), search);
     var documents = new RemoteDocuments(loops, network, calls, maps, memory);

@@ -3,55 +3,131 @@ package io.evenkeel.server;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.ScanPage;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.store.Edit;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.SetAside;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What only this server has, because every holder of a group was declared lost and the group went
- * on without them. Its copy is about to be replaced or deleted, so those listings are {@linkplain
- * SetAside set aside} first. It blocks.
- *
- * @param map one that names this run. A group that has yet to go on waits for this copy
+ * The writes that only this server has, because holders of a group were declared lost and the group
+ * went on without them. Its copy is about to be replaced or deleted, so they are {@linkplain
+ * SetAside set aside} first. It blocks, and is for one thread.
  */
-record Leftovers(RecordStore store, ClusterMap map, Calls calls) {
+final class Leftovers {
   private static final Logger LOG = LoggerFactory.getLogger(Leftovers.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int PAGE_LISTINGS = 1_000;
 
-  private record Written(long term, long seqNo) {
-    boolean precedes(Listing listing) {
-      return term != listing.term() ? term < listing.term() : seqNo < listing.seqNo();
+  /** How a version here compares with the cluster's. */
+  private enum Age {
+    NOT_NEWER,
+    NEWER,
+    /** The cluster's was written later, but has a lower number, as one from a backup would. */
+    CONTESTED
+  }
+
+  private record Written(long term, long seqNo, long version, boolean external, boolean deleted) {
+    static final Written NEVER = new Written(-1, 0, 0, false, true);
+
+    static Written of(Listing it) {
+      return new Written(it.term(), it.seqNo(), it.version(), it.external(), it.deleted());
+    }
+
+    Age ageOf(Listing own) {
+      if (external && own.external() && version != own.version()) {
+        return version < own.version() ? Age.NEWER : Age.NOT_NEWER;
+      } else if (term != own.term() ? term < own.term() : seqNo < own.seqNo()) {
+        return Age.NEWER;
+      }
+      return !deleted && version < own.version() ? Age.CONTESTED : Age.NOT_NEWER;
     }
   }
 
-  /** Takes the map that the store was written under, before this run has replaced that. */
-  void setAside(ClusterMap kept) {
-    for (int own : store.groups()) {
-      if (own < kept.groups().size() && map.holdersLeft(kept.group(own)).isEmpty()) {
+  /** One index's listings of a copy here that now belong to one group. */
+  private record Piece(int own, int heir, long indexId) {}
+
+  private final RecordStore store;
+  private final ClusterMap kept;
+  private final @Nullable ServerInfo formerSelf;
+  private final Calls calls;
+  private final Set<Piece> compared = new HashSet<>();
+  private final Set<Integer> awaited = new HashSet<>();
+  private boolean foundAny;
+
+  /** Takes the map that the store was written under, and this server's name. */
+  Leftovers(RecordStore store, ClusterMap kept, String name, Calls calls) {
+    this.store = store;
+    this.kept = kept;
+    this.calls = calls;
+    formerSelf = kept.serverNamed(name);
+  }
+
+  boolean foundAny() {
+    return foundAny;
+  }
+
+  /**
+   * Compares what it can, and says whether the copies may now be replaced. A group that has yet to
+   * go on waits for this copy, and one that has kept a holder may need this server to.
+   */
+  boolean compare(ClusterMap map) {
+    boolean done = true;
+    for (int own : kept.laidOut() ? store.groups() : List.<Integer>of()) {
+      Group before = kept.group(kept.ranges().ancestorOf(own));
+      boolean allLost = map.holdersLeft(before).isEmpty();
+      if (allLost || (wasLostHolder(before, map) && !store.isFlawed(own))) {
         for (IndexInfo index : map.indexes()) {
-          heirsThatWentOn(own, index.id()).forEach(heir -> setAside(own, heir, index.id()));
+          for (Group heir : heirsThatWentOn(own, index.id(), map)) {
+            if (!compare(new Piece(own, heir.id(), index.id()), map) && allLost) {
+              done = false;
+              noteAwaited(heir);
+            }
+          }
         }
       }
     }
+    return done;
   }
 
-  private List<Group> heirsThatWentOn(int own, long indexId) {
+  private void noteAwaited(Group group) {
+    if (awaited.add(group.id())) {
+      LOG.warn("This server waits for group {} to answer, to compare their listings", group.id());
+    }
+  }
+
+  private boolean wasLostHolder(Group before, ClusterMap map) {
+    return formerSelf != null
+        && before.holders().contains(formerSelf.id())
+        && !map.holdersLeft(before).contains(formerSelf.id());
+  }
+
+  private List<Group> heirsThatWentOn(int own, long indexId, ClusterMap map) {
     try (RecordReader.Scan scan = store.scan(own, indexId)) {
       return scan.depth() == RecordReader.Scan.NOT_HELD
+              || (scan.next() == null && unapplied(own, indexId).isEmpty())
           ? List.of()
           : map.ranges().heirsOf(own, scan.depth()).stream()
               .map(map::group)
@@ -60,48 +136,103 @@ record Leftovers(RecordStore store, ClusterMap map, Calls calls) {
     }
   }
 
+  /** Returns false if the group does not answer. */
+  private boolean compare(Piece piece, ClusterMap map) {
+    if (!compared.contains(piece)) {
+      versionsOf(piece, map)
+          .ifPresent(
+              theirs -> {
+                setAside(piece, map, theirs, Age.NEWER, "");
+                setAside(piece, map, theirs, Age.CONTESTED, "-contested");
+                compared.add(piece);
+              });
+    }
+    return compared.contains(piece);
+  }
+
+  private void setAside(
+      Piece piece, ClusterMap map, Map<String, Written> theirs, Age age, String suffix) {
+    Function<Listing, Written> there = own -> theirs.getOrDefault(own.id(), Written.NEVER);
+    Predicate<Listing> ofAge = own -> there.apply(own).ageOf(own) == age;
+    Predicate<Listing> deletes = own -> own.deleted() && !there.apply(own).deleted;
+    write(
+        piece,
+        map,
+        all -> all.filter(ofAge.and(deletes.negate())),
+        (name, listings) -> SetAside.write(store, name + suffix, listings));
+    write(
+        piece,
+        map,
+        all ->
+            all.filter(ofAge.and(deletes))
+                .map(
+                    own -> new SetAside.Delete(own, there.apply(own).term, there.apply(own).seqNo)),
+        (name, lines) -> SetAside.writeDeletes(store, name + suffix, lines));
+  }
+
   @SuppressWarnings("NullAway") // The stream ends before the null.
-  private void setAside(int own, Group heir, long indexId) {
-    Map<String, Written> theirs = versionsIn(heir, indexId);
-    try (RecordReader.Scan scan = store.scanFrom(own, indexId, map.ranges().firstHash(heir.id()))) {
-      Iterator<Listing> unique =
-          Stream.iterate(scan.next(), Objects::nonNull, _ -> scan.next())
-              .takeWhile(listing -> map.ranges().groupOf(listing.hash()) == heir.id())
-              .filter(listing -> !listing.deleted())
-              .filter(
-                  listing -> {
-                    Written there = theirs.get(listing.id());
-                    return there == null || there.precedes(listing);
-                  })
-              .iterator();
-      if (unique.hasNext()) {
+  private <T> void write(
+      Piece piece,
+      ClusterMap map,
+      Function<Stream<Listing>, Stream<T>> choice,
+      BiFunction<String, Iterable<T>, Path> file) {
+    try (RecordReader.Scan scan =
+        store.scanFrom(piece.own, piece.indexId, map.ranges().firstHash(piece.heir))) {
+      Map<String, Listing> logged = unapplied(piece.own, piece.indexId);
+      Predicate<Listing> inHeir = listing -> map.ranges().groupOf(listing.hash()) == piece.heir;
+      Stream<Listing> all =
+          Stream.concat(
+              Stream.iterate(scan.next(), Objects::nonNull, _ -> scan.next())
+                  .takeWhile(inHeir)
+                  .filter(listing -> !logged.containsKey(listing.id())),
+              logged.values().stream().filter(inHeir));
+      Iterator<T> lines = choice.apply(all).iterator();
+      if (lines.hasNext()) {
+        foundAny = true;
         LOG.error(
-            "Group {} went on without listings that only this server has. They are in the data folder's {}",
-            heir.id(),
-            SetAside.write(store, indexId, heir.id(), scan.point(), () -> unique));
+            "Group {} went on without writes that only this server has. They are in the data folder's {}",
+            piece.heir,
+            file.apply(SetAside.name(piece.indexId, piece.heir, scan.point()), () -> lines));
       }
     }
   }
 
-  /** By id. What no member answers for is left out, and so is set aside too. */
-  private Map<String, Written> versionsIn(Group group, long indexId) {
-    Map<String, Written> versions = new HashMap<>();
-    long last = map.ranges().lastHash(group.id());
-    for (Long from = map.ranges().firstHash(group.id()); from != null; ) {
-      ScanPage page = page(group, new ScanGroup(group.id(), indexId, from, last, PAGE_LISTINGS));
-      page.listings()
-          .forEach(each -> versions.put(each.id(), new Written(each.term(), each.seqNo())));
-      from = page.next();
-    }
-    return versions;
+  /** By id. After a power cut, acknowledged writes may be only in the log. */
+  private Map<String, Listing> unapplied(int group, long indexId) {
+    var listings = new LinkedHashMap<String, Listing>();
+    store.readUnapplied(
+        group,
+        entry -> {
+          for (Edit edit : entry.edits()) {
+            if (edit instanceof Edit.Write write && edit.indexId() == indexId) {
+              listings.put(edit.id(), write.listing());
+            }
+          }
+        });
+    return listings;
   }
 
-  private ScanPage page(Group group, ScanGroup request) {
-    return map.serving(group).stream()
+  /** By id. */
+  private Optional<Map<String, Written>> versionsOf(Piece piece, ClusterMap map) {
+    Map<String, Written> versions = new HashMap<>();
+    long last = map.ranges().lastHash(piece.heir);
+    for (Long from = map.ranges().firstHash(piece.heir); from != null; ) {
+      Optional<ScanPage> page =
+          page(new ScanGroup(piece.heir, piece.indexId, from, last, PAGE_LISTINGS), map);
+      if (page.isEmpty()) {
+        return Optional.empty();
+      }
+      page.get().listings().forEach(each -> versions.put(each.id(), Written.of(each)));
+      from = page.get().next();
+    }
+    return Optional.of(versions);
+  }
+
+  private Optional<ScanPage> page(ScanGroup request, ClusterMap map) {
+    return map.serving(map.group(request.group())).stream()
         .map(server -> calls.call(map.server(server).address(), request, TIMEOUT))
         .map(reply -> reply.exceptionally(_ -> null).join())
         .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(new ScanPage(List.of(), null));
+        .findFirst();
   }
 }

@@ -11,6 +11,7 @@ import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.Registration;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.Replica;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.net.NettyNetwork;
 import io.evenkeel.replication.ReplicationParts;
 import io.evenkeel.replication.server.Replication;
@@ -20,6 +21,7 @@ import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.IdleTime;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.runtime.SystemThreads;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.snapshot.blob.Storage;
@@ -30,6 +32,7 @@ import io.evenkeel.vitals.DiskReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -37,6 +40,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +50,7 @@ import org.slf4j.LoggerFactory;
 /** One run of a server. If its record store fails, it leaves its groups and is of no more use. */
 public final class ServerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
+  private static final Duration COMPARISON_PAUSE = Duration.ofSeconds(1);
 
   private final ClusterConfig cluster;
   private final NodeConfig node;
@@ -63,7 +68,7 @@ public final class ServerNode implements AutoCloseable {
   private volatile Supplier<List<LogPosition>> commits = List::of;
   private volatile IntPredicate leased = _ -> false;
   private volatile @Nullable Replica serving;
-  private boolean closed;
+  private volatile boolean closed;
 
   private ServerNode(ClusterConfig cluster, NodeConfig node, Runnable freeAddress)
       throws IOException {
@@ -117,7 +122,8 @@ public final class ServerNode implements AutoCloseable {
             server.calls,
             () -> server.commits.get(),
             server.store::spaceToGrow)
-        .thenAcceptAsync(server::join)
+        .thenAcceptAsync(
+            server::compareAndJoin, task -> Thread.ofPlatform().name("join").daemon().start(task))
         .exceptionally(ServerNode::fatal);
     return server;
   }
@@ -151,14 +157,50 @@ public final class ServerNode implements AutoCloseable {
     Optional.ofNullable(serving).ifPresent(self -> Handover.run(self, maps, coordinators));
   }
 
-  private synchronized void join(Replica self) {
-    if (closed) {
+  private void compareAndJoin(Replica self) {
+    try {
+      var leftovers = new Leftovers(store, kept, node.name(), calls);
+      while (!closed && !leftovers.compare(maps.current())) {
+        Platform.parkNanos(COMPARISON_PAUSE.toNanos());
+      }
+    } catch (StoreException e) {
+      fail(e);
       return;
     }
+    join(self);
+    var gone = new AtomicBoolean();
+    maps.subscribe(
+        Runnable::run,
+        map -> {
+          if (map.server(self.server()).state() == ServerInfo.State.GONE && !gone.getAndSet(true)) {
+            Thread.ofPlatform().name("leftovers").daemon().start(this::rejoinIfNeeded);
+          }
+        });
+  }
+
+  /** Nobody asks a server that is gone, so health could not tell of what it has set aside. */
+  private void rejoinIfNeeded() {
     try {
-      new Leftovers(store, maps.current(), calls).setAside(kept);
+      var leftovers =
+          new Leftovers(store, new KeptMap(store).read(node.name()), node.name(), calls);
+      while (!closed && !leftovers.foundAny()) {
+        var _ = leftovers.compare(maps.current());
+        Platform.parkNanos(COMPARISON_PAUSE.toNanos());
+      }
+      fail(new StoreException("it was declared lost, and has writes that the cluster lacks", null));
     } catch (StoreException e) {
-      failure.complete(e);
+      fail(e);
+    }
+  }
+
+  private void fail(StoreException cause) {
+    if (!closed) {
+      failure.complete(cause);
+    }
+  }
+
+  private synchronized void join(Replica self) {
+    if (closed) {
       return;
     }
     var host =

@@ -5,6 +5,7 @@ import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,27 +71,21 @@ public final class KeptMap {
     ClusterMap map = kept == null ? ClusterMap.EMPTY : kept.map;
     long version = map.version();
     for (int group : store.groups()) {
-      version = Math.max(version, newestVersionIn(store.slot(group)));
+      version = Math.max(version, newestVersionIn(group));
     }
     return kept == null && version > 0
         ? map.withVersion(version).upgraded()
         : map.withVersion(version);
   }
 
-  private long newestVersionIn(int slot) {
-    GroupState state = store.read(Keys.of(slot, Keys.STATE), RecordStore.STATE);
+  private long newestVersionIn(int group) {
+    GroupState state = store.read(Keys.of(store.slot(group), Keys.STATE), RecordStore.STATE);
     if (state == null) {
       return 0;
     }
-    long version = Math.max(1, state.marks().mapVersion());
-    byte[] from = Keys.entry(slot, state.applied().position() + 1);
-    try (Disk.Cursor log = store.disk().cursor(Disk.Table.LOG, from, Keys.slot(slot + 1))) {
-      for (Disk.Row row; (row = log.next()) != null; ) {
-        version =
-            Math.max(version, store.decode(RecordStore.ENTRY, row.value()).marks().mapVersion());
-      }
-    }
-    return version;
+    var version = new LongAccumulator(Math::max, Math.max(1, state.marks().mapVersion()));
+    store.readUnapplied(group, entry -> version.accumulate(entry.marks().mapVersion()));
+    return version.get();
   }
 
   /** Stores this map or a later one, ahead of whatever is written after the call. */

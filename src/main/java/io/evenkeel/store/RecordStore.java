@@ -252,6 +252,24 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return flaw == Flaw.NONE ? delete(key) : put(key, FLAW.encode(flaw));
   }
 
+  public boolean isFlawed(int group) {
+    return flaw(slot(group)) != Flaw.NONE;
+  }
+
+  /** Gives the entries of a group's log that its listings do not show yet, in order. */
+  public void readUnapplied(int group, Consumer<Entry> reader) {
+    int slot = slot(group);
+    GroupState state = read(Keys.of(slot, Keys.STATE), STATE);
+    if (state != null) {
+      byte[] from = Keys.entry(slot, state.applied().position() + 1);
+      try (Disk.Cursor log = disk.cursor(Disk.Table.LOG, from, Keys.slot(slot + 1))) {
+        for (Disk.Row row; (row = log.next()) != null; ) {
+          reader.accept(decode(ENTRY, row.value()));
+        }
+      }
+    }
+  }
+
   /** Fails the store as damaged, so that the next run starts without it. Returns what to throw. */
   public StoreException condemn(String why) {
     return disk.condemn(why);

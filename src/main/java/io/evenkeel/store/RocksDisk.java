@@ -72,8 +72,7 @@ public final class RocksDisk implements Disk {
     }
     reserves.beginRun();
     room = new RocksRoom(folder.path(), reserves.forWrites, db, tables);
-    janitor =
-        new RocksJanitor(db, tables, folder, mark, reserves, room, this::failed, this::readFailed);
+    janitor = new RocksJanitor(db, tables, folder, reserves, room, this::failed, this::readFailed);
     writer = new RocksWriter(db, tables, mark, janitor, room, this::failed);
     // Opening has synced all that it replayed. An empty write brings the mark up to that.
     writer.add(List::of, true, () -> {});

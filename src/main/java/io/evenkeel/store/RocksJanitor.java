@@ -64,13 +64,10 @@ final class RocksJanitor implements AutoCloseable {
   private final ScheduledExecutorService background =
       Executors.newScheduledThreadPool(3, Background.threads("store-janitor"));
 
-  /**
-   * Syncs the mark, and passes failures on: they start threads, which must not inherit a low
-   * priority.
-   */
+  /** Passes failures on: they start threads, which must not inherit a low priority. */
   private final ScheduledExecutorService prompt =
       Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("store-mark").daemon().factory());
+          Thread.ofPlatform().name("store-failures").daemon().factory());
 
   private int toleratedOneIn = START_ONE_IN;
   private long compactedSequence;
@@ -79,7 +76,6 @@ final class RocksJanitor implements AutoCloseable {
       RocksDB db,
       RocksTables tables,
       RocksFolder folder,
-      SyncMark mark,
       Reserves reserves,
       RocksRoom room,
       Consumer<Exception> onFailure,
@@ -91,18 +87,14 @@ final class RocksJanitor implements AutoCloseable {
     this.folder = folder.path();
     this.tables = tables;
     records = tables.of(Disk.Table.RECORDS);
-    every(prompt, Duration.ofSeconds(1), mark::force, onFailure);
-    every(background, Duration.ofSeconds(10), this::tidy, onFailure);
-    every(background, Duration.ofSeconds(1), this::flushIfWanted, onFailure);
+    prompt.execute(() -> {}); // Starts its thread, at this one's priority.
+    every(Duration.ofSeconds(10), this::tidy, onFailure);
+    every(Duration.ofSeconds(1), this::flushIfWanted, onFailure);
     rounds = new FileRounds(db, folder);
-    every(background, FileRounds.PERIOD, this::checkFiles, onFailedRead);
+    every(FileRounds.PERIOD, this::checkFiles, onFailedRead);
   }
 
-  private void every(
-      ScheduledExecutorService threads,
-      Duration period,
-      Chore chore,
-      Consumer<Exception> onFailure) {
+  private void every(Duration period, Chore chore, Consumer<Exception> onFailure) {
     Runnable task =
         () -> {
           try {
@@ -112,7 +104,7 @@ final class RocksJanitor implements AutoCloseable {
           }
         };
     var _ =
-        threads.scheduleWithFixedDelay(
+        background.scheduleWithFixedDelay(
             task, period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS);
   }
 

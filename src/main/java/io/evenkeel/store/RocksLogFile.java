@@ -76,38 +76,67 @@ public record RocksLogFile(Path path) {
     }
   }
 
-  /** Gives each write whose first piece is sound, up to its first piece that is not. */
-  public static void soundWrites(ByteBuffer file, Consumer<ByteBuffer> writes) {
+  /**
+   * Gives each run of sound pieces of a write. A record with one wrong byte is first corrected, in
+   * the buffer.
+   *
+   * @param writes takes the runs that start where their writes do
+   * @param fragments takes those that follow a bad piece
+   */
+  public static void soundWrites(
+      ByteBuffer file, Consumer<ByteBuffer> writes, Consumer<ByteBuffer> fragments) {
     var pieces = new ByteArrayOutputStream();
-    Runnable end =
-        () -> {
-          if (pieces.size() > 0) {
-            writes.accept(ByteBuffer.wrap(pieces.toByteArray()));
-            pieces.reset();
-          }
-        };
+    Consumer<ByteBuffer> taker = fragments;
     for (int start = 0; start < file.limit(); start += BLOCK_BYTES) {
       ByteBuffer block =
           file.slice(start, Math.min(BLOCK_BYTES, file.limit() - start)).order(LITTLE_ENDIAN);
-      for (int at = 0; at + HEAD_BYTES <= block.limit(); ) {
+      for (int at = 0, expected = 0; at + HEAD_BYTES <= block.limit(); ) {
+        if (at == expected && !isSound(block, at)) {
+          correct(block, at);
+        }
         if (!hasOurType(block, at) || !isSound(block, at)) {
-          end.run();
+          handOver(pieces, taker);
+          taker = fragments;
           at++;
           continue;
         }
         int type = Byte.toUnsignedInt(block.get(at + TYPE_AT));
-        boolean starts = type == WHOLE || type == FIRST;
-        if (starts) {
-          end.run();
+        if (type == WHOLE || type == FIRST) {
+          handOver(pieces, taker);
+          taker = writes;
         }
-        if (starts || (type <= LAST && pieces.size() > 0)) {
+        if (type <= LAST) {
           int length = endOf(block, at) - at - HEAD_BYTES;
           pieces.writeBytes(RocksBytes.take(block.slice(at + HEAD_BYTES, length), length));
         }
         at = endOf(block, at);
+        expected = at;
       }
     }
-    end.run();
+    handOver(pieces, taker);
+  }
+
+  private static void handOver(ByteArrayOutputStream pieces, Consumer<ByteBuffer> taker) {
+    if (pieces.size() > 0) {
+      taker.accept(ByteBuffer.wrap(pieces.toByteArray()));
+      pieces.reset();
+    }
+  }
+
+  /** The checksum covers neither itself nor the length, so their bytes are found by trial. */
+  private static void correct(ByteBuffer block, int at) {
+    for (int place = at; place < at + TYPE_AT && hasOurType(block, at); place++) {
+      byte found = block.get(place);
+      for (int error = 1; error <= 0xff; error++) {
+        if (isSound(block.put(place, (byte) (found ^ error)), at)) {
+          return;
+        }
+      }
+      block.put(place, found);
+    }
+    if (endOf(block, at) <= block.limit()) {
+      ByteCorrection.attempt(block, at + TYPE_AT, endOf(block, at), block.getInt(at));
+    }
   }
 
   /** Unsynced zeros that run to the file's end are space that was never written, and no flaw. */

@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.evenkeel.runtime.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 
-/** Files of listings that may have been deleted, for an operator to read and perhaps to load. */
+/** Files of writes that the cluster lacks, for an operator to read and perhaps to apply. */
 public final class SetAside {
   /** Their folder, which is beside the record store's. */
   static final String FOLDER = "unconfirmed";
@@ -19,15 +20,56 @@ public final class SetAside {
   /** Whether there is such a file beside that record store's folder. */
   public static boolean anyBeside(Path records) {
     String[] names =
-        records.resolveSibling(FOLDER).toFile().list((_, name) -> name.endsWith(".jsonl"));
+        records
+            .resolveSibling(FOLDER)
+            .toFile()
+            .list((_, name) -> name.endsWith(".jsonl") || name.endsWith(".ndjson"));
     return names != null && names.length > 0;
   }
 
-  /** Returns the file's name once it is durable. A second try for the same copy replaces it. */
-  public static Path write(
-      RecordStore store, long indexId, int group, LogPoint at, Iterable<Listing> listings) {
-    String name =
-        "index-" + indexId + "-group-" + group + "-" + at.epoch() + "-" + at.position() + ".jsonl";
+  /** What the files from one copy are called. */
+  public static String name(long indexId, int group, LogPoint at) {
+    return "index-" + indexId + "-group-" + group + "-" + at.epoch() + "-" + at.position();
+  }
+
+  /**
+   * Writes an export's lines, and returns the file once it is durable. A second try replaces it.
+   */
+  public static Path write(RecordStore store, String name, Iterable<Listing> listings) {
+    return writeFile(
+        store,
+        name + ".jsonl",
+        out -> {
+          for (Listing listing : listings) {
+            writeLine(listing, out);
+          }
+        });
+  }
+
+  /** A delete of a listing, which the cluster still has in that version. */
+  public record Delete(Listing tombstone, long term, long seqNo) {
+    private String bulkLine() {
+      String condition =
+          tombstone.external()
+              ? "\"version_type\":\"external\",\"version\":" + tombstone.version()
+              : "\"if_primary_term\":" + term + ",\"if_seq_no\":" + seqNo;
+      return "{\"delete\":{" + idOf(tombstone) + "," + condition + "}}\n";
+    }
+  }
+
+  /** The same for the body of a bulk, since loading an export deletes nothing. */
+  public static Path writeDeletes(RecordStore store, String name, Iterable<Delete> deletes) {
+    return writeFile(
+        store,
+        name + "-deletes.ndjson",
+        out -> {
+          for (Delete delete : deletes) {
+            out.write(delete.bulkLine().getBytes(UTF_8));
+          }
+        });
+  }
+
+  private static Path writeFile(RecordStore store, String name, DurableFiles.Content content) {
     Path file = Path.of(FOLDER, name);
     store
         .disk()
@@ -35,21 +77,27 @@ public final class SetAside {
             file,
             raw -> {
               try (var out = new BufferedOutputStream(raw)) {
-                for (Listing listing : listings) {
-                  writeLine(listing, out);
-                }
+                content.writeTo(out);
               }
             });
     return file;
   }
 
-  /** Writes it as an export does. */
+  private static String idOf(Listing listing) {
+    return "\"_id\":\""
+        + new String(JsonStringEncoder.getInstance().quoteAsString(listing.id()))
+        + "\"";
+  }
+
   private static void writeLine(Listing listing, OutputStream out) throws IOException {
-    String id = new String(JsonStringEncoder.getInstance().quoteAsString(listing.id()));
     String version =
         listing.version() + (listing.external() ? ",\"version_type\":\"external\"" : "");
-    out.write(
-        ("{\"_id\":\"" + id + "\",\"_version\":" + version + ",\"_source\":").getBytes(UTF_8));
+    out.write(("{" + idOf(listing) + ",\"_version\":" + version).getBytes(UTF_8));
+    if (listing.deleted()) {
+      out.write(",\"_deleted\":true}\n".getBytes(UTF_8));
+      return;
+    }
+    out.write(",\"_source\":".getBytes(UTF_8));
     for (byte each : requireNonNull(listing.source())) {
       out.write(each == '\n' || each == '\r' ? ' ' : each);
     }

@@ -35,7 +35,6 @@ public final class SyncMark implements AutoCloseable {
 
   private final FileChannel file;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(BYTES);
-  private volatile boolean unforced;
 
   /** Opens or creates the file, and locks out any other process that would use the folder. */
   public SyncMark(Path folder) throws IOException {
@@ -73,34 +72,25 @@ public final class SyncMark implements AutoCloseable {
     return sound ? OptionalLong.of(buffer.getLong(0)) : OptionalLong.empty();
   }
 
-  /** Notes that every write up to that one is synced. The note outlives a killed process. */
+  /** Notes that every write up to that one is synced. The note outlives a power loss. */
   void write(long sequence) throws IOException {
     writeAt(SEQUENCE_AT, sequence);
+    file.force(false);
   }
 
   /** The length goes first: the manifest with the old number is no longer asked about. */
   void writeManifest(long number, long length) throws IOException {
     writeAt(MANIFEST_LENGTH_AT, length);
     writeAt(MANIFEST_AT, number);
+    file.force(false);
   }
 
   private synchronized void writeAt(int at, long number) throws IOException {
     file.write(buffer.clear().putLong(number).putLong(~number).flip(), at);
-    unforced = true;
-  }
-
-  /** Makes the note outlive a power loss too. Doing so at each write would double the syncs. */
-  void force() throws IOException {
-    if (unforced) {
-      unforced = false;
-      file.force(false);
-    }
   }
 
   @Override
   public void close() throws IOException {
-    try (file) {
-      force();
-    }
+    file.close();
   }
 }

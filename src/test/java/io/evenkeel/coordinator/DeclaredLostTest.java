@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
 import io.evenkeel.map.LossCheck;
-import io.evenkeel.testing.KnownBug;
+import io.evenkeel.runtime.Address;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +49,10 @@ class DeclaredLostTest extends RestorableCluster {
 
   /** Each side of a complete partition takes one command, and then the links work again. */
   private void forkAndHeal(Command near, Command far) {
+    forkAndHeal(() -> apply(near), () -> apply(far));
+  }
+
+  private void forkAndHeal(Runnable near, Runnable far) {
     Rig.Follower other = servers.getLast();
     for (var a :
         List.of(rig.coordinators.address(1), rig.coordinators.address(2), other.node().self())) {
@@ -65,9 +69,9 @@ class DeclaredLostTest extends RestorableCluster {
     rig.world.runFor(LONG);
     List.of(1, 2).forEach(i -> rig.await(client.coordinators().declareLost(i)));
     rig.world.runFor(LONG);
-    apply(near);
+    near.run();
     client = other;
-    apply(far);
+    far.run();
     rig.world.heal();
     rig.world.runFor(LONG);
   }
@@ -85,10 +89,28 @@ class DeclaredLostTest extends RestorableCluster {
   }
 
   @Test
-  @KnownBug(value = "declared-lost-behind-a-complete-partition", failsAt = "the merged entries")
   void bothSidesChangesToOnePartOfTheMapAreKept() {
     forkAndHeal(new Command.SetEntry("near", null, "1"), new Command.SetEntry("far", null, "1"));
 
     assertThat(rig.leadersMap().registry()).as("the merged entries").containsKeys("near", "far");
+  }
+
+  @Test
+  void aMapThatCannotBeMergedIsNotGivenUp() {
+    int unheard = rig.leadersMap().serverNamed("server-2").id();
+    forkAndHeal(
+        () -> {
+          apply(new Command.DeclareLost(unheard));
+          apply(newServer("near"));
+        },
+        () -> apply(newServer("far")));
+
+    assertThat(THREE.stream().map(rig.coordinators::get).filter(each -> each.standing().leads()))
+        .extracting(each -> each.map().server(3).name())
+        .containsExactly("near", "far");
+  }
+
+  private static Command newServer(String name) {
+    return new Command.RegisterServer(name, new Address(name, 1), name, name, 1);
   }
 }

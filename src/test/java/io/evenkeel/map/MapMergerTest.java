@@ -2,7 +2,6 @@ package io.evenkeel.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -152,19 +151,12 @@ class MapMergerTest {
   }
 
   @Test
-  @KnownBug(value = "k8-rare-losses", failsAt = "the field that only the lost map has")
-  void aMappingThatBothMapsChangedLosesNoField() {
-    ClusterMap lost = upgraded(10, FIRST.definedAs("pay"));
-    ClusterMap restored = upgraded(10, FIRST.definedAs("city").definedAs("city, zip"));
+  void twoClustersWithoutAFoundingAreToldApartByTheirIndexes() {
+    ClusterMap real = upgraded(25, FIRST);
+    ClusterMap trial = upgraded(30, SECOND);
 
-    assertThat(
-            MapMerger.conflict(restored, lost) != null
-                || MapMerger.merge(restored, lost)
-                    .indexes()
-                    .getFirst()
-                    .definition()
-                    .contains("pay"))
-        .as("the field that only the lost map has is kept, or the maps stay apart")
-        .isTrue();
+    assertThat(MapMerger.conflict(real, trial)).contains("another cluster");
+    assertThat(MapMerger.conflict(trial, real)).contains("another cluster");
+    assertThat(MapMerger.covers(after(real, new Command.DeleteIndex(FIRST.id())), real)).isTrue();
   }
 }

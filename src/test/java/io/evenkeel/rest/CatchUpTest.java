@@ -32,6 +32,16 @@ class CatchUpTest {
   }
 
   @Test
+  void norDoesOneWhoseMapTakesTheOthersToBeDown() {
+    for (int server = 1; server <= 2; server++) {
+      maps.apply(new Command.MarkServer(maps.current().server(server).replica(), false));
+    }
+
+    assertThatThrownBy(latest(new RollCall(Set.of(0), version))::join)
+        .hasMessageContaining("may lack a change");
+  }
+
+  @Test
   void aNewerMapThatTheyNameMustArrive() {
     assertThatThrownBy(latest(new RollCall(Set.of(0, 1, 2), version + 1))::join)
         .hasMessageContaining("may lack a change");

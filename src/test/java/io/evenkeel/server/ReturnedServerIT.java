@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class ReturnedServerIT {
   private static final Duration LONG = Duration.ofMinutes(2);
   private static final List<String> LOST = List.of("server-0", "server-1");
+  private static final List<String> NEW = List.of("server-2", "server-3");
 
   @Test
   void itSetsAsideWhatOnlyItHasAndHealthSaysSo() throws IOException {
@@ -34,16 +35,8 @@ class ReturnedServerIT {
 
       cluster.local().start("server-0");
 
-      assertThat(Wait.until(LONG, () -> health(cluster).contains("data/unconfirmed on server-0")))
-          .as("health names the listings")
-          .isTrue();
-      var lines = new ArrayList<String>();
-      try (var files = Files.list(cluster.local().node("server-0").data().resolve("unconfirmed"))) {
-        for (Path file : files.toList()) {
-          lines.addAll(Files.readAllLines(file));
-        }
-      }
-      assertThat(lines)
+      awaitWordOfFiles(cluster);
+      assertThat(lines(cluster, ".*"))
           .containsExactlyInAnyOrderElementsOf(
               IntStream.range(2, 50)
                   .mapToObj("{\"_id\":\"%d\",\"_version\":1,\"_source\":{\"n\": 1}}"::formatted)
@@ -51,14 +44,101 @@ class ReturnedServerIT {
     }
   }
 
+  @Test
+  void soItDoesWithDeletesAndWithEditsThatAnOlderBackupHides() throws IOException {
+    try (TestCluster cluster = TestCluster.start(2, 1)) {
+      Runnable loadBackup =
+          () ->
+              List.of("deleted", "edited", "same", "fed?version=1&version_type=external")
+                  .forEach(id -> cluster.send("PUT", "/jobs/_doc/" + id, "{}").orThrow());
+      loadBackup.run();
+      cluster.send("DELETE", "/jobs/_doc/deleted", "").orThrow();
+      cluster.send("DELETE", "/jobs/_doc/expired?version=7&version_type=external", "");
+      cluster.send("PUT", "/jobs/_doc/edited", "{\"n\":2}").orThrow();
+      cluster.send("PUT", "/jobs/_doc/fed?version=2&version_type=external", "{\"n\":2}").orThrow();
+      replaceAllServers(cluster);
+      loadBackup.run();
+
+      cluster.local().start("server-0");
+
+      awaitWordOfFiles(cluster);
+      assertThat(lines(cluster, ".*\\d\\.jsonl"))
+          .containsExactlyInAnyOrder(
+              "{\"_id\":\"fed\",\"_version\":2,\"version_type\":\"external\",\"_source\":{\"n\":2}}",
+              "{\"_id\":\"expired\",\"_version\":7,\"version_type\":\"external\",\"_deleted\":true}");
+      assertThat(lines(cluster, ".*-contested\\.jsonl"))
+          .containsExactly("{\"_id\":\"edited\",\"_version\":2,\"_source\":{\"n\":2}}");
+      List<String> deletes = lines(cluster, ".*-deletes\\.ndjson");
+      assertThat(deletes).hasSize(1);
+      cluster.client().send(Request.ndjson("/jobs/_bulk", deletes.getFirst() + "\n")).orThrow();
+      assertThat(cluster.send("GET", "/jobs/_doc/deleted", "").status()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void oneThatRanOnAfterItWasDeclaredLostNeedsNoRestart() throws IOException {
+    try (TestCluster cluster = TestCluster.start(2, 1)) {
+      cluster.send("PUT", "/jobs/_doc/a", "{}").orThrow();
+      LOST.forEach(name -> cluster.local().node(name).pause());
+      declareLostAndReplace(cluster);
+
+      LOST.forEach(name -> cluster.local().node(name).resume());
+
+      awaitWordOfFiles(cluster);
+      assertThat(lines(cluster, ".*\\.jsonl"))
+          .containsExactly("{\"_id\":\"a\",\"_version\":1,\"_source\":{}}");
+    }
+  }
+
+  @Test
+  void oneThatReturnsInAnOutageWaitsToCompare() throws IOException {
+    try (TestCluster cluster = TestCluster.start(2, 1)) {
+      List.of("a", "b").forEach(id -> cluster.send("PUT", "/jobs/_doc/" + id, "{}").orThrow());
+      replaceAllServers(cluster);
+      assertThat(cluster.send("DELETE", "/jobs/_doc/b", "").status()).isEqualTo(404);
+      NEW.forEach(name -> cluster.local().node(name).stop());
+
+      cluster.local().start("server-0");
+      assertThat(
+              Wait.until(
+                  LONG, () -> cluster.send("GET", "/_cat/nodes", "").text().contains("server-0")))
+          .isTrue();
+      NEW.forEach(cluster.local()::start);
+
+      awaitWordOfFiles(cluster);
+      assertThat(lines(cluster, ".*"))
+          .containsExactly("{\"_id\":\"a\",\"_version\":1,\"_source\":{}}");
+    }
+  }
+
+  private static void awaitWordOfFiles(TestCluster cluster) {
+    assertThat(Wait.until(LONG, () -> health(cluster).contains("data/unconfirmed on server-0")))
+        .as("health names the listings")
+        .isTrue();
+  }
+
+  private static List<String> lines(TestCluster cluster, String names) throws IOException {
+    var lines = new ArrayList<String>();
+    try (var files = Files.list(cluster.local().node("server-0").data().resolve("unconfirmed"))) {
+      for (Path file : files.filter(each -> each.toString().matches(names)).toList()) {
+        lines.addAll(Files.readAllLines(file));
+      }
+    }
+    return lines;
+  }
+
   private static void replaceAllServers(TestCluster cluster) {
     LOST.forEach(name -> cluster.local().node(name).stop());
+    declareLostAndReplace(cluster);
+  }
+
+  private static void declareLostAndReplace(TestCluster cluster) {
     for (String name : LOST) {
       assertThat(Wait.until(LONG, () -> cluster.send("POST", "/_evenkeel/lost/" + name, "").ok()))
           .isTrue();
     }
     cluster.local().grow(4, 1);
-    List.of("server-2", "server-3").forEach(cluster.local()::start);
+    NEW.forEach(cluster.local()::start);
     cluster.local().awaitHealth("yellow", LONG);
   }
 

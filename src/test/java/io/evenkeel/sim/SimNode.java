@@ -180,7 +180,8 @@ public final class SimNode extends Receivers implements Loop {
     runNow(() -> deliver(from, message.get()));
   }
 
-  void refusedBy(Address peer) {
+  /** Reports a connection that was refused or has broken. */
+  public void refusedBy(Address peer) {
     runNow(() -> reportUnreachable(peer));
   }
 

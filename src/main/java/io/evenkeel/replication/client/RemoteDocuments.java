@@ -7,7 +7,6 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.map.Probe;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.DocumentClient;
@@ -73,12 +72,7 @@ public final class RemoteDocuments implements DocumentClient {
     this.calls = calls;
     this.maps = maps;
     this.memory = memory;
-    var commits = new SeenCommits(loop, maps);
-    calls.serve(
-        Probe.AskCommits.class,
-        loop,
-        ask -> completedFuture(new Probe.Seen(commits.of(ask.groups()))));
-    writes = new WriteSender(loop, network, calls.lateness(), maps, commits);
+    writes = new WriteSender(loop, network, calls, maps);
     turns = new Turns(loop);
     convoys = new Convoys(writes, turns);
     reads =

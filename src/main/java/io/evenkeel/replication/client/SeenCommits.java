@@ -1,79 +1,55 @@
 package io.evenkeel.replication.client;
 
-import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.Group;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Probe;
+import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
- * How far each group had committed when it last acknowledged a write to this router. The
+ * How far each range of hashes had committed when it last acknowledged a write to this router. The
  * coordinators ask before a group restarts, since what they know themselves is some seconds old.
- * Confined to the loop.
+ * Nothing is forgotten, whatever the map says, since the map can be put back too. Confined to the
+ * loop.
  */
 final class SeenCommits {
+  private record Range(long founding, int group, int depth) {}
+
   private final Loop loop;
   private final MapSource maps;
-  private final Map<Integer, LogPosition> byGroup = new HashMap<>();
+  private final Map<Range, LogPosition> seen = new LinkedHashMap<>();
 
-  /** The groups whose runs changed with no later epoch, because the map was put back too. */
-  private final Set<Integer> putBack = new HashSet<>();
-
-  private ClusterMap map;
-
-  SeenCommits(Loop loop, MapSource maps) {
+  SeenCommits(Loop loop, Calls calls, MapSource maps) {
     this.loop = loop;
     this.maps = maps;
-    map = maps.current();
-    maps.subscribe(loop, _ -> followMap());
+    calls.serve(Probe.AskCommits.class, loop, ask -> completedFuture(answer(ask)));
   }
 
-  void note(LogPosition commit) {
-    followMap();
-    byGroup.merge(commit.group(), commit, LogPosition::orLater);
-  }
-
-  List<LogPosition> of(List<Integer> groups) {
-    followMap();
-    return groups.stream().map(byGroup::get).filter(Objects::nonNull).toList();
-  }
-
-  private void followMap() {
+  void note(LogPosition commit, int depth) {
     loop.requireInLoop();
-    ClusterMap next = maps.current();
-    if (next.version() == map.version() || !next.laidOut()) {
-      return;
-    }
-    if (!map.laidOut() || next.lineage().founding() != map.lineage().founding()) {
-      byGroup.clear();
-    } else {
-      next.groupsChangedSince(map).forEach(group -> follow(group, next));
-    }
-    map = next;
+    var range = new Range(maps.current().lineage().founding(), commit.group(), depth);
+    seen.merge(range, commit, LogPosition::orLater);
   }
 
-  private void follow(Group group, ClusterMap next) {
-    if (group.id() >= map.groups().size()) {
-      LogPosition whole = byGroup.get(next.ranges().parentOf(group.id()));
-      if (whole != null) {
-        byGroup.put(group.id(), whole.of(group.id(), whole.groupEpoch()));
-      }
-      return;
-    }
-    Group before = map.group(group.id());
-    boolean otherRuns = Collections.disjoint(before.inSync(), group.inSync());
-    if (group.epoch() > before.epoch() && (putBack.remove(group.id()) || otherRuns)) {
-      // It has restarted, so its log has these writes or an operator has given them up.
-      byGroup.remove(group.id());
-    } else if (otherRuns) {
-      putBack.add(group.id());
-    }
+  /** Both halves of a group go on with its log, so their positions compare with the whole's. */
+  private Probe.Seen answer(Probe.AskCommits ask) {
+    Set<Integer> asked = Set.copyOf(ask.groups());
+    var furthest = new TreeMap<Integer, LogPosition>();
+    seen.forEach(
+        (range, commit) -> {
+          for (int heir : ask.ranges().heirsOf(range.group, range.depth)) {
+            if (range.founding == ask.founding() && asked.contains(heir)) {
+              furthest.merge(heir, commit.of(heir, commit.groupEpoch()), LogPosition::orLater);
+            }
+          }
+        });
+    return new Probe.Seen(List.copyOf(furthest.values()));
   }
 }

@@ -18,7 +18,7 @@ import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.replication.client.PendingPart.History;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.Lateness;
+import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Permit;
@@ -99,6 +99,7 @@ final class WriteSender {
   private final Network network;
   private final MapSource maps;
   private final SeenCommits commits;
+  private final Reminders reminders;
   private final ServerClocks clocks;
   private final SlowWrites slowWrites;
   private final Holdups holdups;
@@ -115,14 +116,15 @@ final class WriteSender {
   private boolean sweeping;
   private volatile boolean swamped;
 
-  WriteSender(Loop loop, Network network, Lateness lateness, MapSource maps, SeenCommits commits) {
-    this.commits = commits;
+  WriteSender(Loop loop, Network network, Calls calls, MapSource maps) {
+    commits = new SeenCommits(loop, calls, maps);
+    reminders = new Reminders(loop, calls, maps);
     this.loop = loop;
     this.network = network;
     this.maps = maps;
     clocks = new ServerClocks(loop);
     slowWrites = new SlowWrites("write", loop);
-    holdups = new Holdups(loop, lateness);
+    holdups = new Holdups(loop, calls.lateness());
     router = loop.random().nextLong();
     network.listen(WriteReply.class, loop, this::receive);
     network.onUnreachable(loop, this::unreachable);
@@ -345,6 +347,7 @@ final class WriteSender {
     Long last = askedNanos.get(server);
     if (last == null || loop.nowNanos() - last > ASK_AGAIN) {
       askedNanos.put(server, loop.nowNanos());
+      var _ = reminders.remind(server);
       var attempt = new RequestId(router, nextNumber++);
       network.send(server, new WriteAttempt(attempt, 0, 0, 0, maps.current().version(), List.of()));
     }
@@ -360,11 +363,12 @@ final class WriteSender {
     for (Verdict verdict : reply.verdicts()) {
       switch (verdict) {
         case Verdict.Done done -> {
-          if (done.commit() != null) {
-            commits.note(done.commit());
-          }
           PendingPart pending = active.get(done.receipt().request());
           if (pending != null) {
+            if (done.commit() != null) {
+              commits.note(done.commit(), pending.part.depth());
+              reminders.note(done.commit());
+            }
             windowOf(pending)
                 .acknowledged(
                     !done.receipt().items().contains(Receipt.Item.DEFERRED), loop.nowNanos());
@@ -423,6 +427,7 @@ final class WriteSender {
   /** Without a reading nothing is sent, so later writes can be refused and not left unknown. */
   private void unreachable(Address address) {
     ClusterMap map = maps.current();
+    reminders.seek(address);
     clocks.forget(id -> id < map.servers().size() && map.server(id).address().equals(address));
   }
 

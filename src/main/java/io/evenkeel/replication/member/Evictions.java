@@ -4,6 +4,8 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.store.Flaw;
+import io.evenkeel.store.StoreException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +54,10 @@ public final class Evictions {
             .toList();
     if (others.isEmpty()) {
       // A set cannot be empty. Ending the run makes the group recover from its other holders.
-      throw host.store.condemn("its copy of group " + group.id() + " is wrong");
+      String why = "its copy of group " + group.id() + " is wrong";
+      throw member.log().flaw() == Flaw.NONE
+          ? host.store.condemn(why)
+          : new StoreException(why, null);
     }
     member.proposer.change(group, leaderOf(group, others), others, "leaving, to be copied");
   }

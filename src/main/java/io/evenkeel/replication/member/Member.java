@@ -1,6 +1,7 @@
 package io.evenkeel.replication.member;
 
 import io.evenkeel.map.Group;
+import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
@@ -40,11 +41,14 @@ public final class Member implements GroupLog.Observer {
   private long reign;
   private long doubtful = Long.MAX_VALUE;
 
-  /** Whether the scrub has found this copy wrong, and the member has yet to leave the set. */
+  /** Whether this copy has been found wrong, and the member has yet to leave the set. */
   private boolean unsound;
 
   /** The last epoch in which this run led a set that could commit. */
   private long ledEpoch;
+
+  /** The epoch since which this run has been in sync without a break. */
+  private long joinedEpoch = Long.MAX_VALUE;
 
   /** The epoch in which it has offered its place to another. */
   private long resignedEpoch;
@@ -74,6 +78,7 @@ public final class Member implements GroupLog.Observer {
     releases.inherit(whole.releases);
     unsound = whole.unsound;
     ledEpoch = whole.ledEpoch;
+    joinedEpoch = whole.joinedEpoch;
     resignedEpoch = whole.resignedEpoch;
     justSplit = whole.inSync();
   }
@@ -171,6 +176,14 @@ public final class Member implements GroupLog.Observer {
   /** Whether an entry of the current epoch is applied, so that its set is known to commit. */
   public boolean hasAppliedThisEpoch() {
     return log.state().applied().epoch() == group.epoch();
+  }
+
+  /** Whether this run must have synced that commit, and yet its log ends before it. */
+  public boolean hasForgotten(LogPosition commit) {
+    return inSync()
+        && joinedEpoch <= commit.entryEpoch()
+        && commit.entryEpoch() <= group.epoch()
+        && log.last().position() < commit.position();
   }
 
   public boolean unsound() {
@@ -272,6 +285,7 @@ public final class Member implements GroupLog.Observer {
     writable = host.map.machinesOf(next.inSyncServers()) >= 2;
     ledEpoch =
         writable && host.self.equals(next.replicaOn(next.leader())) ? next.epoch() : ledEpoch;
+    joinedEpoch = inSync() ? Math.min(joinedEpoch, next.epoch()) : Long.MAX_VALUE;
     settling.observe(next);
     boolean newEpoch = next.epoch() != previous.epoch();
     if (newEpoch) {

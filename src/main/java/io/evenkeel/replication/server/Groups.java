@@ -1,8 +1,13 @@
 package io.evenkeel.replication.server;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.LogPosition;
+import io.evenkeel.map.Probe;
 import io.evenkeel.map.Replica;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.PeerMessage.AskReadyToSplit;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.LogReport;
@@ -49,6 +54,7 @@ final class Groups {
   private final Set<Integer> unopened = new TreeSet<>();
 
   private final StallWatch indexWatch;
+  private ClusterMap keptMap = ClusterMap.EMPTY;
   private long roundNanos;
   private long renewedNanos;
   private boolean mapChanged;
@@ -62,6 +68,7 @@ final class Groups {
     roundNanos = host.now();
     renewedNanos = roundNanos;
     Resignation.serve(host, members);
+    host.parts.calls().serve(Probe.Remind.class, host.loop, ask -> completedFuture(remind(ask)));
   }
 
   /** A view, by group, that follows every change. */
@@ -106,7 +113,8 @@ final class Groups {
     host.map = map;
     mapChanged = true;
     List<Group> changed = map.groupsChangedSince(earlier);
-    if (map.laidOut() && concernsThisServer(earlier, map, changed)) {
+    if (map.laidOut() && !isGone() && concernsThisServer(earlier, map, changed)) {
+      keptMap = map;
       kept.write(host.name(host.self.server()), map);
     }
     if (!map.indexes().equals(earlier.indexes())) {
@@ -132,6 +140,22 @@ final class Groups {
   /** Whether a copy here has the group's listings, and has yet to split them off. */
   private boolean awaitsSplit(int group) {
     return members.values().stream().anyMatch(each -> each.ranges().ancestorOf(group) == each.id);
+  }
+
+  /** Says whether that is settled, which takes a map with the commits' epochs. */
+  private boolean remind(Probe.Remind reminder) {
+    if (reminder.bootId() != host.self.bootId()) {
+      return true;
+    }
+    boolean settled = true;
+    for (LogPosition commit : reminder.commits()) {
+      Roles held = roles.get(commit.group());
+      if (held != null) {
+        held.remind(commit);
+        settled &= commit.entryEpoch() <= held.member.group().epoch();
+      }
+    }
+    return settled;
   }
 
   boolean isReadyToSplit(AskReadyToSplit ask) {
@@ -229,11 +253,26 @@ final class Groups {
         continue;
       }
       each.tick();
-      if (each.mayDiscard()) {
+      if (!wasLostWith(each.member) && each.mayDiscard()) {
         discard(each);
       }
     }
     return quiet;
+  }
+
+  /** Such a server's kept map stays as it is, and so goes on showing what it held. */
+  private boolean isGone() {
+    return host.map.server(host.self.server()).state() == ServerInfo.State.GONE;
+  }
+
+  /** The group's log may since have grown longer than this copy's without having its writes. */
+  private boolean wasLostWith(Member member) {
+    return isGone()
+        && (!keptMap.laidOut()
+            || keptMap
+                .group(keptMap.ranges().ancestorOf(member.id))
+                .holders()
+                .contains(host.self.server()));
   }
 
   private void discard(Roles held) {

@@ -1,6 +1,9 @@
 package io.evenkeel.replication.server;
 
 import io.evenkeel.map.Group;
+import io.evenkeel.map.LogPosition;
+import io.evenkeel.map.Probe;
+import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.replication.PeerMessage.CopyPiece;
 import io.evenkeel.replication.PeerMessage.CopyTaken;
@@ -26,6 +29,7 @@ import io.evenkeel.replication.member.StallWatch;
 import io.evenkeel.replication.moves.MoveMeter;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.store.GroupLog;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -201,6 +205,29 @@ final class Roles {
         if (leader != null) {
           leader.receive(message);
         }
+      }
+    }
+  }
+
+  /**
+   * The others may have gone back in time too, so the copy is marked at once, and they are told
+   * before one can send a new copy.
+   */
+  void remind(LogPosition commit) {
+    host.loop.requireInLoop();
+    if (!standsStill() && member.hasForgotten(commit)) {
+      LOG.error(
+          "This server's copy of group {} lacks writes that this very process had synced, as after a machine is resumed from an old image. The copy is now untrusted",
+          member.id);
+      member.distrust();
+      resign();
+      member.log().distrust();
+      for (Replica peer : member.peers()) {
+        var reminder = new Probe.Remind(peer.bootId(), List.of(commit));
+        var _ =
+            host.parts
+                .calls()
+                .call(host.map.server(peer.server()).address(), reminder, Probe.Remind.TIMEOUT);
       }
     }
   }

@@ -6,6 +6,7 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Outcome;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.store.MemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +56,8 @@ class RollbackTest {
     NOTHING,
     EPOCHS_RISE,
     COORDINATORS_RESTART,
-    COORDINATORS_ARE_PUT_BACK
+    COORDINATORS_ARE_PUT_BACK,
+    GROUPS_RESTART_AND_COORDINATORS_ARE_PUT_BACK
   }
 
   @ParameterizedTest
@@ -68,12 +70,15 @@ class RollbackTest {
       THREE.forEach(_ -> run.restartOn(run.backUp()));
     }
     assertThat(run.writeStallMillis()).isLessThan(15_000);
+    if (meanwhile == Meanwhile.GROUPS_RESTART_AND_COORDINATORS_ARE_PUT_BACK) {
+      run.restartOn(run.backUp());
+    }
     cluster.servers.forEach(ServerProcess::cutPower);
     if (meanwhile == Meanwhile.EPOCHS_RISE) {
       cluster.map().groups().forEach(this::evictAFollower);
     } else if (meanwhile != Meanwhile.NOTHING) {
       THREE.forEach(cluster.coordinators::kill);
-      if (meanwhile == Meanwhile.COORDINATORS_ARE_PUT_BACK) {
+      if (meanwhile != Meanwhile.COORDINATORS_RESTART) {
         THREE.forEach(i -> cluster.coordinators.disk(i).replace(mapLogs.get(i)));
       }
       THREE.forEach(cluster.coordinators::start);
@@ -88,6 +93,30 @@ class RollbackTest {
     cluster.awaitRest(Duration.ofMinutes(3));
     run.restartOn(run.backUp());
     assertItGoesOn();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void routersThatAreCutOffFromTheCoordinatorsAreAskedToo(boolean coordinatorsRestart) {
+    write();
+    List<MemoryDisk> backup = run.backUp();
+    for (RouterProcess router : cluster.routers) {
+      for (Address coordinator : cluster.config.coordinators()) {
+        run.world.cut(router.address, coordinator);
+        run.world.cut(coordinator, router.address);
+      }
+    }
+    run.runMillis(10_000);
+    assertThat(run.writeStallMillis()).isLessThan(15_000);
+    cluster.servers.forEach(ServerProcess::cutPower);
+    if (coordinatorsRestart) {
+      THREE.forEach(cluster.coordinators::kill);
+      THREE.forEach(cluster.coordinators::start);
+    }
+    run.runMillis(60_000);
+    run.restartOn(backup);
+
+    assertThat(rolledBack()).hasSize(GROUPS);
   }
 
   private void evictAFollower(Group group) {

@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import io.evenkeel.http.SimHttp;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.RouterBeacon;
 import io.evenkeel.map.RouterRoster;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.client.RemoteDocuments;
@@ -45,6 +46,9 @@ final class RouterProcess {
       return;
     }
     coordinators = new RemoteCoordinators(cluster.config, maps, node, node.calls());
+    new RouterBeacon(
+            cluster.config.coordinators(), maps, node, node.network(), coordinators.bypass())
+        .start();
     roster = RouterRoster.join(cluster.config.coordinators(), node, node.calls());
     documents =
         new RemoteDocuments(

@@ -1,0 +1,116 @@
+package io.evenkeel.map;
+
+import io.evenkeel.testing.KnownBug;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.StrictJson;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Two maps that have both gone on from one. */
+class ForkedMapsTest {
+  private static final ClusterMap EXAMPLE = FirstAssignment.example(3, 2, 3, 1);
+  private static final ClusterMap START = after(EXAMPLE, EXAMPLE.raising(16));
+
+  private static ClusterMap after(ClusterMap map, Command command) {
+    var state = new MapState(3, MapState.Snapshot.of(map));
+    assertThat(state.apply(List.of(command)).outcomes())
+        .allMatch(Outcome.Applied.class::isInstance);
+    return state.map();
+  }
+
+  private static ClusterMap set(ClusterMap map, String key, @Nullable String value) {
+    return after(map, new Command.SetEntry(key, map.registry().get(key), value));
+  }
+
+  private static ClusterMap grow(ClusterMap map, String field) {
+    IndexInfo index = map.indexes().getFirst();
+    var added =
+        StrictJson.stored("{\"properties\": {\"%s\": {\"type\": \"keyword\"}}}".formatted(field));
+    String grown = Schema.parse(index.definition()).withMappings(added, index.mappingVersion() + 1);
+    return after(map, new Command.UpdateIndex(index.id(), index.mappingVersion(), grown));
+  }
+
+  private static List<ClusterMap> merges(ClusterMap one, ClusterMap other) {
+    assertThat(MapMerger.covers(one.withVersion(1_000), other)).isFalse();
+    assertThat(MapMerger.covers(other.withVersion(1_000), one)).isFalse();
+    List<ClusterMap> merges = List.of(MapMerger.merge(one, other), MapMerger.merge(other, one));
+    assertThat(merges)
+        .allMatch(each -> MapMerger.covers(each, one) && MapMerger.covers(each, other));
+    return merges;
+  }
+
+  @Test
+  void aMappingThatBothChangedLosesNoField() {
+    ClusterMap base =
+        after(START, new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 1, 1));
+    ClusterMap lost = grow(base, "job.pay");
+    byte[] listing = "{\"job\": {\"pay\": \"high\"}}".getBytes(UTF_8);
+
+    for (ClusterMap merged : merges(lost, grow(grow(base, "job.city"), "zip"))) {
+      Schema schema = Schema.parse(merged.indexes().getFirst().definition());
+      assertThat(List.of("job.pay", "job.city", "zip")).allMatch(schema::has);
+      assertThat(schema.wordHashes(listing, 2)).containsExactly(schema.keyOf("job.pay=high"));
+    }
+  }
+
+  @Test
+  void eachSidesAdditionsAndRemovalsHold() {
+    ClusterMap base =
+        after(
+            set(set(START, "a", "1"), "b", "1"),
+            new Command.ChangePins(List.of("cook"), List.of()));
+    ClusterMap one =
+        after(
+            set(set(base, "a", null), "c", "1"),
+            new Command.ChangePins(List.of("nurse"), List.of("cook")));
+    ClusterMap other =
+        after(set(base, "b", "2"), new Command.ChangePins(List.of("driver"), List.of()));
+
+    for (ClusterMap merged : merges(one, other)) {
+      assertThat(merged.registry()).doesNotContainKey("a").containsEntry("b", "2").containsKey("c");
+      assertThat(merged.pinnedWords()).containsExactly("driver", "nurse");
+    }
+  }
+
+  @Test
+  void aMapCoversAllItsAncestorsThoughItForgetsOldRemovals() {
+    var random = new Random(1);
+    var maps = new ArrayList<>(List.of(START));
+    for (int i = 0; i < 2_000; i++) {
+      maps.add(set(maps.getLast(), "job-" + i, "running"));
+      maps.add(set(maps.getLast(), "job-" + (i - 5), null));
+      maps.add(
+          set(
+              maps.getLast(),
+              "template-" + random.nextInt(50),
+              random.nextBoolean() ? null : "v" + i));
+    }
+
+    assertThat(maps).allMatch(each -> MapMerger.covers(maps.getLast(), each));
+    assertThat(maps.getLast().registry().toString().length()).isLessThan(8_000);
+  }
+
+  @Test
+  @KnownBug(value = "declared-lost-behind-a-complete-partition", failsAt = "the merged aliases")
+  void bothSidesAliasesAreKept() {
+    ClusterMap base = after(START, new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 1, 1));
+
+    ClusterMap merged = MapMerger.merge(alias(base, "near"), alias(base, "far"));
+
+    assertThat(Schema.parse(merged.indexes().getFirst().definition()).aliasNames()).as("the merged aliases").contains("near", "far");
+  }
+
+  private static ClusterMap alias(ClusterMap map, String name) {
+    IndexInfo index = map.indexes().getFirst();
+    var aliases = StrictJson.newObject();
+    aliases.putObject(name);
+    String changed = Schema.parse(index.definition()).withAliases(aliases);
+    return after(map, new Command.UpdateIndex(index.id(), index.mappingVersion(), changed));
+  }
+}
