@@ -1,11 +1,11 @@
 package io.evenkeel.map;
 
-import io.evenkeel.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -99,11 +99,14 @@ class ForkedMapsTest {
   @Test
   @KnownBug(value = "declared-lost-behind-a-complete-partition", failsAt = "the merged aliases")
   void bothSidesAliasesAreKept() {
-    ClusterMap base = after(START, new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 1, 1));
+    ClusterMap base =
+        after(START, new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 1, 1));
 
     ClusterMap merged = MapMerger.merge(alias(base, "near"), alias(base, "far"));
 
-    assertThat(Schema.parse(merged.indexes().getFirst().definition()).aliasNames()).as("the merged aliases").contains("near", "far");
+    assertThat(Schema.parse(merged.indexes().getFirst().definition()).aliasNames())
+        .as("the merged aliases")
+        .contains("near", "far");
   }
 
   private static ClusterMap alias(ClusterMap map, String name) {

@@ -315,6 +315,9 @@ final class WriteSender {
     // Before any permit is asked, so that a stall after that leaves the attempt expired.
     long now = loop.nowNanos();
     Long expiry = clocks.before(leader.replica(), now + Timing.ADMISSION);
+    if (expiry == null && mayAsk(leader.address())) {
+      var _ = reminders.remind(leader.address()); // Before a write can hide what it has lost.
+    }
     if (expiry == null || detours.inUse(leader)) {
       ask(leader.address());
     }
@@ -342,12 +345,15 @@ final class WriteSender {
     }
   }
 
+  private boolean mayAsk(Address server) {
+    Long last = askedNanos.get(server);
+    return last == null || loop.nowNanos() - last > ASK_AGAIN;
+  }
+
   /** Asks a server for its clock and its map version. */
   private void ask(Address server) {
-    Long last = askedNanos.get(server);
-    if (last == null || loop.nowNanos() - last > ASK_AGAIN) {
+    if (mayAsk(server)) {
       askedNanos.put(server, loop.nowNanos());
-      var _ = reminders.remind(server);
       var attempt = new RequestId(router, nextNumber++);
       network.send(server, new WriteAttempt(attempt, 0, 0, 0, maps.current().version(), List.of()));
     }
