@@ -108,8 +108,7 @@ public record Params(Map<String, String> values) {
       return List.of();
     }
     List<String> names = Arrays.asList(value.split(",", -1));
-    names.replaceAll(String::strip);
-    if (names.contains("") || names.contains("-")) {
+    if (names.stream().anyMatch(String::isBlank) || names.contains("-")) {
       throw ApiException.badRequest("[" + name + "] has a blank name: [" + value + "]");
     }
     return names;

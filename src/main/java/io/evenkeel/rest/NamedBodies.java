@@ -32,6 +32,9 @@ public final class NamedBodies {
       return Json.object().setAll(found);
     }
 
+    /** Throws a 400 if a client's body would break others. A restore replaces those too. */
+    default void checkChange(String name, ObjectNode body) {}
+
     /** Throws a 400 if one is still needed. */
     default void checkUnused(String name) {}
   }
@@ -82,7 +85,13 @@ public final class NamedBodies {
       throw ApiException.badRequest(
           "a name cannot start with [_], or have a space, [*], [,] or over 255 characters");
     }
-    put(name, request::requiredJson, !request.params().flag("create", false), request.permit());
+    Supplier<ObjectNode> given =
+        () -> {
+          ObjectNode body = request.requiredJson();
+          kind.checkChange(name, body);
+          return body;
+        };
+    put(name, given, !request.params().flag("create", false), request.permit());
     return acknowledged();
   }
 

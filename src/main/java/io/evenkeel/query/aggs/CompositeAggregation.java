@@ -2,12 +2,14 @@ package io.evenkeel.query.aggs;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.KeySource;
 import io.evenkeel.query.plan.Rounding;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.result.AggPartial;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.json.Options;
@@ -21,9 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +37,29 @@ record CompositeAggregation(Map<String, Source> sources, AggPlan.Composite plan,
     implements Aggregation {
   /** One place of the tuples, with how its keys are shown, and read back from {@code after}. */
   record Source(
-      KeySource keys, Function<String, Object> printer, Function<JsonNode, String> reader) {}
+      KeySource keys,
+      Function<String, Object> printer,
+      Function<JsonNode, String> reader,
+      boolean formatted) {
+    /** A format can drop part of a date, and the next page would then start elsewhere. */
+    Object cursor(String key) {
+      Object shown = printer.apply(key);
+      return !formatted || readsAs(shown.toString(), key)
+          ? shown
+          : "@" + SortKey.NumberAsText.number(key);
+    }
+
+    private boolean readsAs(String shown, String key) {
+      try {
+        return reader.apply(TextNode.valueOf(shown)).equals(key);
+      } catch (ApiException _) {
+        return false; // Such as the name of a weekday.
+      }
+    }
+  }
+
+  /** Milliseconds in an {@code after_key}, whatever the format. */
+  private static final Pattern INSTANT = Pattern.compile("@-?\\d{1,18}");
 
   private static final int MOST_SOURCES = 16;
 
@@ -115,18 +141,34 @@ record CompositeAggregation(Map<String, Source> sources, AggPlan.Composite plan,
       return new Source(
           keys,
           key -> field.type() instanceof FieldType.Bool ? Boolean.valueOf(key) : key,
-          json -> field.key(json.asText()));
+          json -> field.key(json.asText()),
+          false);
     } else if (rounding instanceof Rounding.ByWidth by) {
       return numbers(
           keys,
+          false,
           key -> (double) key * by.width() + by.offset(),
-          json -> by.keyAt(NumberKind.decimal(json).doubleValue() + by.width() * 1e-6));
+          json -> {
+            double value = NumberKind.decimal(json).doubleValue();
+            double slack = by.width() * 1e-6;
+            long key = by.keyAt(value + slack);
+            boolean inside = value > (double) key * by.width() + by.offset() + slack;
+            return descending && inside ? key + 1 : key;
+          });
     } else if (dates != null) {
-      return numbers(keys, dates::print, json -> dates.parse(json.asText(), false));
+      return numbers(
+          keys,
+          true,
+          dates::print,
+          json ->
+              INSTANT.matcher(json.asText()).matches()
+                  ? Long.parseLong(json.asText().substring(1))
+                  : dates.parse(json.asText(), false));
     }
     NumberKind kind = field.isFloating() ? NumberKind.DOUBLE : NumberKind.LONG;
     return numbers(
         keys,
+        false,
         key -> kind.floating() ? (Object) LuceneLayout.toDouble(key, true) : (Object) key,
         json ->
             kind.stored(
@@ -134,11 +176,15 @@ record CompositeAggregation(Map<String, Source> sources, AggPlan.Composite plan,
   }
 
   private static Source numbers(
-      KeySource keys, LongFunction<Object> printer, ToLongFunction<JsonNode> reader) {
+      KeySource keys,
+      boolean formatted,
+      LongFunction<Object> printer,
+      ToLongFunction<JsonNode> reader) {
     return new Source(
         keys,
         key -> printer.apply(SortKey.NumberAsText.number(key)),
-        json -> SortKey.NumberAsText.text(reader.applyAsLong(json)));
+        json -> SortKey.NumberAsText.text(reader.applyAsLong(json)),
+        formatted);
   }
 
   @Override
@@ -156,12 +202,12 @@ record CompositeAggregation(Map<String, Source> sources, AggPlan.Composite plan,
     }
     var page = places.entrySet().stream().limit(plan.limit()).toList();
     if (!page.isEmpty()) {
-      writeKey("after_key", page.getLast().getKey(), json);
+      writeKey("after_key", page.getLast().getKey(), Source::cursor, json);
     }
     json.writeArrayFieldStart("buckets");
     for (var bucket : page) {
       json.writeStartObject();
-      writeKey("key", bucket.getKey(), json);
+      writeKey("key", bucket.getKey(), (source, key) -> source.printer.apply(key), json);
       subs.writeBucket(
           found.counts()[bucket.getValue()], found.subs(), bucket.getValue(), rendering, json);
       json.writeEndObject();
@@ -169,14 +215,18 @@ record CompositeAggregation(Map<String, Source> sources, AggPlan.Composite plan,
     json.writeEndArray();
   }
 
-  private void writeKey(String name, List<@Nullable String> tuple, JsonGenerator json)
+  private void writeKey(
+      String name,
+      List<@Nullable String> tuple,
+      BiFunction<Source, String, Object> shown,
+      JsonGenerator json)
       throws IOException {
     json.writeObjectFieldStart(name);
     int place = 0;
     for (Map.Entry<String, Source> source : sources.entrySet()) {
       String key = tuple.get(place++);
       json.writeObjectField(
-          source.getKey(), key == null ? null : source.getValue().printer.apply(key));
+          source.getKey(), key == null ? null : shown.apply(source.getValue(), key));
     }
     json.writeEndObject();
   }

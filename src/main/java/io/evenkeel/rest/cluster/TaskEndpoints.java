@@ -32,7 +32,7 @@ public final class TaskEndpoints {
     return List.of(
         Route.blocking("list_tasks", Role.READ, this::list)
             .on("GET", "/_tasks")
-            .params("actions", "nodes", "detailed", "group_by"),
+            .params("actions", "nodes", "detailed", "group_by", "wait_for_completion"),
         Route.blocking("get_task", Role.READ, this::get)
             .on("GET", "/_tasks/{task}")
             .params("wait_for_completion", "timeout"),
@@ -43,6 +43,7 @@ public final class TaskEndpoints {
 
   private RestResponse list(RestRequest request) {
     Params params = request.params();
+    params.choice("wait_for_completion", "false"); // The high-level client always sends it.
     String grouping = params.choice("group_by", "nodes", "parents", "none");
     return RestResponse.ok(
         grouped(selected(tasks.running(), params), grouping, params.flag("detailed", false)));

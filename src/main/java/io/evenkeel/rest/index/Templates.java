@@ -14,6 +14,7 @@ import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Options;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -52,7 +53,9 @@ public final class Templates {
     List<ObjectNode> best = fitting(composable, index, "priority");
     List<JsonNode> layers =
         new ArrayList<>(
-            best.isEmpty() ? fitting(legacy, index, "order") : layersOf(best.getLast()));
+            best.isEmpty()
+                ? fitting(legacy, index, "order")
+                : layersOf(best.getLast(), components.known()));
     layers.add(request);
     return layers.size() == 1 ? request : request.deepCopy().setAll(merged(index, layers));
   }
@@ -68,10 +71,10 @@ public final class Templates {
     return template.path(PATTERNS).valueStream().map(pattern -> new Glob(pattern.asText()));
   }
 
-  private List<JsonNode> layersOf(JsonNode template) {
+  private static List<JsonNode> layersOf(JsonNode template, Map<String, ObjectNode> components) {
     List<JsonNode> layers = new ArrayList<>();
     for (JsonNode name : template.path(COMPONENTS)) {
-      JsonNode component = components.known().get(name.asText());
+      JsonNode component = components.get(name.asText());
       if (component == null) {
         throw ApiException.badRequest(
             "the component template [" + name.asText() + "] does not exist");
@@ -189,7 +192,7 @@ public final class Templates {
                           + "], so it needs another [priority]");
                 }
               });
-      checkWhole(layersOf(body));
+      checkWhole(layersOf(body, components.known()));
       return body;
     }
 
@@ -215,24 +218,46 @@ public final class Templates {
     }
 
     @Override
+    public void checkChange(String name, ObjectNode body) {
+      var changed = new HashMap<>(components.known());
+      changed.put(name, checked(name, body.deepCopy()));
+      for (var user : usersOf(name)) {
+        try {
+          checkWhole(layersOf(user.getValue(), changed));
+        } catch (ApiException e) {
+          throw options(name, body)
+              .error("would break the index template [" + user.getKey() + "]: " + e.getMessage());
+        }
+      }
+    }
+
+    @Override
     public ObjectNode shown(Map<String, ObjectNode> found) {
       return listed("component_template", found);
     }
 
     @Override
     public void checkUnused(String name) {
-      composable
-          .known()
-          .forEach(
-              (user, template) -> {
-                if (template
-                    .path(COMPONENTS)
-                    .valueStream()
-                    .anyMatch(each -> each.asText().equals(name))) {
-                  throw ApiException.badRequest(
-                      "[" + name + "] is still in use by the index template [" + user + "]");
-                }
-              });
+      var users = usersOf(name);
+      if (!users.isEmpty()) {
+        throw ApiException.badRequest(
+            "["
+                + name
+                + "] is still in use by the index template ["
+                + users.getFirst().getKey()
+                + "]");
+      }
+    }
+
+    private List<Map.Entry<String, ObjectNode>> usersOf(String name) {
+      return composable.known().entrySet().stream()
+          .filter(
+              user ->
+                  user.getValue()
+                      .path(COMPONENTS)
+                      .valueStream()
+                      .anyMatch(each -> each.asText().equals(name)))
+          .toList();
     }
   }
 

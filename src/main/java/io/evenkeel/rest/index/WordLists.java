@@ -75,7 +75,7 @@ record WordLists(Path folder) {
       Path file = given.toRealPath();
       if (file.startsWith(folder.toRealPath()) && Files.isRegularFile(file)) {
         if (Files.size(file) <= roomBytes) {
-          return Files.readString(file);
+          return Files.readString(file).replaceFirst("^\\uFEFF", "");
         }
         problem = "takes the request's word lists past " + Limits.JSON_BODY_BYTES + " bytes";
       }

@@ -26,7 +26,7 @@ class WordListsTest {
   void files() throws IOException {
     folder = Files.createDirectories(home.resolve("lists/analysis")).getParent();
     Files.writeString(
-        folder.resolve("analysis/same.txt"), "# Roles\r\nrn, nurse\r\n\r\n sr => señor \n");
+        folder.resolve("analysis/same.txt"), "\uFEFF# Roles\r\nrn, nurse\r\n\r\n sr => señor \n");
     Files.write(folder.resolve("latin.txt"), new byte[] {(byte) 0xF1});
     Files.writeString(folder.resolve("large.txt"), "a\n".repeat(Limits.JSON_BODY_BYTES));
     Files.createSymbolicLink(
