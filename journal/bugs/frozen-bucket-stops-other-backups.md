@@ -9,6 +9,6 @@ Kind: crash or hang
 
 **Fix.** Each repository has its own. A round that is 15 s overdue gives a reason in `_log`, health and the metric.
 
-**Test.** None in the project yet. The script that found it was run again on real processes.
+**Test.** `SnapshotFaultsIT.aFrozenRepositoryHoldsUpNoOther`. The script that found it was run again on real processes.
 
 **Cost.** Up to three threads on a server for each repository.

@@ -14,7 +14,7 @@ Writes were shipped from their leader's memory, with the time at which it had ap
 | Or else from another member's | 32 of 2,731 | 5 of 100 |
 | The same, but waiting while the members change | 0 of 1,523 | 0 of 50 |
 
-Now the leader puts its time in each entry, and every member keeps a copy of the entry in the batch that it syncs anyway. What is still refused is a period for which no member has the entries, as when all were replaced while the rounds were held up.
+Now the leader puts its time in each entry, and every member keeps a copy of the entry in the batch that it syncs anyway. What is still refused is a period for which no member has the entries, as after [a long outage](moments-among-scanned-writes.md).
 
 | Not chosen | Why |
 |---|---|

@@ -9,6 +9,6 @@ Kind: other
 
 **Fix.** When the slower one ends, a round begins again from its marks. A replay passes over the rounds before that.
 
-**Test.** None in the project yet. The script that found it was run again on real processes.
+**Test.** `LogRacesTest.aSnapshotThatAnotherOvertookHasItsMoments`. The script that found it was run again on real processes.
 
 **Cost.** The writes between are shipped twice.

@@ -9,6 +9,6 @@ Kind: lost data
 
 **Fix.** A failed takeover of any kind of job leaves it listed, to be taken over again.
 
-**Test.** None in the project yet. The script that found it was run again on real processes.
+**Test.** `LogRacesTest.aTakeoverWhoseReplyIsLostLeavesTheLogListed`. The script that found it was run again on real processes.
 
 **Cost.** None.

@@ -45,6 +45,7 @@ import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Threads;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.snapshot.blob.Storage;
+import io.evenkeel.snapshot.work.AgreedClock;
 import io.evenkeel.tasks.Tasks;
 import io.evenkeel.tree.RollCalls;
 import io.evenkeel.tree.SharedWork;
@@ -128,7 +129,13 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
         () -> !departure.hasBegun() && maps.current().laidOut() && !contact.isLost();
     var snapshots =
         SnapshotApi.start(
-            new SnapshotApi.Host(host.threads, loop, calls, storage, wiring.routers(), time),
+            new SnapshotApi.Host(
+                host.threads,
+                loop,
+                calls,
+                storage,
+                wiring.routers(),
+                AgreedClock.start(calls, loop, maps, time)),
             indexes,
             refresher);
     List<Route> routes =

@@ -7,6 +7,7 @@ import io.evenkeel.placement.TreeBalanceClient;
 import io.evenkeel.redefine.Redefiner;
 import io.evenkeel.replication.server.Replication;
 import io.evenkeel.snapshot.blob.Storage;
+import io.evenkeel.snapshot.work.AgreedClock;
 import io.evenkeel.snapshot.work.LocalCopies;
 import io.evenkeel.snapshot.work.SeenDefinitions;
 import io.evenkeel.snapshot.work.Shipper;
@@ -49,10 +50,11 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
                 index::readHeld,
                 index::readServed,
                 index::position));
+    InstantSource agreed = AgreedClock.start(host.calls(), host.loop(), host.maps(), time);
     wiring
         .replication()
         .history()
-        .start(host.loop(), () -> Shipper.isNeededBy(host.maps().current()) ? time.millis() : 0);
+        .start(host.loop(), () -> Shipper.isNeededBy(host.maps().current()) ? agreed.millis() : 0);
     wiring.replication().history().keepAfter(() -> Shipper.shippedMillis(host.maps().current()));
     wiring.findTroublesWith(() -> new Troubles(index.unsearchable(), disks.get()));
     Redefiner.start(
@@ -71,7 +73,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             index::build,
             index::position,
             edition -> wiring.replication().cutoffs(edition.indexId(), edition.number())));
-    serveSnapshots(host, wiring, storage, time);
+    serveSnapshots(host, wiring, storage, agreed);
     return new IndexedServer(index, wiring);
   }
 
@@ -81,7 +83,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
     Replication replication = wiring.replication();
     var copies =
         new LocalCopies(
-            new LocalCopies.Source(replication::scan, replication::leasedState),
+            new LocalCopies.Source(replication::scan, replication::leasedState, host.store()),
             host.loop(),
             host.maps()::current,
             host.headroom(),

@@ -4,6 +4,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Follows several indexes through the log together, so that all stop at the same round. */
 public final class Replays {
@@ -39,6 +40,12 @@ public final class Replays {
 
   public boolean haveArrived() {
     return all.stream().allMatch(Replay::hasArrived);
+  }
+
+  /** Whether each that has not arrived passes the test, and has met no gap. */
+  public boolean waitOnlyFor(Predicate<IndexId> test) {
+    return all.stream()
+        .allMatch(each -> each.hasArrived() || (!each.isAtGap() && test.test(each.base().id())));
   }
 
   /** The latest moment so far that all can be restored to, or 0. */

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  *
  * @param throughMillis no write after {@code to} was acknowledged by then
  * @param blurredUntilMillis 0 if it has every write with its time. Otherwise it has only each id's
- *     last, as a scan found it that ended then
+ *     last, as a scan found it then
  * @param name that of the files which have its blocks
  */
 public record Stretch(
@@ -31,6 +31,11 @@ public record Stretch(
   /** Whether the index had been deleted, so that no write can follow. */
   public boolean isLast() {
     return throughMillis == Long.MAX_VALUE;
+  }
+
+  /** Whether it adds to the writes before a mark. Marks fall when a cluster is put back. */
+  boolean goesOnFrom(Mark mark) {
+    return mark.isBefore(to) || (mark.equals(from) && !(from.equals(to) && blocks.isEmpty()));
   }
 
   public void read(Blobs blobs, Consumer<Write> reader) {

@@ -5,19 +5,22 @@ import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The recent log entries that have a {@linkplain Entry#millis time}, kept for shipping to a
  * repository. They are synced with the groups' logs, but stored apart, so they outlast a log's
- * trimming, a split and a new copy of the group.
+ * trimming, a split and a new copy of the group. Such a copy brings those that are unshipped.
  *
  * <p>Each is linked to the one before it. A reader follows the links back from an applied entry, so
  * it meets only committed ones, and knows if one is missing. Any thread may read. The rest is
@@ -30,6 +33,9 @@ public final class EntryHistory {
    */
   static final Duration PERIOD = Duration.ofMinutes(15);
 
+  /** How far the clock that says what is shipped may be ahead of a leader's. */
+  private static final Duration SKEW = Duration.ofMinutes(1);
+
   private static final long PERIOD_BYTES = 1L << 30;
   private static final int LINK_ROW = 0;
   private static final int ENTRY_ROW = 1;
@@ -39,7 +45,7 @@ public final class EntryHistory {
 
   static final RowCodec<EntryLink> LINK = new RowCodec<>(EntryLink.class);
 
-  private record Kept(byte[] key, EntryLink link) {}
+  private record Kept(byte[] key, LogPoint point, EntryLink link) {}
 
   private final RecordStore store;
   private LongSupplier clock = () -> 0;
@@ -93,9 +99,7 @@ public final class EntryHistory {
     if (entry.millis() == 0 || store.space().isFull()) {
       return _ -> List.of();
     }
-    if (periodBytes >= PERIOD_BYTES) {
-      endPeriod();
-    }
+    endPeriodIfFull();
     periodBytes += entry.bytes();
     lastUsedPeriod = period;
     byte[] key = key(period, group, depth, entry.point());
@@ -163,6 +167,95 @@ public final class EntryHistory {
     return Optional.of(keys.stream().map(this::entryAt));
   }
 
+  /**
+   * The time of the newest entry that {@link #writesTo} would not go past, or 0 if it is not kept.
+   */
+  public long millisBefore(
+      GroupState state, IntUnaryOperator groupAtDepth, BiPredicate<LogPoint, Marks> isWanted) {
+    return backFrom(state, groupAtDepth)
+        .dropWhile(kept -> isWanted.test(kept.point, kept.link.marks))
+        .findFirst()
+        .map(kept -> entryAt(kept.key).millis())
+        .orElse(0L);
+  }
+
+  /** The time of a group's entry, if that is kept. */
+  public Optional<Long> millisAt(LogPoint point, int depth, IntUnaryOperator groupAtDepth) {
+    return Optional.ofNullable(find(point, depth, groupAtDepth))
+        .map(kept -> entryAt(kept.key).millis());
+  }
+
+  /**
+   * Gives the rows of a group's entries that a log may yet need, a few at each call and none at the
+   * end, for another server to {@link #take}. One thread at a time may call the result.
+   */
+  public Supplier<List<Disk.Row>> unshipped(
+      GroupState state, IntUnaryOperator groupAtDepth, long bytesAtOnce) {
+    long afterMillis = shippedMillis.getAsLong() - SKEW.toMillis();
+    Iterator<List<Disk.Row>> entries =
+        backFrom(state, groupAtDepth)
+            .map(kept -> rowsIfAfter(afterMillis, kept))
+            .takeWhile(rows -> !rows.isEmpty())
+            .iterator();
+    return () -> {
+      var rows = new ArrayList<Disk.Row>();
+      for (long bytes = 0; bytes < bytesAtOnce && entries.hasNext(); ) {
+        for (Disk.Row row : entries.next()) {
+          rows.add(row);
+          bytes += row.key().length + row.value().length;
+        }
+      }
+      return rows;
+    };
+  }
+
+  private List<Disk.Row> rowsIfAfter(long millis, Kept kept) {
+    byte[] key = Keys.followedBy(kept.key, ENTRY_ROW);
+    byte[] row = store.disk().get(Disk.Table.LOG, key);
+    return row == null || store.decode(RecordStore.ENTRY, row).millis() <= millis
+        ? List.of()
+        : List.of(
+            new Disk.Row(Keys.followedBy(kept.key, LINK_ROW), LINK.encode(kept.link)),
+            new Disk.Row(key, row));
+  }
+
+  /** Keeps those rows of a copy that are {@link #unshipped} entries, and returns the others. */
+  public List<Disk.Row> take(List<Disk.Row> rows) {
+    var others = new ArrayList<Disk.Row>();
+    var steps = new ArrayList<Disk.Step>();
+    for (Disk.Row row : rows) {
+      if (Keys.isHistory(row.key())) {
+        steps.add(new Disk.Step.Put(Disk.Table.LOG, Keys.inPeriod(period, row.key()), row.value()));
+        periodBytes += row.value().length;
+      } else {
+        others.add(row);
+      }
+    }
+    if (!steps.isEmpty()) {
+      lastUsedPeriod = period;
+      store.disk().write(steps, () -> {});
+      endPeriodIfFull();
+    }
+    return others;
+  }
+
+  private void endPeriodIfFull() {
+    if (periodBytes >= PERIOD_BYTES) {
+      endPeriod();
+    }
+  }
+
+  /** A group's entries from its applied one back, for as long as they are kept. */
+  private Stream<Kept> backFrom(GroupState state, IntUnaryOperator groupAtDepth) {
+    Function<LogPoint, Optional<Kept>> at =
+        point -> Optional.ofNullable(find(point, state.depth(), groupAtDepth));
+    return Stream.iterate(
+            at.apply(state.applied()),
+            Optional::isPresent,
+            kept -> at.apply(kept.orElseThrow().link.previous))
+        .map(Optional::orElseThrow);
+  }
+
   private @Nullable Kept find(LogPoint point, int deepest, IntUnaryOperator groupAtDepth) {
     long newest = period;
     for (int depth = deepest; depth >= 0; depth--) {
@@ -170,7 +263,7 @@ public final class EntryHistory {
         byte[] key = key(each, groupAtDepth.applyAsInt(depth), depth, point);
         byte[] link = store.disk().get(Disk.Table.LOG, Keys.followedBy(key, LINK_ROW));
         if (link != null) {
-          return new Kept(key, store.decode(LINK, link));
+          return new Kept(key, point, store.decode(LINK, link));
         }
       }
     }

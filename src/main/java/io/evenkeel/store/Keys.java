@@ -146,6 +146,14 @@ public final class Keys {
     return of(HISTORY, HISTORY, numbers);
   }
 
+  static boolean isHistory(byte[] key) {
+    return slotOf(key) == HISTORY;
+  }
+
+  static byte[] inPeriod(long period, byte[] historyKey) {
+    return ByteBuffer.wrap(historyKey.clone()).put(history(period)).array();
+  }
+
   static byte[] revision(long... numbers) {
     return of(HISTORY, REVISION, numbers);
   }

@@ -97,7 +97,7 @@ public final class CopyReceiver {
       member.suspend();
       GroupImage.finishCopy(host.store, member.id, end, done);
     } else {
-      GroupImage.addToCopy(host.store, member.id, piece.rows(), done);
+      GroupImage.addToCopy(host.store, member.id, host.history.take(piece.rows()), done);
     }
   }
 

@@ -2,6 +2,7 @@ package io.evenkeel.replication.catchup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.map.Ranges;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.CopyPiece;
 import io.evenkeel.replication.PeerMessage.CopyTaken;
@@ -13,6 +14,7 @@ import io.evenkeel.store.Disk;
 import io.evenkeel.store.GroupImage;
 import io.evenkeel.store.GroupState;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,9 @@ import org.slf4j.LoggerFactory;
 public final class CopySender {
   private static final Logger LOG = LoggerFactory.getLogger(CopySender.class);
   private static final long RESEND = Timing.SECOND;
+
+  /** The feature level from which a copy ends with the entries that a log has yet to ship. */
+  private static final int HISTORY_LEVEL = 16;
 
   private final Member member;
   private final Host host;
@@ -31,6 +36,7 @@ public final class CopySender {
   private final CopyPace pace;
 
   private @Nullable GroupImage image;
+  private Supplier<List<Disk.Row>> unshipped = List::of;
   private @Nullable List<Disk.Row> untaken;
 
   /** Whether another thread is using the image. */
@@ -65,6 +71,14 @@ public final class CopySender {
       }
       LOG.info("Copying group {} to {}", member.id, host.name(to.server()));
       image = new GroupImage(host.store, member.id);
+      if (host.map.featureLevel() >= HISTORY_LEVEL) {
+        Ranges ranges = host.map.ranges();
+        unshipped =
+            host.history.unshipped(
+                image.state(),
+                depth -> ranges.atDepth(depth).ancestorOf(member.id),
+                host.parts.limits().copyPieceBytes());
+      }
       takenNanos = host.now();
     }
     if (untaken == null) {
@@ -95,7 +109,12 @@ public final class CopySender {
       reading = true;
       GroupImage source = requireNonNull(image);
       long bytes = host.parts.limits().copyPieceBytes();
-      host.offLoop(() -> source.next(bytes), this::sendFirstTime);
+      host.offLoop(
+          () -> {
+            List<Disk.Row> rows = source.next(bytes);
+            return rows.isEmpty() ? unshipped.get() : rows;
+          },
+          this::sendFirstTime);
     }
   }
 

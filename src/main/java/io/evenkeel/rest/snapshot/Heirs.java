@@ -1,5 +1,7 @@
 package io.evenkeel.rest.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.snapshot.Archive;
@@ -8,6 +10,7 @@ import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.SnapshotId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +21,13 @@ import org.jspecify.annotations.Nullable;
  * write counts only until then, so that a restore to a wrong moment can be done again.
  */
 final class Heirs {
-  /** An index to replay the log onto, and the uuid of its sequel if it is in one. */
-  record Source(Manifest.Index index, @Nullable String sequel) {}
+  /**
+   * An index to replay the log onto.
+   *
+   * @param sequel the uuid of the sequel that it is in, if any
+   * @param firstMillis no earlier moment can be had of it
+   */
+  record Source(Manifest.Index index, @Nullable String sequel, long firstMillis) {}
 
   /** What the rounds so far say of one. */
   private static final class Heir {
@@ -30,10 +38,14 @@ final class Heirs {
     boolean tookWrite;
     boolean deleted;
 
-    Heir(Source source, long startMillis) {
-      this.source = source;
-      closedThroughMillis = startMillis - 1;
-      liveThroughMillis = closedThroughMillis;
+    Heir(Archive.Snapshot sequel, Manifest.Index index) {
+      // One that was open before its sequel may have taken writes at any time since its creation.
+      boolean late = RestoredIndexes.isWhole(index.definition());
+      source =
+          new Source(index, sequel.id().uuid(), late ? requireNonNull(sequel.end()).millis() : 0);
+      tookWrite = late;
+      closedThroughMillis = late ? index.id().createdMillis() : sequel.startMillis() - 1;
+      liveThroughMillis = Math.max(closedThroughMillis, source.firstMillis);
     }
 
     void follow(Log.Part part) {
@@ -52,7 +64,7 @@ final class Heirs {
     }
   }
 
-  private final List<Heir> newestFirst = new ArrayList<>();
+  private final List<Heir> all = new ArrayList<>();
 
   Heirs(Archive archive, SnapshotId snapshot, List<Manifest.Index> indexes, ClusterMap map) {
     List<Archive.Snapshot> sequels =
@@ -61,8 +73,7 @@ final class Heirs {
       if (sequel.problem() == null && sequel.bases().contains(snapshot)) {
         for (Manifest.Index heir : archive.manifest(sequel.id()).indexes()) {
           if (indexes.stream().anyMatch(index -> haveOneName(index, heir))) {
-            newestFirst.addFirst(
-                new Heir(new Source(heir, sequel.id().uuid()), sequel.startMillis()));
+            all.add(new Heir(sequel, heir));
           }
         }
       }
@@ -73,12 +84,12 @@ final class Heirs {
   void read(Log log, List<String> rounds, long millis) {
     for (int next = 0; next < rounds.size() && !areKnownAt(millis); next++) {
       Log.Round round = log.read(rounds.get(next));
-      newestFirst.forEach(heir -> round.of(heir.source.index.id()).ifPresent(heir::follow));
+      all.forEach(heir -> round.of(heir.source.index.id()).ifPresent(heir::follow));
     }
   }
 
   boolean areKnownAt(long millis) {
-    return newestFirst.stream()
+    return all.stream()
         .allMatch(
             heir ->
                 heir.deleted
@@ -88,7 +99,7 @@ final class Heirs {
 
   /** Whether the rounds so far show the opening of each that is open in that map. */
   boolean haveOpenedAsIn(ClusterMap map) {
-    return newestFirst.stream()
+    return all.stream()
         .filter(heir -> !heir.opened)
         .noneMatch(
             heir ->
@@ -100,7 +111,7 @@ final class Heirs {
   }
 
   boolean include(IndexId index) {
-    return newestFirst.stream().anyMatch(heir -> heir.source.index.id().equals(index));
+    return all.stream().anyMatch(heir -> heir.source.index.id().equals(index));
   }
 
   Source at(Manifest.Index index, long millis) {
@@ -113,11 +124,11 @@ final class Heirs {
   }
 
   private Source newest(Manifest.Index index, Predicate<Heir> counts) {
-    return newestFirst.stream()
+    return all.stream()
         .filter(heir -> haveOneName(index, heir.source.index) && counts.test(heir))
         .map(heir -> heir.source)
-        .findFirst()
-        .orElse(new Source(index, null));
+        .max(Comparator.comparingLong(source -> source.index.id().number()))
+        .orElse(new Source(index, null, 0));
   }
 
   private static boolean haveOneName(Manifest.Index one, Manifest.Index other) {

@@ -37,6 +37,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Brings a snapshot's indexes up to a later moment, from the repository's log. */
@@ -104,11 +105,21 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     List<Heirs.Source> sources =
         Lists.map(
             indexes, index -> latest ? heirs.shippedAt(index, millis) : heirs.at(index, millis));
+    for (Heirs.Source source : sources) {
+      if (millis < source.firstMillis()) {
+        throw ApiException.badRequest(
+            "[%s] had no log here from its restore until %s. Choose an earlier or a later moment"
+                .formatted(source.index().id().name(), Instant.ofEpochMilli(source.firstMillis())));
+      }
+    }
     List<Manifest.Index> bases = Lists.map(sources, Heirs.Source::index);
     var replays = new Replays(bases, millis);
     awaitLog(replays::read, archive, millis <= parts.time().millis(), replays::haveArrived, client);
     if (!replays.haveArrived()) {
-      throw replays.shortfall();
+      ApiException shortfall = replays.shortfall();
+      throw millis <= parts.time().millis() && mayYetArrive(replays)
+          ? ApiException.unanswered(shortfall.reason() + " so far. See the repository's _log")
+          : shortfall;
     }
     if (!latest) {
       bases.forEach(index -> refuseIfReplaced(index.id(), millis, heirs));
@@ -126,6 +137,16 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
                   replay.liveMillis());
             })
         .toList();
+  }
+
+  /** Whether this cluster is still shipping every index that falls short. */
+  private boolean mayYetArrive(Replays replays) {
+    ClusterMap map = parts.coordination().map();
+    return Shipping.intervalOf(job.repository()).isPresent()
+        && replays.waitOnlyFor(
+            index ->
+                index.isOf(map)
+                    && (!map.hasDeleted(index.number()) || Hold.isOn(index.number(), map)));
   }
 
   /** Says in a reply which moment a restore reaches, if that is later than its snapshot. */
@@ -152,22 +173,22 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     return replays.latestMillis();
   }
 
-  /** The last writes of a deleted index that had one of these names may be on their way. */
+  /** The last writes of an index with one of these names may be on their way, or its sequel. */
   private void awaitDeletions(List<Manifest.Index> indexes, Permit client) {
     Predicate<ClusterMap> shipped =
         map ->
-            Hold.of(job.repository().name(), map).stream()
+            Stream.concat(
+                    Hold.of(job.repository().name(), map).stream().map(Hold::indexName),
+                    Sequels.awaited(parts.jobs(), job.repository()).stream().map(IndexId::name))
                 .noneMatch(
-                    hold ->
+                    name ->
                         indexes.stream()
                             .anyMatch(
-                                index ->
-                                    index.id().name().equals(hold.indexName())
-                                        && index.id().isOf(map)));
+                                index -> index.id().name().equals(name) && index.id().isOf(map)));
     parts.coordination().latest().join();
     if (!shipped.test(parts.coordination().await(shipped, PATIENCE))) {
       throw ApiException.unanswered(
-          "a deleted index's last writes have yet to be shipped. See the repository's _log");
+          "a deleted or restored index's last writes have yet to be shipped. See the repository's _log");
     }
     client.require();
   }

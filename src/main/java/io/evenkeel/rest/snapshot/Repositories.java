@@ -131,7 +131,7 @@ final class Repositories {
       }
       if (before != null && !before.equals(next)) {
         List<RepositoryJob> jobs = parts.jobs().in(name);
-        if (jobs.stream().anyMatch(job -> job.kind() != RepositoryJob.Kind.LOG)) {
+        if (jobs.stream().anyMatch(job -> !job.isForLog())) {
           throw before.invalid("trying to modify or unregister repository that is currently used");
         }
       }

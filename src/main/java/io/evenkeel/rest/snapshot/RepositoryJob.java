@@ -25,7 +25,9 @@ record RepositoryJob(
   enum Kind {
     SNAPSHOT,
     RESTORE,
-    LOG
+    LOG,
+    /** Takes one of the {@link Sequels} that its restore could not. */
+    SEQUEL
   }
 
   static RepositoryJob of(Kind kind, Repository repository, SnapshotId snapshot) {
@@ -39,12 +41,25 @@ record RepositoryJob(
 
   /** Two jobs with one key exclude each other. */
   String key() {
-    return kind + "/" + repository.name() + "/" + (kind == Kind.RESTORE ? id : snapshot.name());
+    return kind
+        + "/"
+        + repository.name()
+        + "/"
+        + (kind == Kind.RESTORE || kind == Kind.SEQUEL ? id : snapshot.name());
+  }
+
+  /** Whether it follows from the repository's settings, and ends with them. */
+  boolean isForLog() {
+    return kind == Kind.LOG || kind == Kind.SEQUEL;
   }
 
   /** As OpenSearch's errors name a snapshot. */
   String label() {
     return "[" + repository.name() + ":" + snapshot.name() + "]";
+  }
+
+  RepositoryJob withId(String other) {
+    return new RepositoryJob(kind, other, repository, snapshot, router, turn, saved);
   }
 
   RepositoryJob takenBy(Address next) {

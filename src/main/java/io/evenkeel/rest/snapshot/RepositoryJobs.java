@@ -98,10 +98,14 @@ final class RepositoryJobs {
 
   /** As far as this router knows. */
   Set<SnapshotId> snapshotsBeingTaken() {
-    return registry.known().values().stream()
-        .filter(job -> job.kind() == RepositoryJob.Kind.SNAPSHOT)
+    return known(RepositoryJob.Kind.SNAPSHOT).stream()
         .map(RepositoryJob::snapshot)
         .collect(Collectors.toSet());
+  }
+
+  /** As far as this router knows. */
+  List<RepositoryJob> known(RepositoryJob.Kind kind) {
+    return registry.known().values().stream().filter(job -> job.kind() == kind).toList();
   }
 
   Collection<RepositoryJob> all() {
@@ -202,7 +206,7 @@ final class RepositoryJobs {
   }
 
   private void noteProgress(RepositoryJob job, Turn.Progress progress) {
-    if (job.kind() == RepositoryJob.Kind.LOG && !progress.trouble().isEmpty()) {
+    if (job.isForLog() && !progress.trouble().isEmpty()) {
       lateLogs.put(
           job.key(),
           "Writes are not being shipped to the repository [%s]: %s"

@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.Batches;
 import io.evenkeel.snapshot.Damage;
-import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.SideBySide;
 import io.evenkeel.snapshot.SnapshotId;
@@ -78,7 +76,7 @@ final class Restoring {
         earlierItems += source.items();
       }
       turn.giveUpWhen(stopped.or(Taking::isHopeless));
-      new Sequels(parts, job).take(Lists.map(targets, each -> IndexId.of(each.info())), turn);
+      new Sequels(parts, turn).begin(targets);
       turn.giveUpWhen(stopped);
       turn.persistIn(() -> refresh(OpenIndex.names(targets)));
       turn.persistIn(() -> restored.open(targets, turn));

@@ -17,6 +17,7 @@ import io.evenkeel.snapshot.GlobalLog;
 import io.evenkeel.snapshot.HashRange;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
+import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
@@ -75,6 +76,9 @@ final class Shipping {
   /** The time up to which each index's definitions are in the log. */
   private final Map<IndexId, Long> reachedMillis = new HashMap<>();
 
+  /** When the last round of an earlier turn ended, for the indexes that have had none since. */
+  private final Map<IndexId, Long> resumedMillis = new HashMap<>();
+
   private Set<Revision> shippedGlobal = Set.of();
 
   /** Whatever the clock says, a round is named after every earlier one and every snapshot. */
@@ -113,6 +117,8 @@ final class Shipping {
         long begunMillis = parts.time().millis();
         dueNanos = Platform.nanoTime() + periodNanos;
         try {
+          new Sequels(parts, turn).startDeferred();
+          List<IndexId> awaited = Sequels.awaited(parts.jobs(), repository);
           if (!round(parts.archive(repository)).endsExactly()) {
             dueNanos = scanned ? dueNanos : Platform.nanoTime();
             scanned = true;
@@ -121,7 +127,7 @@ final class Shipping {
           }
           lastRoundNanos = Platform.nanoTime();
           turn.report(0, 0);
-          tellMap(map, begunMillis);
+          tellMap(map, begunMillis, awaited);
         } catch (RuntimeException e) {
           turn.note(Errors.explain(e));
           dueNanos = Platform.nanoTime() + Math.min(periodNanos, RETRY.toNanos());
@@ -135,12 +141,13 @@ final class Shipping {
   }
 
   /** Lets the servers discard what a round has shipped that began with that map, at that time. */
-  private void tellMap(ClusterMap map, long millis) {
+  private void tellMap(ClusterMap map, long millis, List<IndexId> awaited) {
     if (!parts.coordination().isCoordinated()) {
       return;
     }
     for (Hold hold : holds(map)) {
-      if (definitions.keySet().stream().noneMatch(index -> index.number() == hold.indexId())) {
+      if (Stream.concat(definitions.keySet().stream(), awaited.stream())
+          .noneMatch(index -> index.number() == hold.indexId())) {
         var _ = parts.coordination().submit(hold.release(), turn);
       }
     }
@@ -251,6 +258,7 @@ final class Shipping {
       }
     }
     round.forEach(this::note);
+    resumedMillis.clear();
     deleted.stream()
         .filter(
             index ->
@@ -319,6 +327,7 @@ final class Shipping {
           definitions.putIfAbsent(part.index(), part.definition());
           earlier.wasShipped(part, Log.millisOf(last.orElseThrow()));
           note(part);
+          resumedMillis.put(part.index(), Log.millisOf(last.orElseThrow()));
         }
       }
       for (Archive.Snapshot snapshot : snapshots) {
@@ -373,19 +382,26 @@ final class Shipping {
 
   /** An index's log begins at its oldest snapshot, and ends when it has none. */
   private void followSnapshots(Archive archive) {
+    ClusterMap map = parts.coordination().map();
     shipped
         .keySet()
         .removeIf(index -> snapshots.stream().noneMatch(each -> each.indexes().contains(index)));
     for (Archive.Snapshot snapshot : snapshots) {
       for (IndexId index : snapshot.indexes()) {
-        if (definitions.containsKey(index)
+        // A late sequel may be of an index that is deleted, and still held.
+        boolean held =
+            !followed.contains(snapshot.id())
+                && index.isOf(map)
+                && holds(map).stream().anyMatch(hold -> hold.indexId() == index.number())
+                && snapshot.id().name().equals(SnapshotId.SCRATCH);
+        if ((held || definitions.containsKey(index))
             && (!shipped.containsKey(index) || mayPrecedeLog(snapshot, index))) {
           try {
+            Manifest.Index stored = archive.manifest(snapshot.id()).index(index).orElseThrow();
+            definitions.putIfAbsent(index, stored.definition());
             shipped.merge(
                 index,
-                Lists.map(
-                    archive.manifest(snapshot.id()).index(index).orElseThrow().pieces(),
-                    piece -> new Shipped(piece.range(), piece.mark())),
+                Lists.map(stored.pieces(), piece -> new Shipped(piece.range(), piece.mark())),
                 Shipping::earlierOf);
           } catch (Damage damage) {
             LOG.warn("No log begins at snapshot [{}]: {}", snapshot.id().name(), damage.reason());
@@ -473,6 +489,7 @@ final class Shipping {
             .select(requireNonNull(shipped.get(part.index())), Shipped::range)
             .getFirst()
             .mark;
-    return new Work.Tail(part.index().number(), part.range(), from);
+    return new Work.Tail(
+        part.index().number(), part.range(), from, resumedMillis.getOrDefault(part.index(), 0L));
   }
 }

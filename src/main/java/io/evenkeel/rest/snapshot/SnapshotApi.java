@@ -82,9 +82,11 @@ public record SnapshotApi(List<Route> routes, Supplier<Map<String, Long>> heldUp
     jobs.runWith(
         Map.of(
             RepositoryJob.Kind.SNAPSHOT,
-            turn -> new Taking(parts, turn).run(),
+            turn -> new Taking(parts, turn, turn.job().repository()).run(),
             RepositoryJob.Kind.RESTORE,
             turn -> new Restoring(parts, turn).run(),
+            RepositoryJob.Kind.SEQUEL,
+            turn -> new Sequels(parts, turn).takeLate(),
             RepositoryJob.Kind.LOG,
             turn -> new Shipping(parts, turn).run()),
         host.loop);

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.http.Errors;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Hold;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.Archive;
@@ -14,18 +16,19 @@ import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.Piece;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.blob.Blobs;
+import io.evenkeel.snapshot.blob.Repository;
 import io.evenkeel.snapshot.work.Work;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The job that takes a snapshot. A router that takes it over uploads everything again. */
-record Taking(SnapshotParts parts, Turn turn) {
+record Taking(SnapshotParts parts, Turn turn, Repository repository) {
   /** A repository's own client has tried several times, and it may well be set up wrongly. */
   private static final Duration REPOSITORY_PATIENCE = Duration.ofSeconds(30);
 
@@ -40,11 +43,20 @@ record Taking(SnapshotParts parts, Turn turn) {
   }
 
   /** Takes a sequel, on the layers of a base's indexes of the same names. Throws if it fails. */
-  void sequel(Archive archive, Archive.Start start, SnapshotId base) {
+  void sequel(Archive.Start start, SnapshotId base) {
+    Archive archive = parts.archive(repository);
     SnapshotId id = SnapshotId.create(SnapshotId.SCRATCH);
     turn.persistIn(() -> archive.begin(id, start));
-    Manifest manifest =
-        upload(id, start, turn.persist(() -> bases(archive, List.of(base), IndexId::name)));
+    Manifest manifest;
+    try {
+      manifest =
+          upload(id, start, turn.persist(() -> bases(archive, List.of(base), IndexId::name)));
+    } catch (ApiException e) {
+      // Or each try would take whatever room had been freed for it.
+      archive.delete(id);
+      archive.blobs().list(id.folder()).keySet().forEach(archive.blobs()::delete);
+      throw e;
+    }
     turn.persistIn(
         () -> archive.finish(id, archive.store(id, manifest, Map.of(), parts.time().millis())));
   }
@@ -52,7 +64,7 @@ record Taking(SnapshotParts parts, Turn turn) {
   void run() {
     turn.giveUpWhen(Taking::isHopeless);
     RepositoryJob job = turn.job();
-    Archive archive = parts.archive(job.repository());
+    Archive archive = parts.archive(repository);
     if (job.saved().isEmpty()) {
       Archive.Snapshot snapshot = turn.persist(() -> archive.find(job.snapshot())).orElse(null);
       if (snapshot == null || snapshot.start() == null || snapshot.end() != null) {
@@ -122,7 +134,11 @@ record Taking(SnapshotParts parts, Turn turn) {
 
   private Manifest upload(
       SnapshotId id, Archive.Start start, Function<Leaders.Part, List<Layer>> bases) {
-    RepositoryJob job = turn.job();
+    // A sequel has even a deleted index, whose listings are held for the log that begins at it.
+    BiPredicate<IndexId, ClusterMap> isGone =
+        (index, map) ->
+            map.hasDeleted(index.number())
+                && !(id.name().equals(SnapshotId.SCRATCH) && Hold.isOn(index.number(), map));
     Map<IndexId, List<Optional<Piece>>> pieces =
         Leaders.cover(
             start.indexes(),
@@ -132,10 +148,10 @@ record Taking(SnapshotParts parts, Turn turn) {
               for (Leaders.Part part : own) {
                 long indexId = part.index().number();
                 var upload =
-                    new Work.Upload(job.repository(), id, indexId, part.range(), bases.apply(part));
+                    new Work.Upload(repository, id, indexId, part.range(), bases.apply(part));
                 done.accept(
                     part,
-                    parts.coordination().map().hasDeleted(indexId)
+                    isGone.test(part.index(), parts.coordination().map())
                         ? Optional.empty()
                         : Optional.of(
                             parts.workshop().ask(server, upload, Work.Stored.class, turn).piece()));
@@ -145,17 +161,28 @@ record Taking(SnapshotParts parts, Turn turn) {
     ClusterMap map = turn.persist(() -> parts.coordination().latest().join());
     return new Manifest(
         start.indexes().stream()
+            .filter(index -> !isGone.test(index, map))
             .flatMap(
                 index ->
-                    Stream.ofNullable(map.index(index.number()))
+                    definitionOf(index, map).stream()
                         .map(
-                            live ->
+                            definition ->
                                 new Manifest.Index(
                                     index,
-                                    live.definition(),
+                                    definition,
                                     Lists.map(
                                         requireNonNull(pieces.get(index)), Optional::orElseThrow))))
             .toList(),
         start.globalState() ? map.pinnedWords() : List.of());
+  }
+
+  private Optional<String> definitionOf(IndexId index, ClusterMap map) {
+    IndexInfo live = map.index(index.number());
+    if (live != null) {
+      return Optional.of(live.definition());
+    }
+    var earlier = new Definitions(parts.calls());
+    earlier.learn(map);
+    return earlier.last(index);
   }
 }

@@ -15,7 +15,9 @@ import io.evenkeel.snapshot.HashRange;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.store.GroupState;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.RecordReader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -49,10 +52,14 @@ public record LocalCopies(
   /** Tells this job from the sending of any group. */
   private static final long NO_GROUP = -1;
 
-  /** What replication provides. Both are called on the loop, and throw a 503 without the leases. */
+  /**
+   * What replication provides. The first two are called on the loop, and throw a 503 without the
+   * leases.
+   */
   public record Source(
       Function<ClientMessage.ScanGroup, CompletableFuture<ScanPage>> scan,
-      IntFunction<GroupState> stateOfGroup) {}
+      IntFunction<GroupState> stateOfGroup,
+      RecordReader store) {}
 
   /** The state of the group that has the whole range, or a 503. Blocks. */
   GroupState stateOf(HashRange range) {
@@ -67,13 +74,54 @@ public record LocalCopies(
    */
   Mark scan(long indexId, HashRange range, Permit permit, Consumer<List<Listing>> reader) {
     Mark mark = Mark.of(stateOf(range), indexId);
+    readPages(
+        indexId,
+        range.first(),
+        from -> page(indexId, new HashRange(from, range.last())),
+        permit,
+        reader);
+    return mark;
+  }
+
+  /** The range's listings as they are at this call, and no older than that state, or a 503. */
+  RecordReader.Scan freeze(long indexId, HashRange range, GroupState state) {
+    RecordReader.Scan frozen = source.store.scanFrom(groupOf(range), indexId, range.first());
+    if (frozen.position() < state.applied().position() || frozen.depth() != state.depth()) {
+      frozen.close();
+      throw ApiException.unanswered("a group's copy is changing");
+    }
+    return frozen;
+  }
+
+  /** Gives those listings, at the pace of a scan. Blocks. */
+  void read(long indexId, RecordReader.Scan frozen, Permit permit, Consumer<List<Listing>> reader) {
+    readPages(
+        indexId,
+        0,
+        _ -> {
+          List<Listing> page = new ArrayList<>();
+          for (Listing next; page.size() < PAGE_LISTINGS && (next = frozen.next()) != null; ) {
+            page.add(next);
+          }
+          return new ScanPage(page, page.size() < PAGE_LISTINGS ? null : page.getLast().hash());
+        },
+        permit,
+        reader);
+  }
+
+  private void readPages(
+      long indexId,
+      long firstHash,
+      LongFunction<ScanPage> pages,
+      Permit permit,
+      Consumer<List<Listing>> reader) {
     long searched = searches.getAsLong();
     long quietFromNanos = loop.nowNanos();
-    for (Long from = range.first(); from != null; ) {
+    for (Long from = firstHash; from != null; ) {
       permit.require();
       long startNanos = Platform.threadCpuNanos();
       long askedNanos = loop.nowNanos();
-      ScanPage page = page(indexId, new HashRange(from, range.last()));
+      ScanPage page = pages.apply(from);
       long readNanos = loop.nowNanos() - askedNanos;
       page.listings().stream()
           .collect(Collectors.groupingBy(Listing::hash, LinkedHashMap::new, Collectors.toList()))
@@ -97,7 +145,6 @@ public record LocalCopies(
     if (hasDiscarded(indexId)) {
       throw ApiException.unanswered("the index has been deleted");
     }
-    return mark;
   }
 
   /** It outwaits a change of members, so that the pages so far need not be read again. */

@@ -18,9 +18,12 @@ import io.evenkeel.store.EntryHistory;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Marks;
+import io.evenkeel.store.RecordReader;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A server's part in a round of the log. It ships writes from its {@link EntryHistory}. If that
@@ -37,6 +40,9 @@ public record Shipper(LocalCopies copies, EntryHistory history, Members members,
 
   /** Follows every write, since a deleted index takes no more. */
   private static final Mark END = new Mark(Long.MAX_VALUE, 0);
+
+  /** More than clocks differ by, and less than it takes to put a cluster back. */
+  private static final Duration SKEW = Duration.ofSeconds(2);
 
   /** Whether some repository takes a log. */
   public static boolean isNeededBy(ClusterMap map) {
@@ -73,15 +79,54 @@ public record Shipper(LocalCopies copies, EntryHistory history, Members members,
     if (deleted && !wanted.state().marks().hasIndexesOf(map)) {
       throw ApiException.unanswered("a write to a deleted index may yet be applied");
     }
+    boolean wentBack = wentBack(wanted);
     Optional<Stretch> exact =
-        fromHistory(wanted, out, permit).or(() -> fromMembers(wanted, permit));
+        wentBack
+            ? Optional.empty()
+            : fromHistory(wanted, out, permit).or(() -> fromMembers(wanted, permit));
     if (exact.isPresent()) {
       return exact.get();
     } else if (copies.hasDiscarded(tail.indexId())) {
       throw ApiException.notFound("an index was deleted before its last writes were shipped");
     }
-    scan(tail, out, permit);
-    return end(wanted, out, time.millis());
+    // Without the copy that was shipped, nothing tells which listings differ from it.
+    Work.Tail scanned =
+        wentBack ? new Work.Tail(tail.indexId(), tail.range(), new Mark(0, 0), 0L) : tail;
+    try (RecordReader.Scan frozen = copies.freeze(tail.indexId(), tail.range(), wanted.state())) {
+      long lastWriteMillis =
+          history
+              .millisAt(frozen.point(), frozen.depth(), groupAtDepth(tail))
+              .orElseGet(time::millis);
+      copies.read(
+          tail.indexId(),
+          frozen,
+          permit,
+          listings -> listings.forEach(listing -> add(listing, 0, scanned, out)));
+      return end(wanted, out, lastWriteMillis);
+    }
+  }
+
+  /**
+   * Whether the whole cluster was put back from old disks, so that it uses marks again. The group
+   * is then short of the shipped mark, or has reached it only after that was shipped.
+   */
+  private boolean wentBack(Work.Recall wanted) {
+    Work.Tail tail = wanted.tail();
+    Mark now = Mark.of(wanted.state(), tail.indexId());
+    if (wanted.state().marks().has(tail.indexId())
+        && now.isBefore(tail.from())
+        && now.nextSeqNo() != tail.from().nextSeqNo()) {
+      return true;
+    }
+    return tail.shippedMillis() > 0
+        && history.millisBefore(
+                wanted.state(), groupAtDepth(tail), (point, marks) -> mayFollow(tail, point, marks))
+            > tail.shippedMillis() + SKEW.toMillis();
+  }
+
+  private IntUnaryOperator groupAtDepth(Work.Tail tail) {
+    Ranges ranges = copies.maps().get().ranges();
+    return depth -> ranges.atDepth(depth).groupOf(tail.range().first());
   }
 
   /** Does what a leader asks of this member. */
@@ -95,12 +140,11 @@ public record Shipper(LocalCopies copies, EntryHistory history, Members members,
 
   private Optional<Stretch> fromHistory(Work.Recall wanted, Stretch.Writer out, Permit permit) {
     Work.Tail tail = wanted.tail();
-    Ranges ranges = copies.maps().get().ranges();
     return history
         .writesTo(
             tail.indexId(),
             wanted.state(),
-            depth -> ranges.atDepth(depth).groupOf(tail.range().first()),
+            groupAtDepth(tail),
             (point, marks) -> mayFollow(tail, point, marks))
         .map(
             entries -> {
@@ -152,14 +196,5 @@ public record Shipper(LocalCopies copies, EntryHistory history, Members members,
         && tail.from().isBefore(Mark.after(write))) {
       out.add(new Stretch.Write(millis, Item.of(write)));
     }
-  }
-
-  private void scan(Work.Tail tail, Stretch.Writer out, Permit permit) {
-    var _ =
-        copies.scan(
-            tail.indexId(),
-            tail.range(),
-            permit,
-            listings -> listings.forEach(listing -> add(listing, 0, tail, out)));
   }
 }

@@ -3,10 +3,16 @@ package io.evenkeel.rest.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.blob.FolderBlobs;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Endpoint;
 import io.evenkeel.tools.local.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +80,42 @@ class SnapshotFaultsIT {
       nodes.up();
       assertThat(first.contents("copy").stream().filter(each -> each.has("_source")).count())
           .isZero();
+    }
+  }
+
+  @Test
+  void aFrozenRepositoryHoldsUpNoOther() throws Exception {
+    try (TestCluster cluster = TestCluster.start(3, 1);
+        ClusterClient client = router(cluster, 0)) {
+      var backups = new Backups(client);
+      backups.ok("PUT", "/jobs", Backups.DEFINITION);
+      for (String name : List.of("frozen", "sound")) {
+        backups.ok(
+            "PUT",
+            "/_snapshot/" + name,
+            "{'type': 'fs', 'settings': {'location': '" + name + "', 'log_interval': '1s'}}");
+        backups.ok("PUT", "/_snapshot/" + name + "/base?wait_for_completion", "");
+      }
+      Backups.await(
+          () ->
+              backups.ok("GET", "/_snapshot/frozen/_log", "").toString().contains("shipped_until"));
+
+      // Every server reads this file in each round, and opening a pipe never ends.
+      Path root = cluster.local().settings().dir().resolve("snapshots/frozen");
+      Path start = root.resolve(new Archive(new FolderBlobs(root)).ids().getFirst().startFile());
+      Path pipe = root.resolve("pipe");
+      assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+      Files.move(pipe, start, StandardCopyOption.ATOMIC_MOVE);
+      Backups.await(
+          () ->
+              backups.ok("GET", "/_cluster/health", "").toString().contains("a round is overdue"));
+
+      backups.write(0, 300, 1);
+      backups.ok(
+          "POST",
+          "/_snapshot/sound/base/_restore?wait_for_completion",
+          Backups.as("then", ", 'until': '" + Backups.moment() + "'"));
+      backups.assertHolds("then", backups.contents("jobs"));
     }
   }
 

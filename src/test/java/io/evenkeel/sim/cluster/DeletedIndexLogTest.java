@@ -11,7 +11,6 @@ import io.evenkeel.runtime.Lists;
 import io.evenkeel.sim.HashOrder;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.blob.Repository;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +41,6 @@ class DeletedIndexLogTest {
   }
 
   @Test
-  @KnownBug(value = "moments-among-scanned-writes", failsAt = "does not have the times")
   void lastWritesAreShippedThoughEveryServerIsReplacedWhileNoRouterRuns() {
     new Deletion("1m", run -> run.replaceServers(run.cluster.routers)).run();
   }

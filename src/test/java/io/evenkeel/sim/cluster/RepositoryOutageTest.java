@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.snapshot.blob.FolderBlobs;
 import io.evenkeel.snapshot.blob.Storage;
 import java.io.IOException;
@@ -100,6 +101,21 @@ class RepositoryOutageTest {
                 assertThat(run.send("GET", "/_snapshot/reader/_all", "").status()).isEqualTo(500);
                 assertThat(run.send("GET", "/_snapshot/_status", "").status()).isEqualTo(200);
               });
+        });
+  }
+
+  @Test
+  void aMomentThatALateLogHasYetToReachMayBeAskedForAgain() {
+    play(
+        run -> {
+          run.begin("1s");
+          Address server = run.cluster.servers.getFirst().address;
+          long moment = run.add(2);
+          run.world.filter(
+              (_, to, message) -> to.equals(server) && message.toString().contains("Ship["));
+          assertThat(run.restore(moment).status()).isEqualTo(503);
+          run.world.filter((_, _, _) -> false);
+          assertThat(run.restoredUntil(moment)).isEqualTo(2);
         });
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.http.SimHttp.Answer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which index a moment gives, when several have had one name. */
 class RestoreInPlaceTest {
@@ -126,6 +128,33 @@ class RestoreInPlaceTest {
           run.pass(2);
           run.ok("POST", REPOSITORY + "/s/_restore?wait_for_completion", "");
           assertThat(run.restoredUntil("latest")).isOne();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepositoryThatMissedARestoreLogsItsIndexOnceItCan(boolean deletedMeanwhile) {
+    play(
+        run -> {
+          run.begin("1s");
+          run.ok("PUT", "/_snapshot/other", "{'type': 'fs', 'settings': {'location': 'other'}}");
+          run.ok("PUT", "/_snapshot/other/s?wait_for_completion", "");
+          Runnable mount = run.unmount();
+          run.ok("DELETE", "/jobs", "");
+          run.ok("POST", "/_snapshot/other/s/_restore?wait_for_completion", "");
+          long unlogged = run.add(2);
+          run.add(3);
+          if (deletedMeanwhile) {
+            run.ok("DELETE", "/jobs", "");
+          }
+          run.restartRouters(_ -> {});
+          mount.run();
+          assertThat(run.restoredUntil("latest")).isEqualTo(3);
+          run.ok("DELETE", "/copy", "");
+          assertThat(run.restore(unlogged).toString()).contains("had no log");
+          run.pass(3);
+          assertThat(run.jobs()).isOne();
+          assertThat(run.cluster.map().registry().toString()).doesNotContain("held/");
         });
   }
 }

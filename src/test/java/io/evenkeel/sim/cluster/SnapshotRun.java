@@ -52,7 +52,7 @@ class SnapshotRun extends SeededRun {
   private final List<String> snapshots = new ArrayList<>();
   private final Map<String, State> begunAt = new HashMap<>();
   private boolean writing;
-  private boolean unmounted;
+  boolean unmounted;
 
   SnapshotRun(long seed) {
     super(seed, _ -> {}, WholeNodes::new);
@@ -69,12 +69,13 @@ class SnapshotRun extends SeededRun {
     cluster.repeat(150, () -> loaded(this::write));
     cluster.await(() -> states.size() > 2, RECOVERY_LIMIT, () -> "no write");
     cluster.repeat(1_500, () -> loaded(this::operate));
-    cluster.repeat(4_000, () -> loaded(this::upset));
+    startMore();
     sufferFaults();
     cluster.await(
         () -> !writing && !unmounted && client.idle(),
         RECOVERY_LIMIT,
         () -> "a request has no reply");
+    checkMore();
 
     restore("base", states.getLast());
     restore("base", anyState());
@@ -184,19 +185,11 @@ class SnapshotRun extends SeededRun {
     }
   }
 
-  /** Gives the log another interval, or takes the repository's mount away for a while. */
-  private void upset() {
-    if (random.nextBoolean()) {
-      String body =
-          "{'type': 'fs', 'settings': {'location': 'r', 'log_interval': '%ds'}}"
-              .formatted(1 + random.nextInt(3));
-      client.send(call("PUT", REPOSITORY, body), _ -> {}, () -> {});
-    } else if (!unmounted) {
-      Runnable mount = unmount();
-      tally.count("mounts lost");
-      world.after(Duration.ofMillis(random.nextInt(3_000)), mount);
-    }
-  }
+  /** Adds to the load and the faults. */
+  void startMore() {}
+
+  /** Finishes and checks what {@link #startMore} began, and leaves no index of its own. */
+  void checkMore() {}
 
   /** Leaves an empty folder, in which nothing may be written, and returns what undoes that. */
   final Runnable unmount() {

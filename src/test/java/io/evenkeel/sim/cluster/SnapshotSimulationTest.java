@@ -2,6 +2,7 @@ package io.evenkeel.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,11 +17,21 @@ class SnapshotSimulationTest {
 
   @Test
   void whatIsRestoredIsWholeWhateverFailsOrSplitsMeanwhile() {
+    runSeeds(SnapshotRun::new);
+  }
+
+  @Test
+  void soItIsWhenTheLogIsUpsetAndAnIndexIsRestoredInPlace() {
+    assertThat(runSeeds(UpsetSnapshotRun::new).of(UpsetSnapshotRun.IN_PLACE))
+        .isGreaterThanOrEqualTo(SEEDS);
+  }
+
+  private static Tally runSeeds(IntFunction<SnapshotRun> runs) {
     var tally = new Tally();
     assertThat(IntStream.range(FIRST, FIRST + SEEDS))
         .allSatisfy(
             seed -> {
-              var run = new SnapshotRun(seed);
+              var run = runs.apply(seed);
               run.run();
               tally.addAll(run.tally);
             });
@@ -28,5 +39,6 @@ class SnapshotSimulationTest {
     assertThat(tally.of(SnapshotRun.RESTORED)).isGreaterThan(SEEDS / 2);
     assertThat(tally.of(SnapshotRun.MOMENTS)).isGreaterThan(SEEDS);
     assertThat(tally.of(SnapshotRun.REFUSING)).isLessThanOrEqualTo(SEEDS / 20);
+    return tally;
   }
 }

@@ -7,6 +7,7 @@ import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.SimServer;
 import io.evenkeel.router.RouterApi;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.server.IndexedServer;
@@ -39,6 +40,10 @@ final class WholeNodes implements AutoCloseable {
   private static final Duration SLOW_INDEX = Duration.ofMillis(300);
 
   final InstantSource time;
+
+  /** How far nodes' wall clocks are ahead of the true {@link #time}. */
+  final Map<Address, Duration> clockErrors = new HashMap<>();
+
   private final Path root;
   private final Map<SimNode, IndexedServer> runs = new LinkedHashMap<>();
   private final Map<ServerProcess, Path> folders = new HashMap<>();
@@ -87,7 +92,8 @@ final class WholeNodes implements AutoCloseable {
     node.threads()
         .within(
             () -> {
-              runs.put(node, IndexedServer.of(config, self, host, List::of, storage(), time));
+              runs.put(
+                  node, IndexedServer.of(config, self, host, List::of, storage(), clockOf(node)));
               runs.get(node).wiring().start();
             });
     return new SimServer(node, self, store, null, runs.get(node).wiring().replication(), null);
@@ -100,8 +106,13 @@ final class WholeNodes implements AutoCloseable {
         new RouterApi.Host(
             node.threads(), node, node.network(), node.calls(), process.maps, memory);
     var api =
-        RouterApi.start(config, process.toString(), host, new Departure(node), storage(), time);
+        RouterApi.start(
+            config, process.toString(), host, new Departure(node), storage(), clockOf(node));
     return new SimHttp(node.threads(), api.routes(), memory);
+  }
+
+  private InstantSource clockOf(SimNode node) {
+    return () -> time.instant().plus(clockErrors.getOrDefault(node.self(), Duration.ZERO));
   }
 
   Storage storage() {

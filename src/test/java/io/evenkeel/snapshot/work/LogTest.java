@@ -8,7 +8,6 @@ import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Sweep;
-import io.evenkeel.testing.KnownBug;
 import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;
@@ -25,21 +24,12 @@ class LogTest {
     assertThat(refusedShare(seed, _ -> 100)).isLessThanOrEqualTo(0.75);
   }
 
-  /** One write follows each page, so here most moments can lie within scans. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void soItIsWithPagesOfTheRealSize(long seed) {
-    assertThat(refusedShare(seed, IntUnaryOperator.identity())).isLessThan(1);
-  }
-
-  @Test
-  @KnownBug(value = "moments-among-scanned-writes", failsAt = "share of moments refused")
-  void asFewAreRefusedWithPagesOfTheRealSize() {
-    for (long seed = 1; seed <= 6; seed++) {
-      assertThat(refusedShare(seed, IntUnaryOperator.identity()))
-          .as("share of moments refused")
-          .isLessThanOrEqualTo(0.75);
-    }
+  void asFewAreRefusedWithPagesOfTheRealSize(long seed) {
+    assertThat(refusedShare(seed, IntUnaryOperator.identity()))
+        .as("share of moments refused")
+        .isLessThanOrEqualTo(0.75);
   }
 
   /** Restores to every moment. Only those of a round that followed a fault may be refused. */
@@ -100,19 +90,27 @@ class LogTest {
     }
   }
 
-  @Test
-  @KnownBug(value = "moments-go-by-the-leaders-clocks", failsAt = "writes before the moment")
-  void aLeadersFastClockKeepsNoWriteOutOfItsMoment() {
+  @ParameterizedTest
+  @ValueSource(ints = {10, 50, 80})
+  void writesAfterAClusterWasPutBackAreShipped(int writes) {
     try (var group = new OneGroup(1)) {
+      group.write(100);
       SnapshotId id = group.snapshot("base");
-      long aheadMillis = 5_000;
-      group.millis += aheadMillis;
+      var copy = new TreeMap<>(group.listings);
+      group.write(50);
+      Mark shipped = group.ship(group.pieceOf(id).mark());
+      long shippedMillis = group.millis;
+      group.millis += 60_000;
+      group.listings.clear();
+      group.listings.putAll(copy);
+      group.nextSeqNo = 100;
+      group.keepAtMost(0);
+      group.write(writes);
+      shipped = group.ship(shipped, shippedMillis);
       group.write(10);
-      long trueMillis = group.millis - aheadMillis;
-      group.ship(group.pieceOf(id).mark());
-      assertThat(group.restore(id, trueMillis))
-          .as("writes before the moment")
-          .isEqualTo(group.contents());
+      long moment = group.millis;
+      group.ship(shipped);
+      assertThat(group.restore(id, moment)).containsAll(group.contents());
     }
   }
 

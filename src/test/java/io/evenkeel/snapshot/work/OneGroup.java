@@ -36,6 +36,7 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Marks;
 import io.evenkeel.store.Owner;
+import io.evenkeel.store.RecordReader;
 import io.evenkeel.wire.Hashes;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -55,7 +56,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One group's listings in memory, under the real code of a server's part in snapshots and logs. */
-final class OneGroup implements AutoCloseable {
+final class OneGroup implements RecordReader, AutoCloseable {
   static final IndexId INDEX = new IndexId("jobs", 1, 0);
 
   private static final Replica SELF = new Replica(0, 1);
@@ -98,7 +99,7 @@ final class OneGroup implements AutoCloseable {
                     List.of())));
     copies =
         new LocalCopies(
-            new LocalCopies.Source(this::page, _ -> state()),
+            new LocalCopies.Source(this::page, _ -> state(), this),
             loop,
             state::map,
             new Headroom(),
@@ -173,6 +174,37 @@ final class OneGroup implements AutoCloseable {
         new ScanPage(page, page.isEmpty() ? null : listings.higherKey(page.getLast().hash())));
   }
 
+  @Override
+  public Listing get(int group, long indexId, long hash, String id) {
+    return listings.get(hash);
+  }
+
+  /** Writes go on between its pages of 20, as they do between those of {@link #page}. */
+  @Override
+  public Scan scanFrom(int group, long indexId, long firstHash) {
+    List<Listing> frozen = List.copyOf(listings.tailMap(firstHash).values());
+    LogPoint point = state().applied();
+    return new Scan() {
+      private int next;
+
+      @Override
+      public LogPoint point() {
+        return point;
+      }
+
+      @Override
+      public Listing next() {
+        if (next % pageSize.applyAsInt(20) == 0) {
+          betweenPages.run();
+        }
+        return next < frozen.size() ? frozen.get(next++) : null;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
   SnapshotId begin(String name) {
     SnapshotId id = SnapshotId.create(name);
     archive.begin(
@@ -218,12 +250,17 @@ final class OneGroup implements AutoCloseable {
 
   /** Ships one round, and returns where the next begins. */
   Mark ship(Mark from) {
+    return ship(from, 0);
+  }
+
+  /** The same, as the first of a turn that found the last round to be of that time. */
+  Mark ship(Mark from, long shippedMillis) {
     var ship =
         new Work.Ship(
             REPOSITORY,
             blobs.files.firstKey(),
             ++millis,
-            List.of(new Work.Tail(1, HashRange.ALL, from)));
+            List.of(new Work.Tail(1, HashRange.ALL, from, shippedMillis)));
     List<Stretch> stretches =
         new Shipper(copies, kept.history(), (_, _, _) -> new Work.Shipped(List.of()), time)
             .run(ship, blobs, Permit.ALWAYS)

@@ -1,0 +1,176 @@
+package io.evenkeel.snapshot.work;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.NodeRequest;
+import io.evenkeel.wire.Since;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * The clock that dates what goes into a log. It is this node's wall clock, unless most of a panel
+ * of up to five machines, this one included, show that to be wrong. Then it is the panel's median.
+ * Readings run on with the monotonic clock, so a jump here is outvoted at once. Thread-safe.
+ */
+public final class AgreedClock implements InstantSource {
+  private static final int LEVEL = 16;
+  private static final int PEERS = 4;
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final long TOLERANCE_NANOS = Duration.ofMillis(20).toNanos();
+
+  @Since(LEVEL)
+  record AskWallTime() implements NodeRequest<WallTime> {}
+
+  /** What a server's own clock says, in microseconds since 1970. */
+  @Since(LEVEL)
+  public record WallTime(long micros) {}
+
+  /** A peer's time, at some point between two readings of the monotonic clock here. */
+  private record Reading(Instant time, long askedNanos, long answeredNanos) {
+    Instant at(long nowNanos) {
+      return time.plusNanos(nowNanos - answeredNanos + (answeredNanos - askedNanos) / 2);
+    }
+
+    long errorNanos(long nowNanos) {
+      return TOLERANCE_NANOS
+          + (answeredNanos - askedNanos) / 2
+          + Timing.drift(nowNanos - askedNanos);
+    }
+
+    /** 1 if that time is surely ahead of the peer's, -1 if it is surely behind, or else 0. */
+    int judge(Instant other, long nowNanos) {
+      Duration ahead = Duration.between(at(nowNanos), other);
+      return ahead.abs().compareTo(Duration.ofNanos(errorNanos(nowNanos))) <= 0
+          ? 0
+          : ahead.isNegative() ? -1 : 1;
+    }
+
+    /** A slow answer does not replace a better one that it bears out. */
+    Reading or(Reading next, long nowNanos) {
+      return errorNanos(nowNanos) < next.errorNanos(nowNanos)
+              && next.judge(at(nowNanos), nowNanos) == 0
+          ? this
+          : next;
+    }
+  }
+
+  private final Calls calls;
+  private final Loop loop;
+  private final InstantSource own;
+  private final Map<Address, Reading> readings = new ConcurrentHashMap<>();
+
+  // Confined to the loop.
+  private ClusterMap map = ClusterMap.EMPTY;
+  private boolean polling;
+
+  private AgreedClock(Calls calls, Loop loop, InstantSource own) {
+    this.calls = calls;
+    this.loop = loop;
+    this.own = own;
+  }
+
+  /** It asks its peers only while some repository takes a log. */
+  public static AgreedClock start(Calls calls, Loop loop, MapSource maps, InstantSource own) {
+    var clock = new AgreedClock(calls, loop, own);
+    calls.serve(
+        AskWallTime.class,
+        Runnable::run,
+        _ ->
+            completedFuture(new WallTime(ChronoUnit.MICROS.between(Instant.EPOCH, own.instant()))));
+    maps.subscribe(loop, clock::follow);
+    return clock;
+  }
+
+  @Override
+  public Instant instant() {
+    // A pause between the two readings must not pass for a jump.
+    long beforeNanos = loop.nowNanos();
+    Instant time = own.instant();
+    long nowNanos = loop.nowNanos();
+    int panel = 1;
+    int ahead = 0;
+    int behind = 0;
+    for (Reading each : readings.values()) {
+      panel++;
+      ahead += each.judge(time, nowNanos) > 0 ? 1 : 0;
+      behind += each.judge(time, beforeNanos) < 0 ? 1 : 0;
+    }
+    if (2 * Math.max(ahead, behind) <= panel) {
+      return time;
+    }
+    List<Instant> all =
+        Stream.concat(Stream.of(time), readings.values().stream().map(each -> each.at(nowNanos)))
+            .sorted()
+            .toList();
+    return all.get(all.size() / 2);
+  }
+
+  private void follow(ClusterMap next) {
+    map = next;
+    if (!polling) {
+      poll();
+    }
+  }
+
+  private void poll() {
+    polling = map.featureLevel() >= LEVEL && Shipper.isNeededBy(map);
+    List<Address> peers = polling ? peers() : List.of();
+    readings.keySet().retainAll(peers);
+    peers.forEach(this::read);
+    if (polling) {
+      loop.schedule(PERIOD, this::poll);
+    }
+  }
+
+  private void read(Address peer) {
+    long askedNanos = loop.nowNanos();
+    var _ =
+        calls
+            .call(peer, new AskWallTime(), PERIOD)
+            .thenAccept(
+                reply -> {
+                  long nowNanos = loop.nowNanos();
+                  var reading =
+                      new Reading(
+                          Instant.EPOCH.plus(reply.micros, ChronoUnit.MICROS),
+                          askedNanos,
+                          nowNanos);
+                  readings.merge(peer, reading, (old, next) -> old.or(next, nowNanos));
+                });
+  }
+
+  /** The next servers after this node, one for each other machine, and live ones first. */
+  private List<Address> peers() {
+    var ring = new ArrayList<>(map.servers());
+    ring.removeIf(server -> server.state() == ServerInfo.State.GONE);
+    var machines = new HashSet<String>();
+    int place = ring.stream().map(ServerInfo::address).toList().indexOf(calls.self());
+    if (place >= 0) {
+      machines.add(ring.get(place).machine());
+    }
+    Collections.rotate(ring, place >= 0 ? -place : calls.self().toString().hashCode());
+    ring.sort(Comparator.comparing(server -> !server.live()));
+    return ring.stream()
+        .filter(server -> machines.add(server.machine()))
+        .limit(PEERS)
+        .map(ServerInfo::address)
+        .toList();
+  }
+}

@@ -1,0 +1,54 @@
+package io.evenkeel.sim.cluster;
+
+import static io.evenkeel.sim.cluster.BackupScript.play;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WrongClocksTest {
+  @ParameterizedTest
+  @CsvSource({"5, false", "-5, false", "3600, true", "-3600, true"})
+  void aLeadersWrongClockMovesNoWriteAcrossAMoment(int seconds, boolean jumps) {
+    play(
+        run -> {
+          Runnable goWrong =
+              () ->
+                  run.cluster.whole.clockErrors.put(
+                      run.cluster.servers.getFirst().address, Duration.ofSeconds(seconds));
+          if (!jumps) {
+            goWrong.run();
+          }
+          run.begin("1s");
+          goWrong.run();
+          IntStream.range(2, 40).forEach(run::add);
+          run.pass(1);
+          long moment = run.cluster.whole.time.millis() - 10;
+          IntStream.range(40, 80).forEach(run::add);
+          assertThat(run.restoredUntil(moment)).as("writes before the moment").isEqualTo(39);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, -600})
+  void theRoutersWrongClocksDoNotMoveASnapshot(int seconds) {
+    play(
+        run -> {
+          run.cluster.routers.forEach(
+              router ->
+                  run.cluster.whole.clockErrors.put(router.address, Duration.ofSeconds(seconds)));
+          run.register("1s");
+          long before = run.add(2);
+          run.pass(2);
+          run.add(3);
+          run.snapshot();
+          run.pass(1);
+          assertThat(run.restoredUntil(run.add(4))).isEqualTo(4);
+          run.ok("DELETE", "/copy", "");
+          assertThat(run.restore(before).toString()).contains("Choose an earlier snapshot");
+        });
+  }
+}
