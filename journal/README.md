@@ -117,6 +117,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Finding the slow server and the slow search](vitals.md)
 - [Running tests side by side](tests-side-by-side.md)
 - [One meaning for each name](names.md)
+- [Where the manual disagreed with itself](where-the-manual-disagreed.md)
 - [JVM options](jvm-options.md)
 - [A server's memory](server-memory.md)
 - [Restarting, and the first 30 seconds](restarting.md)
