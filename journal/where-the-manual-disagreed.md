@@ -17,6 +17,6 @@ A review of `2e4dda70` listed 16 such places. Each was to be settled toward the 
 | 11 | One failed server | 8 s for a silent one. One that still answers cannot be told from an overloaded one, whose eviction makes the overload worse, so it gets up to 30 s. |
 | 12 | What `verify` excuses | No word. A server that is filling is not healthy, as promise 5 defines that. |
 | 13 | Full disks | The manual's table is right. Deletes need room too, so they cannot outlast the reserve. |
-| 14 | A failed disk write | The server leaves the groups that can go on without it, and answers for the others. |
+| 14 | A failed disk write | Both, in turn. The server leaves its groups, opens its store again, and then answers searches and gets. |
 | 15 | Forwarding | Only past a cut link. The changelog spoke of the usual way. |
 | 16 | A redefinition's switch | [Placement](../docs/placement.md#before-a-drain-or-a-switch) alone says how long it waits. |
