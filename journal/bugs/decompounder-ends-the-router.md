@@ -11,6 +11,6 @@ Kind: crash or hang
 
 **Fix.** `Decompounder` charges the budget for the most parts that it holds at once, as it finds them.
 
-**Test.** `LimitsIT`, the filter `dictionary_decompounder`.
+**Test.** `ListingLimitsIT`, the filter `dictionary_decompounder`.
 
 **Cost.** None for words of up to 64 parts.

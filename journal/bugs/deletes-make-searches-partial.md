@@ -18,4 +18,4 @@ Queuing deletes without their old sources would have mended only this case, and 
 
 **Cost.** Writes wait for the index from 24 MiB on, however quick it is. Entries that wait stay on the heap, within the routers' windows for unacknowledged writes.
 
-One run on heavily overloaded cores still had 7 partial counts in 1,651, and was not traced. Another had none.
+One run on heavily overloaded cores still had 7 partial counts in 1,651, and another had none. Searches that meet lagging indexes [now get a 429](split-makes-searches-partial.md#when-all-members-lag).

@@ -11,6 +11,6 @@ Kind: crash or hang
 
 **Fix.** Aggregations are charged to the request as they are unpacked, through the meter of `ByteReader`. Empty `terms` share one object.
 
-**Test.** `LimitsIT`, the search `empty facets`.
+**Test.** `SearchLimitsIT`, the search `empty facets`.
 
 **Cost.** An answer whose objects do not fit gets a 413 or a 429.

@@ -11,6 +11,6 @@ Kind: crash or hang
 
 **Fix.** Examples are read one at a time, and only the distinct terms of the named fields are kept. They count in the query's budget, so few threads hold many at once. Work that has a turn for large analysis no longer waits for a second one.
 
-**Test.** `LimitsIT`, the search `large examples`.
+**Test.** `SearchLimitsIT`, the search `large examples`.
 
 **Cost.** One `more_like_this` is limited to 32 MiB of distinct terms.

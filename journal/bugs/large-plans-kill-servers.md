@@ -11,6 +11,6 @@ Kind: crash or hang
 
 **Fix.** `ByteReader` tells a meter what decoded values take, as it makes them. `PlanReader` decodes a large plan alone, and charges it to the new heap share `LARGE_PLANS`. A router charges its request for the buffers in which it packs a plan, as they grow: four such searches once ended a router of 256 MiB.
 
-**Test.** `LimitsIT`, the search `repeated query`.
+**Test.** `SearchLimitsIT`, the search `repeated query`.
 
 **Cost.** An addition for each value that is decoded. Such searches get a 400 or a 429. A query is still sent once for each `top_hits`.

@@ -11,6 +11,6 @@ Kind: crash or hang
 
 **Fix.** They are counted as they grow.
 
-**Test.** `LimitsIT`, the search `long tags`.
+**Test.** `SearchLimitsIT`, the search `long tags`.
 
 **Cost.** A hit's highlights are limited to 8 Mi characters, four times the largest listing.

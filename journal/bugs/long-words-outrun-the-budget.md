@@ -3,7 +3,7 @@
 Status: fixed
 Kind: crash or hang
 
-**Found by** the cases of `LimitsIT`.
+**Found by** the cases of `ListingLimitsIT`.
 
 **How it showed.** Fifty `word_delimiter` filters ran a heap of 256 MiB out on one word of 20,000 characters. The `ngram` filter took seconds for such a word.
 

@@ -11,6 +11,6 @@ Kind: crash or hang
 
 **Fix.** Each value is printed straight into the response.
 
-**Test.** `LimitsIT`, the search `many formats`.
+**Test.** `SearchLimitsIT`, the search `many formats`.
 
 **Cost.** None.

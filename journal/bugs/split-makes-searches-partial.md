@@ -1,6 +1,6 @@
 # A split during a load made searches partial
 
-Status: open
+Status: fixed
 Kind: other
 
 **Found by** a tester of growth.
@@ -16,5 +16,15 @@ That also let an edit be acknowledged, and a refresh end, before the indexes had
 
 **Cost.** None.
 
-**Still open.** With that fix, on cores that other work filled too, 7 of about 140 searches were partial in each of two runs. Some came before any server was added.
-The cause was not traced. Probably every member released new listings on an estimate of its index's pace, and then missed the 2 s.
+## When all members lag
+
+With that fix, on cores that other work filled too, 7 of about 140 searches were still partial, some before any server was added.
+
+**Cause.** Members release new listings on an estimate of their index's pace, and refuse searches if they then miss the 2 s. All get the same writes, so they can miss it together. A router took any refusal by all members for an outage.
+
+**Fix.** A refusal says whether the member only lags: it is in sync, its index follows the group, and its lease has lapsed for under 8 s. A member that lacks the search's map lags too.
+If such a group has two live members and still no answer after the usual wait, the search gets a 429. No estimate could have been safe, since the cores can be taken away after it is made.
+
+**Test.** `LaggingTest`, and `TrailingIndexesTest.anIndexThatMissesItsTimeOnlyLagsButOneThatHasFailedDoesNot`.
+
+**Cost.** Those searches are refused where they were partial. `Protocol.Reply` has a new component, so the fix takes effect at feature level 16.

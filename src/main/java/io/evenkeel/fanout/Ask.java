@@ -146,6 +146,7 @@ final class Ask {
     peers.get(server).owed -= overdue ? 1 : 0;
     if (got != null) {
       peers.get(server).heard(got.load(), peers.loop.nowNanos());
+      gather.lagging.heard(server, got, shares);
     }
     if (got != null && (!got.isRefusal() || (overdue && gather.done))) {
       peers

@@ -43,6 +43,7 @@ final class Gather {
   final ScopeCutter.Cut cut;
   final Hold hold;
   final Relief relief;
+  final Lagging lagging;
   final Set<Address> relieved;
   final List<Exchange> sent = new ArrayList<>();
 
@@ -110,6 +111,7 @@ final class Gather {
     leftAtNanos = peers.loop.nowNanos();
     weight = weightOf(batch.searches / peers.credit.load().capacity(), lane);
     relief = new Relief(this, batch.isRelayed());
+    lagging = new Lagging(peers, frame);
     hold = batch.kind.scope().hold();
     relieved = hold.isNone() ? relief.toRelieve(cut, weight) : Set.of();
     root = new Attempt(this, null);
@@ -320,6 +322,11 @@ final class Gather {
     root.collect(counted, leftOut);
     if (metFullQueue && !outdated && !leftOut.isEmpty()) {
       refuse(FrameQueue.full());
+      return;
+    }
+    // A relay's asker tries for itself, and an outdated search starts again.
+    if (!batch.isRelayed() && !outdated && leftNanos() > 0 && lagging.explainsAny(leftOut)) {
+      refuse(Lagging.refusal());
       return;
     }
     end();

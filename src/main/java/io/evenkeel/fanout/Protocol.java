@@ -71,6 +71,7 @@ final class Protocol {
    * @param load how busy the server is in the frame's lane, or the relay's range
    * @param heldNanos for how long the answering node had the request
    * @param queueFull whether it is a refusal from a node whose queue has no room
+   * @param lagging the groups that a server refused only for {@linkplain Lagging lagging}
    */
   record Reply(
       byte[] answers,
@@ -81,7 +82,12 @@ final class Protocol {
       Rota.@Nullable Outlook outlook,
       Load load,
       long heldNanos,
-      boolean queueFull) {
+      boolean queueFull,
+      @Since(16) List<Integer> lagging) {
+    Reply {
+      lagging = Objects.requireNonNullElse(lagging, List.of());
+    }
+
     /** One that {@link #with} has yet to complete. */
     Reply(
         byte[] answers,
@@ -90,7 +96,17 @@ final class Protocol {
         Coverage coverage,
         long newestMap,
         Rota.@Nullable Outlook outlook) {
-      this(answers, glossary, leftOut, coverage, newestMap, outlook, Load.UNKNOWN, 0, false);
+      this(
+          answers,
+          glossary,
+          leftOut,
+          coverage,
+          newestMap,
+          outlook,
+          Load.UNKNOWN,
+          0,
+          false,
+          List.of());
     }
 
     static Reply refusal(boolean outdated, long newestMap) {
@@ -105,12 +121,19 @@ final class Protocol {
 
     Reply with(Load newest, long nanos) {
       return new Reply(
-          answers, glossary, leftOut, coverage, newestMap, outlook, newest, nanos, queueFull);
+          answers, glossary, leftOut, coverage, newestMap, outlook, newest, nanos, queueFull,
+          lagging);
     }
 
     Reply withQueueFull(boolean full) {
       return new Reply(
-          answers, glossary, leftOut, coverage, newestMap, outlook, load, heldNanos, full);
+          answers, glossary, leftOut, coverage, newestMap, outlook, load, heldNanos, full, lagging);
+    }
+
+    Reply withLagging(List<Integer> groups) {
+      return new Reply(
+          answers, glossary, leftOut, coverage, newestMap, outlook, load, heldNanos, queueFull,
+          groups);
     }
 
     long bytes() {

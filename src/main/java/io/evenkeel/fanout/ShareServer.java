@@ -161,7 +161,21 @@ public final class ShareServer {
             answered ->
                 answered == null
                     ? mapWait.refusal().withQueueFull(desk.queue.isFull())
-                    : replyWith(answered, ask, asOf));
+                    : replyWith(answered, ask, asOf))
+        .thenApply(reply -> explained(reply, ask, asOf));
+  }
+
+  private Reply explained(Reply reply, AskShares ask, ClusterMap asOf) {
+    List<Share> refused = reply.isRefusal() ? ask.shares() : reply.leftOut();
+    if (refused.isEmpty()) {
+      return reply;
+    }
+    return reply.withLagging(
+        refused.stream()
+            .map(Share::group)
+            .distinct()
+            .filter(group -> guard.needsOnlyTime(group, ask.frame().indexId(), asOf))
+            .toList());
   }
 
   /** Gives null for a refusal, as the next steps do. */

@@ -6,6 +6,7 @@ import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
+import io.evenkeel.schema.json.StrictJson;
 import java.util.concurrent.Executor;
 
 /**
@@ -43,12 +44,19 @@ public record RestRequest(
 
   /** The body as an object, which is empty if there is no body. */
   public ObjectNode json() {
+    payForTree();
     return Json.parseObject(body);
+  }
+
+  /** Charges for the body's tree, which can take thirty times its size. */
+  public void payForTree() {
+    memory.add(StrictJson.treeBytes(body));
   }
 
   /** The body as an object, or a 400 if there is none. */
   public ObjectNode requiredJson() {
-    return Json.parseObject(requiredBody());
+    var _ = requiredBody();
+    return json();
   }
 
   /** The body, or a 400 if there is none. */

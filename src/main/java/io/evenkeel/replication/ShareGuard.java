@@ -23,6 +23,14 @@ public interface ShareGuard {
   }
 
   /**
+   * Whether a refusal of the group points to no failure: this server is in sync, its index follows
+   * the group, and its lease has lapsed for no longer than on a starved machine.
+   */
+  default boolean needsOnlyTime(int group, long indexId, ClusterMap asOf) {
+    return false;
+  }
+
+  /**
    * Completes with whether {@link #canAnswer} takes account of every edit of that owner's share
    * that any reply has shown so far. Ask once, when a search has come, and refuse the share if not.
    * If the index trails an edit, it may wait for another member, or for the index.

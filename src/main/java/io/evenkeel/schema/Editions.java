@@ -122,7 +122,8 @@ public final class Editions {
    * use on listings.
    */
   private static List<JsonNode> indexing(JsonNode definition) {
-    JsonNode mappings = definition.get("mappings").deepCopy();
+    ObjectNode mappings = definition.get("mappings").deepCopy();
+    mappings.remove("_meta");
     dropSearchAnalyzers(mappings);
     List<String> names = new ArrayList<>(List.of("default", "standard", "simple"));
     addChainNames(mappings, names);

@@ -101,6 +101,10 @@ public final class Schema {
     if (tree.has("aliases")) {
       tree.putRawValue("aliases", new RawValue(aliasesText));
     }
+    // No node reads it, and its tree would be copied several times for each change.
+    if (tree.get("mappings") instanceof ObjectNode mappings && mappings.has("_meta")) {
+      mappings.putRawValue("_meta", new RawValue(mappings.get("_meta").toString()));
+    }
     IndexSettings.respell(tree.path("settings"));
     if (definition.path("format").asInt() != FORMAT) {
       throw new IllegalStateException(
@@ -377,7 +381,7 @@ public final class Schema {
 
   /** A copy of the mappings, as {@code GET _mapping} shows them. */
   public JsonNode mappings() {
-    return definition.get("mappings").deepCopy();
+    return StrictJson.stored(definition.get("mappings").toString());
   }
 
   /** A copy of the settings, as {@code GET _settings} shows them under {@code index}. */

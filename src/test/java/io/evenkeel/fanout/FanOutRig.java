@@ -44,6 +44,7 @@ final class FanOutRig {
   final Map<Integer, CompletableFuture<Boolean>> clearances = new HashMap<>();
 
   final Map<Integer, ShareGuard> guards = new HashMap<>();
+  final Set<Integer> laggingServers = new HashSet<>();
   final Map<Integer, CompletableFuture<Boolean>> confirmations = new HashMap<>();
   final Map<Integer, Duration> searchTimes = new HashMap<>();
   final SimNode router;
@@ -89,6 +90,11 @@ final class FanOutRig {
             public boolean canAnswer(int group, long index, long version) {
               return map.group(group).members().contains(id)
                   && guards.getOrDefault(id, (_, _, _) -> true).canAnswer(group, index, version);
+            }
+
+            @Override
+            public boolean needsOnlyTime(int group, long index, ClusterMap asOf) {
+              return laggingServers.contains(id);
             }
 
             @Override

@@ -27,6 +27,10 @@ public final class SimHttp {
 
   public record Answer(int status, JsonNode json) {}
 
+  /** A route, by its last path, which is the one that names most. */
+  public record Endpoint(String name, String method, String pattern, int maxBodyBytes) {}
+
+  private final List<Route> all;
   private final SimThreads threads;
   private final RouteTable routes;
   private final MemoryBudget memory;
@@ -34,10 +38,20 @@ public final class SimHttp {
 
   public SimHttp(SimThreads threads, List<Route> routes, MemoryBudget memory) {
     this.threads = threads;
+    all = routes;
     this.routes = new RouteTable(routes);
     this.memory = memory;
     stalls = new IoStallWatch(threads);
     threads.every(IoStallWatch.TICK, stalls::tick);
+  }
+
+  public List<Endpoint> endpoints() {
+    return all.stream().map(SimHttp::endpoint).toList();
+  }
+
+  private static Endpoint endpoint(Route route) {
+    Route.Path path = route.paths().getLast();
+    return new Endpoint(route.name(), path.method(), path.pattern(), route.maxBodyBytes());
   }
 
   /**

@@ -71,6 +71,21 @@ class TrailingIndexesTest {
   }
 
   @Test
+  void anIndexThatMissesItsTimeOnlyLagsButOneThatHasFailedDoesNot() {
+    SERVERS.forEach(server -> rig.server(server).index().stall(false));
+    rig.put("a", "one");
+    rig.run(3);
+    assertThat(SERVERS).noneMatch(server -> rig.canAnswer(server, 0)).allMatch(this::needsOnlyTime);
+
+    SERVERS.forEach(server -> rig.server(server).index().fail());
+    assertThat(SERVERS).noneMatch(this::needsOnlyTime);
+  }
+
+  private boolean needsOnlyTime(int server) {
+    return rig.server(server).replication().needsOnlyTime(0, rig.indexId(), rig.map());
+  }
+
+  @Test
   void anExportOutwaitsIndexesThatHaveNoRoom() {
     SERVERS.forEach(server -> rig.server(server).index().fillUp());
     for (String id : List.of("a", "b")) {

@@ -10,6 +10,7 @@ import io.evenkeel.schema.json.StrictJson;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Reads the {@code filters} aggregation, and makes those of one bucket. */
 final class FilterBuckets {
@@ -21,8 +22,7 @@ final class FilterBuckets {
 
   /** One bucket, whose listings the plan chooses without a filter. */
   static Aggregation single(String type, AggPlan plan, Aggregations subs) {
-    var label = new FixedBuckets.Label("", StrictJson.newObject());
-    return new FixedBuckets(type, plan, FixedBuckets.Layout.SINGLE, List.of(label), subs);
+    return new FixedBuckets(type, plan, FixedBuckets.Layout.SINGLE, List.of(label("")), subs);
   }
 
   /** One bucket of every listing that an alias's filter leaves, whatever the query. */
@@ -59,15 +59,16 @@ final class FilterBuckets {
 
   private static Aggregation of(
       String type, FixedBuckets.Layout layout, Map<String, Node> filters, Aggregations subs) {
-    var labels =
-        filters.keySet().stream()
-            .map(key -> new FixedBuckets.Label(key, StrictJson.newObject()))
-            .toList();
+    var labels = filters.keySet().stream().map(FilterBuckets::label).toList();
     return new FixedBuckets(
         type,
         new AggPlan.Filters(List.copyOf(filters.values()), subs.plans()),
         layout,
         labels,
         subs);
+  }
+
+  private static Supplier<FixedBuckets.Label> label(String key) {
+    return () -> new FixedBuckets.Label(key, StrictJson.newObject());
   }
 }

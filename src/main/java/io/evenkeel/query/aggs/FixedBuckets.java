@@ -8,15 +8,17 @@ import io.evenkeel.query.result.AggPartial;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An aggregation whose buckets are known in advance: ranges or filters.
  *
- * @param labels one per bucket of the plan
+ * @param labels one per bucket of the plan. Each is made when it is written, since it can take far
+ *     more memory than the request did
  */
 record FixedBuckets(
-    String typeName, AggPlan plan, Layout layout, List<Label> labels, Aggregations subs)
+    String typeName, AggPlan plan, Layout layout, List<Supplier<Label>> labels, Aggregations subs)
     implements Aggregation {
   /** One bucket on its own, an object of buckets by key, or an array of them. */
   enum Layout {
@@ -53,11 +55,12 @@ record FixedBuckets(
   private void writeEach(AggPartial.Buckets buckets, Rendering rendering, JsonGenerator json)
       throws IOException {
     for (int i = 0; i < labels.size(); i++) {
+      Label label = labels.get(i).get();
       if (layout == Layout.KEYED) {
-        json.writeFieldName(labels.get(i).key());
+        json.writeFieldName(label.key());
       }
       json.writeStartObject();
-      for (Map.Entry<String, JsonNode> field : labels.get(i).fields().properties()) {
+      for (Map.Entry<String, JsonNode> field : label.fields().properties()) {
         if (field.getValue().isNumber()) {
           json.writeNumberField(field.getKey(), field.getValue().doubleValue());
         } else {

@@ -79,7 +79,7 @@ final class RangeBuckets {
         type,
         plan.apply(ranges),
         keyed ? FixedBuckets.Layout.KEYED : FixedBuckets.Layout.ARRAY,
-        Lists.map(ranges, range -> label(range, keyed)),
+        Lists.map(ranges, range -> () -> label(range, keyed)),
         subs);
   }
 

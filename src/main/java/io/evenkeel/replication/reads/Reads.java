@@ -13,6 +13,7 @@ import io.evenkeel.replication.PeerMessage.Owe;
 import io.evenkeel.replication.PeerMessage.Owing;
 import io.evenkeel.replication.ScanPage;
 import io.evenkeel.replication.ShareGuard;
+import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
@@ -20,6 +21,7 @@ import io.evenkeel.replication.member.SearchedShare;
 import io.evenkeel.replication.member.Standing;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import java.time.Duration;
@@ -63,6 +65,18 @@ public final class Reads implements ShareGuard {
       }
     }
     return !copies.isEmpty();
+  }
+
+  @Override
+  public boolean needsOnlyTime(int group, long indexId, ClusterMap asOf) {
+    List<Standing> copies = copiesOf(group, asOf);
+    return !copies.isEmpty()
+        && copies.stream()
+            .allMatch(
+                each ->
+                    each.leased(host.now() - Timing.STALL)
+                        && host.index.searchablePosition(each.group(), indexId, asOf.version())
+                            != IndexProgress.NOT_READY);
   }
 
   private List<Standing> copiesOf(int group, ClusterMap asOf) {

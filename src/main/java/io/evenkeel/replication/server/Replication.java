@@ -217,6 +217,11 @@ public final class Replication implements ShareGuard, Mover {
   }
 
   @Override
+  public boolean needsOnlyTime(int group, long indexId, ClusterMap asOf) {
+    return reads.needsOnlyTime(group, indexId, asOf);
+  }
+
+  @Override
   public CompletableFuture<Boolean> confirm(int group, int owner, long indexId, ClusterMap asOf) {
     return reads.confirm(group, owner, indexId, asOf);
   }

@@ -72,6 +72,7 @@ public final class Admin {
     Duration timeout = params.duration("timeout", DEFAULT_TIMEOUT);
     Health.Status wanted = wantedHealth(params);
     boolean restored = params.flag("restored", false);
+    request.payForTree();
     if (params.flag("dry_run", false)) {
       return RestResponse.ok(
           Json.object().set(name, shown(indexes.define(name, request.body(), restored))));

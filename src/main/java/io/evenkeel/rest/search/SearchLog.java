@@ -18,7 +18,6 @@ import io.evenkeel.vitals.SlowSearch;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Counts and times each search, and describes the slow ones to the slow log. Thread-safe. */
 public record SearchLog(
@@ -34,8 +33,7 @@ public record SearchLog(
     private final long startNanos;
     private final Params params;
     private final byte[] body;
-    private volatile @Nullable SearchRequest parsed;
-    private volatile boolean slowToParse;
+    private volatile boolean costly;
 
     Entry(long startNanos, Params params, byte[] body) {
       this.startNanos = startNanos;
@@ -47,13 +45,16 @@ public record SearchLog(
       return params;
     }
 
+    /** It is not kept, or a search that is parsed again would be held twice and charged once. */
     SearchRequest parsed(SearchRequest request) {
-      parsed = request;
+      if (request.highlighter() != null || PlanCost.isCostly(request.plan())) {
+        costly = true;
+      }
       return request;
     }
 
     void slowToParse() {
-      slowToParse = true;
+      costly = true;
     }
 
     /** Writes the answer, which ends the search: highlighting is part of what it costs. */
@@ -77,7 +78,6 @@ public record SearchLog(
       traffic.record(complete, 1 - complete, startNanos);
       long tookMillis = (Platform.nanoTime() - startNanos) / 1_000_000;
       if (slowLog.isSlow(tookMillis)) {
-        boolean costly = isCostly();
         String server = lastServer < 0 ? "" : coordination.map().server(lastServer).name();
         slowLog.add(
             tookMillis,
@@ -86,13 +86,6 @@ public record SearchLog(
                 new SlowSearch(
                     clock.millis(), router, tookMillis, costly, outcome, server, text()));
       }
-    }
-
-    private boolean isCostly() {
-      SearchRequest request = parsed;
-      return slowToParse
-          || (request != null
-              && (request.highlighter() != null || PlanCost.isCostly(request.plan())));
     }
 
     private String text() {

@@ -1,6 +1,7 @@
 package io.evenkeel.schema.analysis;
 
 import java.io.Reader;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -50,11 +51,31 @@ final class Chain extends Analyzer {
   /** A character filter. */
   record CharStep(UnaryOperator<Reader> wrap, boolean onPartialWords) {}
 
+  /**
+   * Each filter's buffers grow to fit the longest word that it has met, and no budget counts them
+   * afterwards. Lucene would keep them for every thread, even one that has ended.
+   */
+  private static final class WeakReuse extends ReuseStrategy {
+    @Override
+    public @Nullable TokenStreamComponents getReusableComponents(Analyzer analyzer, String field) {
+      return getStoredValue(analyzer) instanceof WeakReference<?> kept
+          ? (TokenStreamComponents) kept.get()
+          : null;
+    }
+
+    @Override
+    public void setReusableComponents(
+        Analyzer analyzer, String field, TokenStreamComponents components) {
+      setStoredValue(analyzer, new WeakReference<>(components));
+    }
+  }
+
   private final List<CharStep> charFilters;
   private final Supplier<Tokenizer> tokenizer;
   private final List<Step> steps;
 
   Chain(List<CharStep> charFilters, Supplier<Tokenizer> tokenizer, List<Step> steps) {
+    super(new WeakReuse());
     this.charFilters = List.copyOf(charFilters);
     this.tokenizer = tokenizer;
     this.steps = List.copyOf(steps);

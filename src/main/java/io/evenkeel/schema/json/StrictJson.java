@@ -32,6 +32,9 @@ public final class StrictJson {
   /** How deep objects and arrays may nest. */
   public static final int MAX_DEPTH = 100;
 
+  private static final int MAX_TOKENS = 500_000;
+  private static final int TREE_BYTES_PER_TOKEN = 48;
+
   /** Keeps decimals exactly as they were written. */
   public static final JsonMapper MAPPER =
       JsonMapper.builder(
@@ -41,7 +44,7 @@ public final class StrictJson {
                   .streamReadConstraints(
                       StreamReadConstraints.builder()
                           .maxNestingDepth(MAX_DEPTH)
-                          .maxTokenCount(500_000)
+                          .maxTokenCount(MAX_TOKENS)
                           .build())
                   .build())
           .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
@@ -168,6 +171,15 @@ public final class StrictJson {
       }
     }
     return newObject();
+  }
+
+  /** About how much of the heap the tree of that text takes, without parsing it. */
+  public static long treeBytes(byte[] json) {
+    long tokens = 0;
+    for (byte b : json) {
+      tokens += b == ',' || b == ':' || b == '{' || b == '[' ? 1 : 0;
+    }
+    return json.length + TREE_BYTES_PER_TOKEN * Math.min(tokens, MAX_TOKENS);
   }
 
   public static ObjectNode newObject() {

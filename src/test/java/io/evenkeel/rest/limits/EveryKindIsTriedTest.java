@@ -2,16 +2,22 @@ package io.evenkeel.rest.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.http.SimHttp.Endpoint;
+import io.evenkeel.sim.cluster.Endpoints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A new kind of query, aggregation, field or token filter needs a case for {@link LimitsIT}. */
+/**
+ * A new kind of query, aggregation, field, token filter or endpoint needs a case for {@link
+ * AtTheLimits}.
+ */
 class EveryKindIsTriedTest {
   private static final Pattern LABELS = Pattern.compile("case (\"[^>]*) ->");
   private static final Pattern NAME = Pattern.compile("\\w+");
@@ -40,5 +46,14 @@ class EveryKindIsTriedTest {
     tried.addAll(HardListings.all().keySet());
 
     assertThat(kinds).hasSizeGreaterThan(10).isSubsetOf(tried);
+  }
+
+  @Test
+  void eachEndpointThatTakesALargeBodyHasACase() {
+    assertThat(Endpoints.all())
+        .filteredOn(endpoint -> endpoint.maxBodyBytes() > 64 << 10)
+        .map(Endpoint::name)
+        .hasSizeGreaterThan(10)
+        .isSubsetOf(HardRequests.ALL.keySet());
   }
 }

@@ -2,7 +2,6 @@ package io.evenkeel.rest.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Endpoint;
@@ -17,30 +16,27 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.FieldSource;
 
 /**
- * Takes each kind of query, aggregation, field and token filter to its limits, alone and several at
- * once, on nodes with small heaps. Each must be answered, or refused for a limit that is named. No
- * node may end, a cheap search beside it must be answered, and its room must be given back.
+ * Takes each kind of query, aggregation, field, token filter and endpoint to its limits, alone and
+ * several at once, on nodes with small heaps. Each must be answered, or refused for a limit that is
+ * named. No node may end, a cheap search beside it must be answered, and its room must be given
+ * back. The subclasses each have a cluster, so that they can run side by side.
  */
-class LimitsIT {
+abstract class AtTheLimits {
   private static final Map<String, String> SEARCHES = HardSearches.all();
-  private static final Map<String, HardListings.Case> LISTINGS = HardListings.all();
-  static final Set<String> SEARCH_KINDS = SEARCHES.keySet();
-  static final Set<String> LISTING_KINDS = LISTINGS.keySet();
-
   private static final int AT_ONCE = 4;
+  private static final long MOST_LEFT_BYTES = 64 << 20;
   private static final int MOST_TRIES = 600;
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Request CHEAP = Request.get("/jobs/_count?q=board:a");
@@ -49,12 +45,13 @@ class LimitsIT {
   static Path dir;
 
   private static PortBlock ports;
-  private static ClusterClient client;
+  static ClusterClient client;
 
   @BeforeAll
   static void start() throws IOException {
     ports = PortBlock.claim();
-    up();
+    var small = Map.of("EVENKEEL_JAVA_OPTS", "-Xmx256m -Devenkeel.searchCpuMillis=2000");
+    Launcher.runWith(small, "up", "--dir", dir, "--servers", 3, "--port", ports.port());
     client =
         new ClusterClient(Endpoint.of(List.of(URI.create("http://127.0.0.1:" + ports.port()))));
     client.send(Request.put("/jobs", json(HardSearches.DEFINITION))).orThrow();
@@ -68,28 +65,17 @@ class LimitsIT {
     untilServed(Request.post("/jobs/_refresh"));
   }
 
-  private static void up() {
-    var small = Map.of("EVENKEEL_JAVA_OPTS", "-Xmx256m -Devenkeel.searchCpuMillis=2000");
-    Launcher.runWith(small, "up", "--dir", dir, "--servers", 3, "--port", ports.port());
-  }
-
-  /** Starts it again if it has ended, so that the other kinds are still tried. */
-  private static void assertTheRouterHadRoom() throws IOException {
-    Path log = dir.resolve("nodes/router-0/log");
-    boolean ended = Files.readString(log).contains("OutOfMemoryError");
-    if (ended) {
-      Launcher.run("down", "--dir", dir);
-      Files.delete(log);
-      up();
-    }
-    assertThat(ended).as("the router ran out of memory").isFalse();
-  }
-
   @AfterAll
   static void stop() throws IOException {
-    Launcher.run("down", "--dir", dir);
-    client.close();
-    ports.close();
+    try {
+      assertThat(LiveHeap.bytesOf(dir.resolve("nodes/router-0")))
+          .as("what the requests have left on the router's heap")
+          .isLessThan(MOST_LEFT_BYTES);
+    } finally {
+      Launcher.run("down", "--dir", dir);
+      client.close();
+      ports.close();
+    }
   }
 
   @AfterEach
@@ -101,62 +87,43 @@ class LimitsIT {
     assertThat(untilServed(CHEAP).json().path("count").asInt()).isEqualTo(HardSearches.LISTINGS);
   }
 
-  @ParameterizedTest
-  @FieldSource("SEARCH_KINDS")
-  @KnownBug(
-      value = "hard-searches-end-a-small-router",
-      failsAt = "the router ran out of memory",
-      sometimes = true)
-  void aSearchIsAnsweredOrRefused(String kind) throws IOException {
-    try {
-      tryAloneAndAtOnce(search("jobs", SEARCHES.get(kind)));
-      untilServed(search("jobs", HardSearches.ROOMY));
-    } finally {
-      assertTheRouterHadRoom();
-    }
+  static void trySearch(String kind) {
+    tryAloneAndAtOnce(search("jobs", SEARCHES.get(kind)));
+    untilServed(search("jobs", HardSearches.ROOMY));
   }
 
-  @ParameterizedTest
-  @FieldSource("LISTING_KINDS")
-  void aListingIsIndexedOrRefused(String kind) {
-    HardListings.Case hard = LISTINGS.get(kind);
-    String index = kind.replace(' ', '-');
-    client.send(Request.put("/" + index, json(hard.definition()))).orThrow();
-    try {
-      for (String value : hard.values()) {
-        tryAloneAndAtOnce(Request.post("/" + index + "/_doc", json("{'f':" + value + "}")));
-      }
-      untilServed(Request.post("/" + index + "/_refresh"));
-      tryAloneAndAtOnce(search(index, "'size':1,'fields':['*']"));
-    } finally {
-      client.send(Request.delete("/" + index));
-    }
+  static List<String> searchKinds(Predicate<String> which) {
+    return SEARCHES.keySet().stream().filter(which).toList();
   }
 
-  private static void tryAloneAndAtOnce(Request request) {
+  static void tryAloneAndAtOnce(Request request) {
+    tryAloneAndAtOnce(request, AtTheLimits::assertAnsweredOrRefused);
+  }
+
+  static void tryAloneAndAtOnce(Request request, Consumer<Response> check) {
     for (int copies : List.of(1, AT_ONCE)) {
       var sent = Stream.generate(() -> client.sendAsync(request)).limit(copies).toList();
       while (!sent.stream().allMatch(CompletableFuture::isDone)) {
         assertAnsweredOrRefused(client.send(CHEAP));
         LockSupport.parkNanos(PAUSE.toNanos());
       }
-      sent.forEach(response -> assertAnsweredOrRefused(response.join()));
+      sent.forEach(response -> check.accept(response.join()));
     }
   }
 
-  private static void assertAnsweredOrRefused(Response response) {
+  static void assertAnsweredOrRefused(Response response) {
     if (response.status() >= 300) {
       assertThat(response.status()).as(response.reason()).isIn(400, 413, 429);
     }
     if (response.status() == 400) {
       assertThat(response.reason())
           .containsPattern(
-              "limited to|more than|too many|larger than|longer than|go backwards|may hold");
+              "limited to|more than|too many|larger than|longer than|go backwards|may hold|is full");
     }
   }
 
   /** Work that was refused on one server may still be ending on another. */
-  private static Response untilServed(Request request) {
+  static Response untilServed(Request request) {
     Response response = client.send(request);
     for (int tries = 1; response.status() == 429 && tries < MOST_TRIES; tries++) {
       LockSupport.parkNanos(PAUSE.toNanos());
@@ -165,11 +132,11 @@ class LimitsIT {
     return response.orThrow();
   }
 
-  private static Request search(String index, String fields) {
+  static Request search(String index, String fields) {
     return Request.post("/" + index + "/_search", json("{" + fields + "}"));
   }
 
-  private static String json(String singleQuoted) {
+  static String json(String singleQuoted) {
     return singleQuoted.replace('\'', '"');
   }
 }
