@@ -1,6 +1,7 @@
 package io.evenkeel.http;
 
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Permit;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One endpoint. Built by chained calls before the server starts, and only read afterwards. */
@@ -30,6 +32,7 @@ public final class Route {
   private final String name;
   private final Role role;
   private Handler handler;
+  private boolean dated;
   private final List<Path> paths = new ArrayList<>();
   private final Set<String> params = new HashSet<>(COMMON_PARAMS);
   private int maxBodyBytes;
@@ -110,6 +113,26 @@ public final class Route {
   public Route body(int maxBytes, String instead) {
     inPlaceOfLongerBody = instead;
     return body(maxBytes);
+  }
+
+  /** Says that each of its changes is judged by when the request came, however long ago that is. */
+  public Route dated() {
+    dated = true;
+    return this;
+  }
+
+  /** If it changes anything and is not {@link #dated}, ends the permit of a stale request. */
+  public Route refusing(Predicate<Arrived> stale) {
+    if (role != Role.READ && !dated) {
+      Handler plain = handler;
+      handler =
+          request ->
+              plain.handle(
+                  stale.test(request.arrived())
+                      ? request.within(() -> Permit.State.ENDED)
+                      : request);
+    }
+    return this;
   }
 
   /** If it changes anything, gives each request a second permit, by how long ago it was read. */

@@ -124,6 +124,9 @@ public final class Timing {
    */
   public static final long LONGEST_WRITE = 50 * SECOND;
 
+  /** Longer than any bulk runs. */
+  public static final long LONGEST_REQUEST = 1800 * SECOND;
+
   /** How long a receipt is kept. */
   public static final long RECEIPT_LIFE = 60 * SECOND;
 

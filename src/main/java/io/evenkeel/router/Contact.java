@@ -1,5 +1,6 @@
 package io.evenkeel.router;
 
+import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Permit;
 import java.time.Duration;
@@ -93,6 +94,18 @@ final class Contact {
   /** Whether the silence has gone on so long that clients should use another router. */
   boolean isLost() {
     return clock.nowNanos() - heardNanos >= LOST.toNanos();
+  }
+
+  /**
+   * Whether a request that is about to begin has lain here through a gap, as in a frozen router's
+   * socket. Its names may have come to mean other things, and a proxy may be hiding its close.
+   */
+  boolean hasHeld(Arrived request) {
+    long dueNanos = request.nanos() - request.heldNanos() + GAP.toNanos();
+    long lastHeard = heardNanos;
+    long now = clock.nowNanos();
+    long lastInGap = now - lastHeard >= GAP.toNanos() ? now : gapNanos;
+    return lastInGap - dueNanos >= 0;
   }
 
   /** The permit of a request of that age. It ends once a whole silence has passed within it. */

@@ -169,6 +169,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                     new ClusterMetrics(
                         coordination, vitals, coordinators, balance, snapshots.heldUp())))
             .flatMap(List::stream)
+            .map(route -> route.refusing(contact::hasHeld))
             .map(route -> route.within(age -> contact.permit(age).and(departure.permit())))
             .toList();
     return new RouterApi(routes, tasks, searcher, searches);

@@ -372,6 +372,37 @@ class HeldUpWritesTest {
   }
 
   @Test
+  void anIndexThatWasDeletedBeforeARequestCameRefusesItOnlyIfItIsHeldUp() {
+    long index = rig.indexId();
+    rig.coordinator.apply(new Command.DeleteIndex(index));
+    WriteOp question = arrived(rig.router, WriteOp.delete(index, 0, "a", Condition.NEVER));
+    rig.run(5);
+
+    assertThat(Rig.status(rig.write(question))).isEqualTo(409);
+
+    rig.node(rig.router).pause();
+    rig.run(1);
+    rig.node(rig.router).resume();
+    assertThat(rig.write(question)).isEqualTo(WriteErrors.LATE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, absent", "false, new"})
+  void aNewIdGivesWayToALaterWriteByQueryIfItIsHeldUp(boolean paused, String found) {
+    WriteOp put = arrived(rig.router, rig.op("c", "new"));
+    if (paused) {
+      rig.node(rig.router).pause();
+    }
+    rig.run(1);
+    var query = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), false);
+    rig.await(rig.otherRouter.settleAll(rig.indexId(), query, Permit.ALWAYS));
+    rig.node(rig.router).resume();
+    var _ = rig.write(put);
+
+    assertThat(rig.get("c")).isEqualTo(found);
+  }
+
+  @Test
   @KnownBug(value = "k4-write-delayed-before-its-router", failsAt = "the deleted listing")
   void aWriteThatAProxyHeldBackDoesNotUndoADelete() {
     WriteOp inTheProxy = rig.op("a", "edited");

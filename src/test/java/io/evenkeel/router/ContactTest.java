@@ -2,6 +2,7 @@ package io.evenkeel.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Permit;
 import java.time.Duration;
 import java.util.List;
@@ -78,6 +79,22 @@ class ContactTest {
 
     run(Duration.ofSeconds(1));
     assertThat(permit.state()).isEqualTo(Permit.State.ENDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "300"})
+  void aRequestThatLayInAFrozenRouterIsStale(int millisUntilItBegins) {
+    var queued = new Arrived(nowNanos, 0);
+    run(Duration.ofSeconds(5));
+    assertThat(contact.hasHeld(queued)).isFalse();
+
+    var early = new Arrived(nowNanos, 0);
+    nowNanos += Duration.ofSeconds(1).toNanos();
+    var late = new Arrived(nowNanos, 0);
+    run(Duration.ofMillis(millisUntilItBegins));
+
+    assertThat(contact.hasHeld(early)).isTrue();
+    assertThat(contact.hasHeld(late)).isFalse();
   }
 
   @Test

@@ -22,9 +22,6 @@ final class Holdups {
   /** On a cold and starved cluster, parts take half of this with no fault. */
   private static final long LONG_WAIT_NANOS = 5 * Timing.SECOND;
 
-  /** Longer than any request runs. */
-  private static final long MEMORY_NANOS = Duration.ofMinutes(30).toNanos();
-
   /** The parts of one way wait for each other. A bulk waits for all its groups. */
   private record Way(long indexId, int group) {
     Way(Part part) {
@@ -84,7 +81,7 @@ final class Holdups {
   private void tick() {
     noteAwake();
     while (!blockedNanos.isEmpty()
-        && awakeNanos - blockedNanos.firstEntry().getValue() > MEMORY_NANOS) {
+        && awakeNanos - blockedNanos.firstEntry().getValue() > Timing.LONGEST_REQUEST) {
       blockedNanos.pollFirstEntry();
     }
   }

@@ -2,7 +2,9 @@ package io.evenkeel.replication.log;
 
 import io.evenkeel.replication.Timing;
 import io.evenkeel.store.ListingId;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * Bars the attempts that a write, a refusal or the start of a write by query has <b>overtaken</b>:
@@ -19,6 +21,12 @@ final class Barriers {
 
   private long allRaisedAt;
 
+  /** By index, the latest of the barriers that are forgotten. */
+  private final Map<Long, Long> forgottenAt = new HashMap<>();
+
+  /** By when the request of the last write by query had reached its router. */
+  private long queryAskedAt = Long.MIN_VALUE;
+
   /** An earlier leader may have raised any barrier up to that time. */
   Barriers(long leadsSince) {
     this.leadsSince = leadsSince;
@@ -29,7 +37,8 @@ final class Barriers {
     raisedAt.putLast(id, Math.max(cameAt, raisedAt.getOrDefault(id, cameAt)));
   }
 
-  void raiseAll(long cameAt) {
+  void raiseAll(long cameAt, long askedAt) {
+    queryAskedAt = Math.max(queryAskedAt, askedAt);
     allRaisedAt = Math.max(allRaisedAt, cameAt);
   }
 
@@ -37,16 +46,24 @@ final class Barriers {
     return allRaisedAt > sentAt || raisedAt.getOrDefault(id, sentAt) > sentAt;
   }
 
+  /** Such a write leaves no stamps on the ids that it did not find. */
+  boolean hasQueryAskedAfter(long time) {
+    return queryAskedAt > time;
+  }
+
   /** Whether a part that came after that time may have written the id, even in a deleted index. */
   boolean mayBeWrittenAfter(ListingId id, long time, long now) {
     return time < leadsSince
-        || now - time > Timing.ADMISSION
+        || now - time > Timing.LONGEST_REQUEST
+        || forgottenAt.getOrDefault(id.indexId(), time) > time
         || raisedAt.getOrDefault(id, time) > time;
   }
 
   void forgetOld(long now) {
     while (!raisedAt.isEmpty() && now - raisedAt.firstEntry().getValue() > Timing.ADMISSION) {
-      raisedAt.pollFirstEntry();
+      Map.Entry<ListingId, Long> oldest = raisedAt.pollFirstEntry();
+      forgottenAt.merge(oldest.getKey().indexId(), oldest.getValue(), Math::max);
     }
+    forgottenAt.values().removeIf(time -> now - time > Timing.LONGEST_REQUEST);
   }
 }

@@ -2,6 +2,7 @@ package io.evenkeel.replication.log;
 
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Versions;
@@ -274,14 +275,21 @@ final class Sequencer {
     if (arrival == null || !(part.heldUp() ? arrival.yieldsIfHeldUp() : arrival.yields())) {
       return Verdict.IN_TIME;
     }
-    if (member.host.map.index(op.indexId()) == null) {
-      // Its stamps have gone with the index.
-      var id = new ListingId(op.indexId(), op.id());
-      return leader.barriers.mayBeWrittenAfter(id, dates.laterFrom(arrival, part), dates.now())
-          ? Verdict.LATE
-          : Verdict.IN_TIME;
+    if (mayFollowUnstamped(op, dates.laterFrom(arrival, part))) {
+      return part.stage() == Stage.FRESH ? Verdict.VAGUE : Verdict.LATE;
     }
     return before == null ? Verdict.IN_TIME : dates.judge(arrival, before.stamps(), part);
+  }
+
+  /** Whether a request that came after that time may have dealt with the id, and left no stamps. */
+  private boolean mayFollowUnstamped(WriteOp op, long time) {
+    boolean deleted = op.onlyAsks() && member.host.map.index(op.indexId()) == null;
+    if (part.heldUp()) {
+      return deleted || leader.barriers.hasQueryAskedAfter(time);
+    }
+    return deleted
+        && leader.barriers.mayBeWrittenAfter(
+            new ListingId(op.indexId(), op.id()), time, dates.now());
   }
 
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {

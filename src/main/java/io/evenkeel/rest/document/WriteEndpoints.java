@@ -67,12 +67,13 @@ public final class WriteEndpoints {
             .body(Limits.BULK_BYTES),
         // Only for the admin, since it passes over the mapping's rules.
         Route.blocking("restore", Role.ADMIN, this::restore)
+            .dated()
             .on("POST", "/{index}/_restore")
             .body(Limits.BULK_BYTES));
   }
 
   private static Route route(String name, Function<RestRequest, RestResponse> handler) {
-    return Route.blocking(name, Role.WRITE, handler).params(COMMON);
+    return Route.blocking(name, Role.WRITE, handler).params(COMMON).dated();
   }
 
   private RestResponse single(Action.Type type, RestRequest request) {

@@ -93,10 +93,11 @@ final class Writer {
   List<ActionResult> apply(List<Action> actions, @Nullable SourceFilter shown) {
     var outcomes = new ArrayList<ActionResult>(actions.size());
     if (only == null) {
+      Catalog onArrival = indexes.catalogAt(arrival.earliestNanos());
       actions.stream()
           .map(Action::index)
           .distinct()
-          .forEach(name -> formerIndexes.note(name, indexes.catalog().toWrite(name)));
+          .forEach(name -> formerIndexes.note(name, onArrival.toWrite(name)));
     }
     long sliceBytes = 0;
     for (Action action : actions) {

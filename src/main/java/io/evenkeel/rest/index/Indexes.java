@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.ApiException;
@@ -44,6 +45,13 @@ public final class Indexes {
   /** The indexes as this router knows them, which may trail the coordinators. */
   public Catalog catalog() {
     return catalogOf(coordination.map());
+  }
+
+  /** The indexes as this router knew them at that time on its clock, a few seconds ago at most. */
+  public Catalog catalogAt(long nanos) {
+    List<IndexInfo> then = coordination.mapAt(nanos).indexes();
+    Catalog now = catalog();
+    return now.infos().equals(then) ? now : new Catalog(then);
   }
 
   /**

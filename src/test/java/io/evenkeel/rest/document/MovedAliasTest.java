@@ -86,6 +86,16 @@ class MovedAliasTest {
   }
 
   @Test
+  void soDoesOneWhoseRouterHeardOfTheMoveBeforeItBegan() {
+    cluster.writeLater("old", "1");
+    moveAlias();
+    cluster.resumeRouter();
+
+    assertThat(cluster.apply(List.of(put("jobs", "{}"))).getFirst().status()).isEqualTo(429);
+    assertThat(applied).isEmpty();
+  }
+
+  @Test
   void writesToTheAliasAndToItsNewIndexKeepTheirOrder() {
     moveAlias();
 

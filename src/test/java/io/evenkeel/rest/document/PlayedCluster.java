@@ -66,11 +66,12 @@ final class PlayedCluster {
   private List<String> unrefreshed = List.of();
   private boolean coordinated = true;
   private int unansweredChanges;
+  private long routerNanos;
   private Runnable arriving = () -> {};
 
   private final class RouterMaps extends MapHistory {
     RouterMaps() {
-      super(() -> 0);
+      super(() -> routerNanos);
     }
 
     void fetch() {
@@ -144,6 +145,12 @@ final class PlayedCluster {
   /** As a request that came after every one of this router's would. */
   void writeLater(String name, String id) {
     writtenLater.add(new ListingId(index(name).id(), id));
+  }
+
+  /** The router hears of every change, while its requests, which all came at 0, wait to begin. */
+  void resumeRouter() {
+    routerNanos = Timing.SECOND;
+    maps.fetch();
   }
 
   void stopCoordinators() {
