@@ -1,6 +1,7 @@
 package io.evenkeel.sim.cluster;
 
 import static io.evenkeel.sim.cluster.BackupScript.play;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
@@ -8,7 +9,9 @@ import io.evenkeel.map.Hold;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.work.SeenDefinitions;
 import io.evenkeel.snapshot.work.Shipper;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -66,11 +69,31 @@ class LogRacesTest {
         run -> {
           run.ok("PUT", "/old", "");
           run.begin("1s");
-          Address late = run.cluster.servers.getFirst().address;
-          run.world.filter((_, to, message) -> to.equals(late) && isMap(message));
+          // The routers hear of it at once, and the servers a little later.
+          List<Address> late = run.cluster.servers.stream().map(server -> server.address).toList();
+          run.world.filter((_, to, message) -> late.contains(to) && isMap(message));
+          // A round would wait for their accounts, for longer than their leases last.
+          for (ServerProcess server : run.cluster.servers) {
+            server
+                .node
+                .calls()
+                .serve(
+                    SeenDefinitions.AskRevisions.class,
+                    server.node,
+                    _ -> completedFuture(new SeenDefinitions.Revisions(List.of())));
+          }
           run.operator.order(
               new Command.DeleteIndex(run.cluster.map().indexes().getLast().id()), _ -> {});
-          run.pass(10);
+          run.world.runFor(Duration.ofMillis(200));
+          run.cluster.routers.forEach(
+              router ->
+                  run.cluster
+                      .config
+                      .coordinators()
+                      .forEach(
+                          coordinator ->
+                              router.maps.heard(coordinator, run.cluster.map().version())));
+          run.pass(2);
           run.world.filter((_, _, _) -> false);
           run.pass(10);
           run.ok(
