@@ -77,8 +77,7 @@ public record RocksLogFile(Path path) {
   }
 
   /**
-   * Gives each run of sound pieces of a write. A record with one wrong byte is first corrected, in
-   * the buffer.
+   * Gives each run of sound pieces of a write.
    *
    * @param writes takes the runs that start where their writes do
    * @param fragments takes those that follow a bad piece
@@ -90,10 +89,7 @@ public record RocksLogFile(Path path) {
     for (int start = 0; start < file.limit(); start += BLOCK_BYTES) {
       ByteBuffer block =
           file.slice(start, Math.min(BLOCK_BYTES, file.limit() - start)).order(LITTLE_ENDIAN);
-      for (int at = 0, expected = 0; at + HEAD_BYTES <= block.limit(); ) {
-        if (at == expected && !isSound(block, at)) {
-          correct(block, at);
-        }
+      for (int at = 0; at + HEAD_BYTES <= block.limit(); ) {
         if (!hasOurType(block, at) || !isSound(block, at)) {
           handOver(pieces, taker);
           taker = fragments;
@@ -110,7 +106,6 @@ public record RocksLogFile(Path path) {
           pieces.writeBytes(RocksBytes.take(block.slice(at + HEAD_BYTES, length), length));
         }
         at = endOf(block, at);
-        expected = at;
       }
     }
     handOver(pieces, taker);
@@ -120,22 +115,6 @@ public record RocksLogFile(Path path) {
     if (pieces.size() > 0) {
       taker.accept(ByteBuffer.wrap(pieces.toByteArray()));
       pieces.reset();
-    }
-  }
-
-  /** The checksum covers neither itself nor the length, so their bytes are found by trial. */
-  private static void correct(ByteBuffer block, int at) {
-    for (int place = at; place < at + TYPE_AT && hasOurType(block, at); place++) {
-      byte found = block.get(place);
-      for (int error = 1; error <= 0xff; error++) {
-        if (isSound(block.put(place, (byte) (found ^ error)), at)) {
-          return;
-        }
-      }
-      block.put(place, found);
-    }
-    if (endOf(block, at) <= block.limit()) {
-      ByteCorrection.attempt(block, at + TYPE_AT, endOf(block, at), block.getInt(at));
     }
   }
 
