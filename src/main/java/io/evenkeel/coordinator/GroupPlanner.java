@@ -10,6 +10,7 @@ import io.evenkeel.map.ServerInfo.State;
 import io.evenkeel.runtime.DiskSpace.Level;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class GroupPlanner {
   private final Duration grace;
   private final RandomGenerator random;
   private final Map<Integer, Long> downSinceNanos = new HashMap<>();
+  private final BitSet stuck = new BitSet();
   private final Laggards laggards;
   private final DiskLevels disks;
   private long idleAtVersion = -1;
@@ -37,6 +39,14 @@ final class GroupPlanner {
 
   void noteDisk(int server, Level level, long nowNanos) {
     if (disks.note(server, level, nowNanos)) {
+      idleAtVersion = -1;
+    }
+  }
+
+  /** A server whose disk or index has stopped is planned for as if it were down. */
+  void noteStuck(int server, boolean isStuck) {
+    if (stuck.get(server) != isStuck) {
+      stuck.set(server, isStuck);
       idleAtVersion = -1;
     }
   }
@@ -61,7 +71,8 @@ final class GroupPlanner {
     }
     var commands = new ArrayList<Command>();
     for (ServerInfo server : map.servers()) {
-      if (server.state() == State.DOWN && census.isInvolved(server.id())) {
+      if ((server.state() == State.DOWN || stuck.get(server.id()))
+          && census.isInvolved(server.id())) {
         downSinceNanos.putIfAbsent(server.id(), nowNanos);
       } else {
         downSinceNanos.remove(server.id());
@@ -97,13 +108,15 @@ final class GroupPlanner {
     return grace.dividedBy(6);
   }
 
-  /** The map with the laggards shown as down, which is how the plan is to treat them. */
+  /** The map as the plan is to see it, with the laggards and the stuck servers down. */
   private ClusterMap setAside(ClusterMap map) {
     List<ServerInfo> servers =
         map.servers().stream()
             .map(
                 each ->
-                    each.live() && laggards.contains(each.id()) ? each.withState(State.DOWN) : each)
+                    each.live() && (laggards.contains(each.id()) || stuck.get(each.id()))
+                        ? each.withState(State.DOWN)
+                        : each)
             .toList();
     return map.withServers(servers);
   }

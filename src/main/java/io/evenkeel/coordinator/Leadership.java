@@ -165,6 +165,7 @@ final class Leadership {
   /** A server that has applied less than is known is usually just slow. Only it can tell. */
   private void probed(ServerInfo server, Probe.Reply reply) {
     planner.noteDisk(server.id(), reply.disk(), loop.nowNanos());
+    planner.noteStuck(server.id(), reply.stuck());
     List<LogPosition> ahead = runner.commits().beyond(reply.commits());
     if (!ahead.isEmpty() && level.current() >= Probe.AskCommits.LEVEL) {
       var _ =

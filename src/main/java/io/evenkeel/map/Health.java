@@ -146,17 +146,30 @@ public record Health(
 
   /** This health as a router finds it, which these servers did not answer. */
   public Health withSilent(ClusterMap map, List<ServerInfo> silent) {
-    if (silent.isEmpty()) {
+    return without(
+        map,
+        silent.stream().map(ServerInfo::id).toList(),
+        "No answer to this router just now from %s.");
+  }
+
+  /** This health, when no write gets past these servers. */
+  public Health withStuck(ClusterMap map, List<Integer> stuck) {
+    return without(
+        map,
+        stuck.stream().filter(id -> id < map.servers().size()).toList(),
+        "The disk or search index has stopped on %s. Other servers take over where a working copy is left. Check the disk.");
+  }
+
+  private Health without(ClusterMap map, List<Integer> servers, String problem) {
+    if (servers.isEmpty()) {
       return this;
     }
-    var ids = new TreeSet<>(silent.stream().map(ServerInfo::id).toList());
+    var ids = new TreeSet<>(servers);
     boolean writable =
         map.groups().stream()
             .map(group -> map.serving(group).stream().filter(id -> !ids.contains(id)).toList())
             .allMatch(answering -> map.machinesOf(answering) >= 2);
-    return with(
-        writable ? Status.YELLOW : Status.RED,
-        "No answer to this router just now from %s.".formatted(names(map, ids)));
+    return with(writable ? Status.YELLOW : Status.RED, problem.formatted(names(map, ids)));
   }
 
   /**

@@ -8,8 +8,20 @@ import java.util.List;
 
 /** The leading coordinator's question to a server: are you running, and which map do you have? */
 public record Probe() implements Bypass.Passable<Probe.Reply> {
-  /** The run that answered, its version of the map, its groups' commits, and its disk's level. */
-  public record Reply(long bootId, long mapVersion, List<LogPosition> commits, Level disk) {}
+  /**
+   * The run that answered, its version of the map, its groups' commits, its disk's level, and
+   * whether its disk or index has stopped.
+   */
+  public record Reply(
+      long bootId,
+      long mapVersion,
+      List<LogPosition> commits,
+      Level disk,
+      @Since(16) Boolean stuck) {
+    public Reply {
+      stuck = Boolean.TRUE.equals(stuck);
+    }
+  }
 
   /** Asks a server whether the one of that id answers it. */
   public record Reach(int server) implements Bypass.Passable<Boolean> {}

@@ -8,6 +8,7 @@ import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,13 +64,19 @@ public final class Registration {
       Loop loop,
       Calls calls,
       Supplier<List<LogPosition>> commits,
-      Supplier<Level> disk) {
+      Supplier<Level> disk,
+      BooleanSupplier stuck) {
     calls.serve(
         Probe.class,
         loop,
         _ ->
             completedFuture(
-                new Probe.Reply(self.bootId(), maps.known().version(), commits.get(), disk.get())));
+                new Probe.Reply(
+                    self.bootId(),
+                    maps.known().version(),
+                    commits.get(),
+                    disk.get(),
+                    stuck.getAsBoolean())));
     calls.serve(Probe.Compare.class, loop, ask -> compare(ask, self.name(), maps));
     calls.serve(Probe.Fetch.class, loop, _ -> completedFuture(maps.known()));
     calls.serve(Probe.Reach.class, loop, ask -> reaches(ask.server(), maps.current(), calls));

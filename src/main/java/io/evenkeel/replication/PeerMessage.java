@@ -11,6 +11,7 @@ import io.evenkeel.store.GroupSlice;
 import io.evenkeel.store.GroupState;
 import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
+import io.evenkeel.wire.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public sealed interface PeerMessage extends Message {
    * @param granted the echo of the receiver's last request, if there was one
    * @param wantsAnswer the sender has no lease, and would like one at once
    * @param headroom the part of their full pace at which the sender can take moves and copies
+   * @param stuck the sender is ailing in such a way that no write gets past it
    */
   record Heartbeat(
       Replica from,
@@ -33,8 +35,13 @@ public sealed interface PeerMessage extends Message {
       boolean wantsAnswer,
       Health health,
       float headroom,
-      DiskSpace.Level space)
-      implements PeerMessage, SignOfLife {}
+      DiskSpace.Level space,
+      @Since(16) Boolean stuck)
+      implements PeerMessage, SignOfLife {
+    public Heartbeat {
+      stuck = Boolean.TRUE.equals(stuck);
+    }
+  }
 
   /**
    * A request for a lease, which is granted by echoing it.
@@ -90,7 +97,7 @@ public sealed interface PeerMessage extends Message {
   /** What a server says of itself. */
   enum Health {
     WELL,
-    /** Its disk or index is stuck, so it holds up writes. */
+    /** Its disk or index is stuck, or its index keeps failing. */
     AILING,
     /** It has stopped answering for good, and gives up its leases. */
     STOPPED

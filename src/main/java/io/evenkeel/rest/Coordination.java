@@ -26,6 +26,7 @@ import io.evenkeel.tree.RollCalls;
 import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.vitals.DiskReport;
+import io.evenkeel.vitals.Stuck;
 import io.evenkeel.vitals.Troubles;
 import io.evenkeel.wire.Codec;
 import java.time.Duration;
@@ -148,6 +149,7 @@ public final class Coordination {
         new DiskProblems(
             Stream.concat(waiting.join().stream(), troubles.disks().stream()).toList());
     Health health = health(map, silent, mayBeRunning(waiting.join())).withPartialIndexes(partial);
+    health = health.withStuck(map, roll.troubles(Stuck.class).stream().map(Stuck::server).toList());
     for (Lapse lapse : roll.troubles(Lapse.class)) {
       health = health.with(Health.Status.YELLOW, lapse.problem(map));
     }

@@ -91,10 +91,11 @@ record DiskProblems(List<DiskReport> reports) {
     DiskSpace space = report.space();
     return String.format(
         Locale.ROOT,
-        "%s (%s, %d%% used, %,d MiB free)",
+        "%s (%s, %d%% used, %,d MiB%s free)",
         report.server(),
         report.folder(),
         100 * (space.sizeBytes() - space.freeBytes()) / space.sizeBytes(),
-        space.freeBytes() >> 20);
+        space.freeBytes() >> 20,
+        space.isLowOnInodes() ? " and only " + space.inodes().free() + " inodes" : "");
   }
 }

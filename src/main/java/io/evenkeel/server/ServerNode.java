@@ -41,6 +41,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ public final class ServerNode implements AutoCloseable {
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
 
   private volatile Supplier<List<LogPosition>> commits = List::of;
+  private volatile BooleanSupplier stuck = () -> false;
   private volatile IntPredicate leased = _ -> false;
   private volatile @Nullable Replica serving;
   private volatile boolean closed;
@@ -121,7 +123,8 @@ public final class ServerNode implements AutoCloseable {
             server.loop,
             server.calls,
             () -> server.commits.get(),
-            server.store::spaceToGrow)
+            server.store::spaceToGrow,
+            () -> server.stuck.getAsBoolean())
         .thenAcceptAsync(
             server::compareAndJoin, task -> Thread.ofPlatform().name("join").daemon().start(task))
         .exceptionally(ServerNode::fatal);
@@ -230,6 +233,7 @@ public final class ServerNode implements AutoCloseable {
     Replication replication = wiring.replication();
     replication.failure().thenAccept(failure::complete);
     commits = replication::commits;
+    stuck = replication::isStuck;
     leased = replication::holdsLease;
     wiring.start();
     closers.push(() -> replication.stop().completeOnTimeout(null, 2, TimeUnit.SECONDS).join());

@@ -36,16 +36,17 @@ import io.evenkeel.tree.Tree;
 import io.evenkeel.vitals.DiskReport;
 import io.evenkeel.vitals.Logbook;
 import io.evenkeel.vitals.Resources;
+import io.evenkeel.vitals.Stuck;
 import io.evenkeel.vitals.Troubles;
 import io.evenkeel.vitals.VitalsMeter;
 import io.evenkeel.wire.Codec;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
-import java.util.stream.Stream;
 
 /**
  * Joins up the parts of a registered server. Its threads, network, disk and search index are handed
@@ -125,7 +126,6 @@ public final class ServerWiring implements AutoCloseable {
                 index.held,
                 some -> DiskReport.ample(host.calls, host.maps.current(), some),
                 host.folder));
-    serveHealth();
     replication =
         new Replication(
             run,
@@ -143,6 +143,7 @@ public final class ServerWiring implements AutoCloseable {
                 host.threads.pool("reads", 4),
                 host.headroom,
                 host.limits));
+    serveHealth();
     MapBarrier.serve(tree, host.maps, replication::outwaitRemoved);
     shares = serveSearches();
     publishStatistics();
@@ -161,7 +162,12 @@ public final class ServerWiring implements AutoCloseable {
   }
 
   private List<Object> tellTroubles() {
-    return Stream.concat(troubles.get().told().stream(), placement.lapse().stream()).toList();
+    var all = new ArrayList<>(troubles.get().told());
+    placement.lapse().ifPresent(all::add);
+    if (replication.isStuck() && host.network.level().current() >= Stuck.LEVEL) {
+      all.add(new Stuck(self));
+    }
+    return all;
   }
 
   /** Says where roll calls learn what is wrong here. To be called before {@link #start}. */

@@ -275,6 +275,13 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return disk.condemn(why);
   }
 
+  /** Completes once the disk has got through all that it has been given so far. */
+  public CompletableFuture<Void> sync() {
+    var durable = new CompletableFuture<Void>();
+    disk.writeAndSync(List.of(), () -> durable.complete(null));
+    return durable;
+  }
+
   public DiskSpace.Level space() {
     return disk.space();
   }

@@ -12,6 +12,7 @@ public record Troubles(Unsearchable unsearchable, List<DiskReport> disks) {
   /** Lets this process read them in a roll call. */
   public static void expect() {
     Codec.accept(Troubles.class);
+    Codec.accept(Stuck.class);
   }
 
   /** Those of all the servers that answered. */

@@ -107,6 +107,23 @@ class GroupPlannerTest {
   }
 
   @Test
+  void aStuckServerIsReplacedAfterOneGracePeriodAndGetsGroupsWhenItWorksAgain() {
+    start(12);
+    diskFull = 4;
+    planner.noteStuck(4, true);
+    settle();
+    assertThat(changes).isZero();
+
+    settleAfter(GRACE);
+    assertThat(map().groupsOf(4)).isEmpty();
+
+    diskFull = -1;
+    planner.noteStuck(4, false);
+    settle();
+    assertEven();
+  }
+
+  @Test
   void aFullServerHandsOverItsGroupsAndGetsThemBackOnlyWithAmpleRoom() {
     start(12);
     settle();

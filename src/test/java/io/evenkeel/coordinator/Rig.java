@@ -90,7 +90,8 @@ final class Rig {
             server.node(),
             server.node().calls(),
             List::of,
-            () -> Level.AMPLE);
+            () -> Level.AMPLE,
+            () -> false);
     return server;
   }
 

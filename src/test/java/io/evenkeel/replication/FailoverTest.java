@@ -146,6 +146,37 @@ class FailoverTest {
     rig.settle();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void hangingDisksAreLeftOutThoughOneCopyRemainsAndLaterRejoin(int well) {
+    rig.put("a", "one");
+    List<Integer> hung = IntStream.range(0, 3).filter(id -> id != well).boxed().toList();
+    hung.forEach(server -> rig.disk(server).stallSyncs(true));
+
+    assertThat(rig.write(rig.op("b", "two"))).isNotInstanceOf(WriteResult.Written.class);
+    rig.run(2);
+
+    assertThat(rig.group().inSyncServers()).containsExactly(well);
+    assertThat(rig.get("a")).isEqualTo("one");
+    assertThat(Rig.status(rig.write(rig.op("c", "three")))).isEqualTo(503);
+    hung.forEach(server -> rig.disk(server).stallSyncs(false));
+    rig.settle();
+    assertThat(rig.put("a", "four").copies()).isEqualTo(3);
+  }
+
+  @Test
+  void aWriteOutlastsAShorterStallOfTwoDisks() {
+    rig.disk(0).stallSyncs(true);
+    rig.disk(1).stallSyncs(true);
+    var write = rig.send(rig.op("a", "one"));
+    rig.run(15);
+    rig.disk(0).stallSyncs(false);
+    rig.disk(1).stallSyncs(false);
+    rig.until(write::isDone);
+
+    assertThat(write.join()).isInstanceOf(WriteResult.Written.class);
+  }
+
   @Test
   void aStallOfEveryServerAtOnceEvictsNobody() {
     List.of(0, 1, 2).forEach(server -> rig.server(server).node().pause());

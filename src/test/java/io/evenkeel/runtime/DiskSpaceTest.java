@@ -18,6 +18,6 @@ class DiskSpaceTest {
   })
   void aLargeDiskNeedsNoMoreFreeThanOneOfAHundredGigabytes(
       long free, long size, DiskSpace.Level level) {
-    assertThat(new DiskSpace(free << 30, size << 30).level()).isEqualTo(level);
+    assertThat(new DiskSpace(free << 30, size << 30, Inodes.UNLIMITED).level()).isEqualTo(level);
   }
 }

@@ -189,6 +189,35 @@ class FullStoreTest {
     passesOnASmallDisk(GreedyNeighbour.class, dir);
   }
 
+  @Test
+  void writesAreRefusedBeforeTheInodesRunOut(@TempDir Path dir) throws Exception {
+    Process child =
+        Tmpfs.run(dir, "size=400m,nr_inodes=2000", FewInodes.class, List.of(), dir.toString());
+    String output = child.inputReader().readAllAsString();
+
+    assertThat(child.waitFor()).as(output).isZero();
+  }
+
+  static final class FewInodes {
+    private FewInodes() {}
+
+    public static void main(String[] args) throws IOException {
+      Path dir = Path.of(args[0]);
+      assertThat(levelWith(1750, dir)).isEqualTo(DiskSpace.Level.LOW);
+      assertThat(levelWith(150, dir)).isEqualTo(DiskSpace.Level.FULL);
+      assertThat(levelWith(70, dir)).isEqualTo(DiskSpace.Level.EXHAUSTED);
+    }
+
+    private static DiskSpace.Level levelWith(int moreFiles, Path dir) throws IOException {
+      for (int i = 0; i < moreFiles; i++) {
+        Files.createTempFile(dir, "other", "");
+      }
+      try (RocksDisk disk = RocksDisk.open(dir.resolve("records"))) {
+        return disk.space();
+      }
+    }
+  }
+
   static final class GreedyNeighbour {
     private GreedyNeighbour() {}
 

@@ -60,6 +60,8 @@ final class Neighbour {
   boolean answeredEarly;
   long mapVersion;
   Health health = Health.WELL;
+  boolean stuck;
+  long stuckSinceNanos;
   float headroom = 1;
   DiskSpace.Level space = DiskSpace.Level.AMPLE;
 
@@ -109,6 +111,8 @@ final class Neighbour {
       theirRequest = beat.asked();
       receivedNanos = nowNanos;
       health = beat.health();
+      stuckSinceNanos = stuck ? stuckSinceNanos : nowNanos;
+      stuck = beat.stuck();
       headroom = beat.headroom();
       space = beat.space();
       mapVersion = Math.max(mapVersion, beat.mapVersion());

@@ -39,6 +39,7 @@ public final class Neighbours {
   private Set<Replica> wanted = Set.of();
   private long mapVersion;
   private Health health = Health.WELL;
+  private volatile boolean stuck;
   private long tickedNanos;
   private long beatNanos;
 
@@ -72,8 +73,20 @@ public final class Neighbours {
     peers.values().forEach(peer -> peer.useGrants(mapVersion));
   }
 
-  public void ailing(boolean ailing) {
-    health = ailing ? Health.AILING : Health.WELL;
+  public void ailing(boolean isStuck, boolean indexFails) {
+    stuck = isStuck;
+    health = isStuck || indexFails ? Health.AILING : Health.WELL;
+  }
+
+  /** Whether this server's disk or index lets no write past. Any thread may ask. */
+  public boolean isStuck() {
+    return stuck;
+  }
+
+  /** For how long a peer has reported the same. */
+  public long stuckNanos(Replica replica) {
+    Neighbour peer = peers.get(replica);
+    return peer != null && peer.stuck ? clock.nowNanos() - peer.stuckSinceNanos : 0;
   }
 
   /** Sends the heartbeats that are due. Call it at least once a tick. */
@@ -148,7 +161,8 @@ public final class Neighbours {
             lacks,
             health,
             headroom.offer(),
-            space.get()));
+            space.get(),
+            stuck));
   }
 
   public void receive(Heartbeat beat) {

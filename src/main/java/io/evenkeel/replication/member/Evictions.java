@@ -101,7 +101,7 @@ public final class Evictions {
     } else if (host.neighbours.silenceNanos(peer, member.group().inSync().size() == 2)
         > silenceNanos) {
       return "it does not answer";
-    } else if (health == Health.AILING && canSpare(peer)) {
+    } else if (health == Health.AILING && (canSpare(peer) || failsWrites(peer))) {
       return "its disk or index is stuck";
     } else if (takesNoEntries.test(peer) && canSpare(peer)) {
       return "it takes no entries";
@@ -111,9 +111,18 @@ public final class Evictions {
     return null;
   }
 
-  /** A stuck peer is evicted only by a server that is well, and if writes can go on without it. */
+  /** Once writes time out behind a peer, keeping it saves none, and bars its replacement. */
+  private boolean failsWrites(Replica peer) {
+    return isWell() && host.neighbours.stuckNanos(peer) > Timing.WRITE_DEADLINE - Timing.STALL;
+  }
+
+  private boolean isWell() {
+    return host.neighbours.health(host.self) == Health.WELL;
+  }
+
+  /** Whether this server is well, and writes can go on without that peer. */
   private boolean canSpare(Replica peer) {
-    return host.neighbours.health(host.self) == Health.WELL
+    return isWell()
         && without(each -> each.equals(peer) || host.neighbours.health(each) != Health.WELL).size()
             >= 2;
   }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,10 @@ final class Groups {
 
   private final StallWatch indexWatch;
   private ClusterMap keptMap = ClusterMap.EMPTY;
+
+  /** Keeps a disk counted as stuck after the groups that noticed it have gone. */
+  private CompletableFuture<Void> diskRecovered = CompletableFuture.completedFuture(null);
+
   private long roundNanos;
   private long renewedNanos;
   private boolean mapChanged;
@@ -232,9 +237,13 @@ final class Groups {
       diskStuck |= each.diskStuck();
       holding |= each.member.releases().released() < each.member.log().applied();
     }
+    if (diskStuck && diskRecovered.isDone()) {
+      diskRecovered = host.store.sync();
+    }
+    diskStuck |= !diskRecovered.isDone();
     // A slow index only slows writes. One that has stopped or keeps failing takes the server out.
     boolean indexStuck = indexWatch.stalled(holding, host.indexWaits.steps());
-    host.neighbours.ailing(diskStuck || indexStuck || host.index.isFailing());
+    host.neighbours.ailing(diskStuck || indexStuck, host.index.isFailing());
     long now = host.now();
     boolean troubled = mapChanged || !host.neighbours.allWell();
     boolean round = troubled || now - roundNanos >= QUIET_ROUND;

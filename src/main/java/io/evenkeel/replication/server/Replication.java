@@ -130,6 +130,11 @@ public final class Replication implements ShareGuard, Mover {
     return standing != null && standing.leased(host.now());
   }
 
+  /** Whether this server's disk or search index has stopped, so that no write gets past it. */
+  public boolean isStuck() {
+    return host.neighbours.isStuck();
+  }
+
   /** How far each group has committed in which this run is in sync. */
   public List<LogPosition> commits() {
     return Positions.committed(members.values());

@@ -63,7 +63,8 @@ final class ServerProcess {
                 node,
                 node.calls(),
                 this::commits,
-                () -> disk.spaceToGrow())
+                () -> disk.spaceToGrow(),
+                () -> run != null && run.replication().isStuck())
             .thenAccept(replica -> booted.execute(() -> run = join(replica, coordinators)));
   }
 

@@ -215,7 +215,15 @@ final class ScaleCluster {
             address.host(), address, machine.name, machine.zone, random.nextLong());
     var registered =
         Registration.start(
-            self, false, maps, remote, own.loop, own.calls, List::of, () -> Level.AMPLE);
+            self,
+            false,
+            maps,
+            remote,
+            own.loop,
+            own.calls,
+            List::of,
+            () -> Level.AMPLE,
+            () -> false);
     return () -> registered.thenAcceptAsync(run -> open(own, run, maps, remote), own.loop);
   }
 
