@@ -2,11 +2,13 @@ package io.evenkeel.index;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.TrialReading;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,12 @@ final class Analysis {
     final int group;
     final transient Listing listing;
 
-    Unreadable(int group, Listing listing, ApiException cause) {
-      super("[" + listing.id() + "]: " + cause.reason(), null, false, false);
+    /** The mappings that the edition must first gain, or empty if none would help. */
+    final String unmapped;
+
+    Unreadable(int group, Listing listing, String reason, String unmapped) {
+      super("[" + listing.id() + "]: " + reason, null, false, false);
+      this.unmapped = unmapped;
       this.group = group;
       this.listing = listing;
     }
@@ -85,9 +91,15 @@ final class Analysis {
           source, listing.mappingVersion(), stage == Stage.SEARCHED ? shipped : Change.UNANALYSED);
     }
     try {
-      return own.analyseStrictly(source, listing.mappingVersion());
+      var trial = new TrialReading(own, source, listing.mappingVersion());
+      JsonNode unmapped = trial.unmapped();
+      if (unmapped != null) {
+        throw new Unreadable(
+            group, listing, "it needs the mappings " + unmapped, unmapped.toString());
+      }
+      return trial.analysed();
     } catch (ApiException e) {
-      throw new Unreadable(group, listing, e);
+      throw new Unreadable(group, listing, e.reason(), "");
     }
   }
 }

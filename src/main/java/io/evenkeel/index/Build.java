@@ -2,6 +2,8 @@ package io.evenkeel.index;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.store.IndexProgress;
+import io.evenkeel.wire.Since;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,19 +13,38 @@ import org.jspecify.annotations.Nullable;
  * @param listings how many of those that they serve it has
  * @param unready how many of the servers have yet to index some group of theirs
  * @param failure why one of them never will, if so
+ * @param unmapped the mappings that would end that failure, or empty
  */
-public record Build(long listings, long total, int unready, @Nullable String failure) {
+public record Build(
+    long listings,
+    long total,
+    int unready,
+    @Nullable String failure,
+    @Since(Build.MAPS_FROM_LEVEL) String unmapped) {
+  /** From this feature level, every server stops at a listing with unmapped fields. */
+  public static final int MAPS_FROM_LEVEL = 16;
+
   private static final long LARGEST_FOLD_BYTES = 1L << 30;
 
   /** A server that has yet to hear of the edition. */
   static final Build NOT_BEGUN = new Build(0, 0, 1, null);
 
+  public Build {
+    unmapped = Objects.requireNonNullElse(unmapped, "");
+  }
+
+  public Build(long listings, long total, int unready, @Nullable String failure) {
+    this(listings, total, unready, failure, "");
+  }
+
   /** One server's. Only a copy that is in sync can say what a listing is like. */
   static Build of(Feed next, Feed searched, int self, ClusterMap map, long freeBytes) {
     Analysis.Unreadable unreadable = next.index.unreadable();
     String failure = null;
+    String unmapped = "";
     if (unreadable != null && map.serves(self, map.group(unreadable.group))) {
       failure = "the new definition cannot read the listing " + unreadable.getMessage();
+      unmapped = unreadable.unmapped;
     } else if (freeBytes < bytesNeeded(bytes(searched), bytes(next))) {
       failure =
           "the disk of "
@@ -40,7 +61,8 @@ public record Build(long listings, long total, int unready, @Nullable String fai
         next.index.readServed(ServedListings::count),
         searched.index.readServed(ServedListings::count),
         ready && !next.index.isFarBehind() ? 0 : 1,
-        failure);
+        failure,
+        unmapped);
   }
 
   /**
@@ -62,6 +84,7 @@ public record Build(long listings, long total, int unready, @Nullable String fai
         listings + other.listings,
         total + other.total,
         unready + other.unready,
-        failure == null ? other.failure : failure);
+        failure == null ? other.failure : failure,
+        failure == null ? other.unmapped : unmapped);
   }
 }

@@ -12,7 +12,9 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Outcome;
 import io.evenkeel.placement.steering.Caps;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.Editions;
 import io.evenkeel.schema.Redefinition;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToLongBiFunction;
@@ -124,7 +127,7 @@ public final class Redefiner {
     Build build = new Build(0, 0, 0, null);
     OptionalLong levellingSince = OptionalLong.empty();
     CompletableFuture<?> look = completedFuture(null);
-    CompletableFuture<?> ending = completedFuture(null);
+    CompletableFuture<Outcome> proposal = completedFuture(new Outcome.Unknown());
 
     Watch(RedefinitionTask task) {
       this.task = task;
@@ -202,7 +205,7 @@ public final class Redefiner {
     if (parts.isLevel == null || !promised || watch.build.listings() <= Caps.LEAST) {
       return completedFuture(true);
     }
-    if (index == null || !watch.edition.equals(Edition.next(index)) || !watch.ending.isDone()) {
+    if (index == null || !watch.edition.equals(Edition.next(index)) || !watch.proposal.isDone()) {
       return completedFuture(false);
     }
 
@@ -268,11 +271,11 @@ public final class Redefiner {
               Build build = report.build;
               watch.build = build;
               String failure = build.failure();
-              if (failure != null) {
-                end(
-                    watch,
-                    Redefinition.Outcome.FAILED,
-                    failure.substring(0, Math.min(failure.length(), MOST_FAILURE_CHARS)));
+              if (!build.unmapped().isEmpty()
+                  && parts.maps().current().featureLevel() >= Build.MAPS_FROM_LEVEL) {
+                map(watch, build.unmapped());
+              } else if (failure != null) {
+                fail(watch, failure);
               }
               return failure == null
                   && build.unready() == 0
@@ -297,15 +300,40 @@ public final class Redefiner {
                     map.serving(group).size() >= Math.min(LEAST_COPIES, group.members().size()));
   }
 
-  /** If the proposal is lost or another change comes first, a later look makes it again. */
+  /** Gives the edition the fields of a stored listing that its build has stopped at. */
+  private void map(Watch watch, String fields) {
+    String refusal = "the fields of stored listings cannot all be mapped: ";
+    if (watch.proposal.getNow(null) instanceof Outcome.Rejected rejected
+        && rejected.reason() == Outcome.Reason.INVALID) {
+      fail(watch, refusal + rejected.detail());
+      return;
+    }
+    try {
+      propose(watch, (schema, version) -> Editions.withStoredFields(schema, fields, version));
+    } catch (ApiException e) {
+      fail(watch, refusal + e.reason());
+    }
+  }
+
+  private void fail(Watch watch, String failure) {
+    end(
+        watch,
+        Redefinition.Outcome.FAILED,
+        failure.substring(0, Math.min(failure.length(), MOST_FAILURE_CHARS)));
+  }
+
   private void end(Watch watch, Redefinition.Outcome outcome, String failure) {
+    var end = new Redefinition.End(outcome, parts.time().millis(), watch.build.listings(), failure);
+    propose(watch, (schema, version) -> Editions.end(schema, end, version));
+  }
+
+  /** If the proposal is lost or another change comes first, a later look makes it again. */
+  private void propose(Watch watch, BiFunction<Schema, Integer, String> change) {
     IndexInfo index = parts.maps().current().index(watch.edition.indexId());
-    if (index != null && watch.edition.equals(Edition.next(index)) && watch.ending.isDone()) {
-      var end =
-          new Redefinition.End(outcome, parts.time().millis(), watch.build.listings(), failure);
+    if (index != null && watch.edition.equals(Edition.next(index)) && watch.proposal.isDone()) {
       String definition =
-          Editions.end(Schema.parse(index.definition()), end, index.mappingVersion() + 1);
-      watch.ending =
+          change.apply(Schema.parse(index.definition()), index.mappingVersion() + 1);
+      watch.proposal =
           parts
               .coordinators()
               .submit(new Command.UpdateIndex(index.id(), index.mappingVersion(), definition));

@@ -20,9 +20,12 @@ import org.jspecify.annotations.Nullable;
  * it whole under {@code next}. Each method is given the mapping version that its result will have.
  */
 public final class Editions {
+  /** Marks an edition whose mappings a user has added to, so that listings may lack fields. */
+  private static final String AMENDED = "amended";
+
   /** What an edition has to itself. The rest of a definition, such as its aliases, goes on. */
   private static final List<String> OWN =
-      List.of("settings", "mappings", "added", "edition", "word_space");
+      List.of("settings", "mappings", "added", AMENDED, "edition", "word_space");
 
   /** So many may follow a redefinition before whoever waits for it has looked. */
   private static final int MOST_EARLIER = 8;
@@ -31,7 +34,7 @@ public final class Editions {
 
   /**
    * Starts to build an edition with the request's settings and mappings, unless only the reading of
-   * queries changes.
+   * queries changes and every field already applies to every listing.
    */
   public static String begin(Schema schema, JsonNode request, int mappingVersion, long nowMillis) {
     ObjectNode definition = schema.definition();
@@ -48,7 +51,16 @@ public final class Editions {
     if (!Schema.analysisOf(next).equals(Schema.analysisOf(definition))) {
       Analyzers.check(Schema.analysisOf(next));
     }
-    if (!request.isEmpty() && indexing(next).equals(indexing(definition))) {
+    // An earlier release marked nothing as amended, so there this is the only sign of it.
+    boolean restatesAdded =
+        definition.has("added")
+            && request.has("mappings")
+            && next.get("mappings").equals(definition.get("mappings"))
+            && next.get("settings").equals(definition.get("settings"));
+    if (!request.isEmpty()
+        && !restatesAdded
+        && !definition.has(AMENDED)
+        && indexing(next).equals(indexing(definition))) {
       definition.setAll(next);
       schema.countSearchAnalyzerChange(definition);
       var end = new Redefinition.End(Redefinition.Outcome.APPLIED, nowMillis, 0, "");
@@ -77,20 +89,35 @@ public final class Editions {
 
   /**
    * Adds mappings that a user has stated. Stored listings may have values for a new field, so an
-   * edition that gains one while it is being built is begun again.
+   * edition that gains one, or a dynamic object, while it is being built is begun again.
    */
   public static String withMappings(Schema schema, JsonNode mappings, int mappingVersion) {
     String grown = schema.withMappings(mappings, mappingVersion);
     ObjectNode definition = Schema.parse(grown).definition();
-    if (definition.at("/next/added").equals(schema.definition().at("/next/added"))) {
+    ObjectNode before = schema.definition();
+    if (definition.get("mappings").equals(before.get("mappings"))) {
       return grown;
     }
-    definition
-        .withObjectProperty("next")
-        .put("edition", mappingVersion)
-        .put("word_space", schema.wordSpace())
-        .remove("added");
+    if (!indexing(definition).equals(indexing(before))) {
+      definition.put(AMENDED, true);
+    }
+    if (definition.get("next") instanceof ObjectNode next
+        && !indexing(next).equals(indexing(before.get("next")))) {
+      next.put("edition", mappingVersion).put("word_space", schema.wordSpace()).remove("added");
+    }
     return schema.checked(definition.toString());
+  }
+
+  /**
+   * Gives the edition that is being built the dynamic fields of a stored listing. No build gets
+   * past a listing with a field that is yet to apply to it, so all of them can apply to every
+   * listing.
+   */
+  public static String withStoredFields(Schema schema, String mappings, int mappingVersion) {
+    ObjectNode definition = schema.definition();
+    schema.addToNext(definition, StrictJson.stored(mappings), _ -> {});
+    definition.withObjectProperty("next").remove("added");
+    return schema.checked(WritableVersions.extended(schema, definition, mappingVersion));
   }
 
   /** Has placement count and level the next edition's words, in a word space that is not in use. */

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class Schema {
   /** The version of the definition's layout. */
   private static final int FORMAT = 1;
+
+  /** Wraps a listing's new fields when only the edition that is being built lacks any. */
+  private static final String FOR_NEXT = "next";
 
   /**
    * The edition of an unreadable definition. No readable one has it, so a release that can read the
@@ -352,18 +356,26 @@ public final class Schema {
   }
 
   private ObjectNode mergedDynamic(JsonNode found, int mappingVersion) {
-    ObjectNode grown = merged(found, mappingVersion);
+    ObjectNode grown = found.has(FOR_NEXT) ? definition() : merged(found, mappingVersion);
+    addToNext(
+        grown,
+        found.has(FOR_NEXT) ? found.get(FOR_NEXT) : found,
+        path -> grown.withObject("/next/added").put(path, mappingVersion));
+    return grown;
+  }
+
+  /** Gives dynamic fields to the edition that is being built, in a copy of this definition. */
+  void addToNext(ObjectNode grown, JsonNode found, Consumer<String> added) {
     if (next != null) {
       MappingOverlay.followDynamic(
           grown.withObject("/next/mappings"),
           next.root,
           next.detectsDates() ? found : DynamicFields.withoutDates(found),
-          path -> grown.withObject("/next/added").put(path, mappingVersion));
+          added);
     }
-    return grown;
   }
 
-  private boolean detectsDates() {
+  boolean detectsDates() {
     return definition.path("mappings").path("date_detection").asBoolean(true);
   }
 
@@ -461,9 +473,10 @@ public final class Schema {
   /** Checks a listing, and throws a 400 that names the cause if it cannot be indexed. */
   public Checked check(byte[] source) {
     Checked checked = within(Budget.For.LISTING, () -> checkKnownFields(source));
+    checked = checked.newFields == null ? checkedForNext(checked, source) : checked;
     JsonNode newFields = checked.newFields;
     if (newFields == null) {
-      return checkedForNext(checked, source);
+      return checked;
     }
 
     // Checked under its new fields too, so that a bad listing never changes the mapping.
@@ -492,7 +505,13 @@ public final class Schema {
    */
   public Checked checkLeniently(byte[] source) {
     ValueCollector values =
-        read(source, Integer.MAX_VALUE, false, Budget.For.RESTORED_LISTING, ValueCollector::new);
+        read(
+            source,
+            Integer.MAX_VALUE,
+            false,
+            Budget.For.RESTORED_LISTING,
+            ValueCollector::new,
+            ListingReader.IGNORE);
     return new Checked(values.finish().words(wordSpace()).hashes(), new byte[0], null);
   }
 
@@ -501,13 +520,16 @@ public final class Schema {
       return checked;
     }
     try {
-      ValueCollector values = next.read(source, Integer.MAX_VALUE, true, ValueCollector::new);
-      return counted().size() == 1
-          ? checked
-          : new Checked(
-              both(checked.words, values.finish().words(next.wordSpace()).hashes()),
-              checked.analysis,
-              checked.newFields);
+      var trial = new TrialReading(next, source, Integer.MAX_VALUE);
+      JsonNode unmapped = trial.unmapped();
+      return new Checked(
+          counted().size() == 1
+              ? checked.words
+              : both(checked.words, trial.analysed().words(next.wordSpace()).hashes()),
+          checked.analysis,
+          checked.newFields == null && unmapped != null
+              ? StrictJson.newObject().set(FOR_NEXT, unmapped)
+              : checked.newFields);
     } catch (ApiException e) {
       throw new ApiException(
           e.status(),
@@ -601,18 +623,22 @@ public final class Schema {
 
   /** Reads a listing into a new sink, within a budget of its own. */
   <S extends ValueSink> S read(byte[] source, int version, boolean strict, Supplier<S> sinks) {
-    return read(
-        source, version, strict, strict ? Budget.For.LISTING : Budget.For.STORED_LISTING, sinks);
+    Budget.For purpose = strict ? Budget.For.LISTING : Budget.For.STORED_LISTING;
+    return read(source, version, strict, purpose, sinks, ListingReader.IGNORE);
   }
 
-  private <S extends ValueSink> S read(
-      byte[] source, int version, boolean strict, Budget.For purpose, Supplier<S> sinks) {
+  <S extends ValueSink> S read(
+      byte[] source,
+      int version,
+      boolean strict,
+      Budget.For purpose,
+      Supplier<S> sinks,
+      ListingReader.UnknownFields unknown) {
     return within(
         purpose,
         () -> {
           S sink = sinks.get();
-          new ListingReader(this, version, strict, sink, ListingReader.IGNORE)
-              .read(root, parseSource(source));
+          new ListingReader(this, version, strict, sink, unknown).read(root, parseSource(source));
           return sink;
         });
   }

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of definition on a live index. Requests take turns between two routers. */
 class RedefinitionIT {
@@ -150,6 +152,31 @@ class RedefinitionIT {
     assertThat(count("pay:[290 TO 1000]")).isEqualTo(11);
     assertThat(cluster.send("GET", "/_search/scroll/" + byPay, "").status()).isEqualTo(404);
     assertThat(send("GET", "/_search/scroll/" + byId, "").at("/hits/hits")).hasSize(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"enabled", "dynamic"})
+  void anObjectThatIsOpenedGainsTheFieldsOfStoredListings(String option) {
+    String extra = "{'properties': {'extra': {'type': 'object', '" + option + "': %s}}}";
+    send("PUT", "/jobs/_mapping", extra.formatted(false));
+    for (int i = 0; i < 20; i++) {
+      send("PUT", "/jobs/_doc/" + i, "{'extra': {'shift': 'late', 'n%d': 7}}".formatted(i % 4));
+    }
+
+    send("POST", "/jobs/_redefine", "{'mappings': " + extra.formatted(true) + "}");
+
+    assertThat(count("extra.shift:late")).isEqualTo(20);
+    assertThat(count("extra.n3:[5 TO 10]")).isEqualTo(5);
+  }
+
+  @Test
+  void restatingAnAddedFieldAppliesItToStoredListings() {
+    String pay = "{'properties': {'pay': {'type': 'keyword', 'fields': {'n': {'type': 'long'}}}}}";
+    send("PUT", "/jobs/_mapping", pay);
+
+    send("POST", "/jobs/_redefine", "{'mappings': " + pay + "}");
+
+    assertThat(count("pay.n:[0 TO 9]")).isEqualTo(10);
   }
 
   @Test

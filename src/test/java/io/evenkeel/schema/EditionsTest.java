@@ -118,6 +118,31 @@ class EditionsTest {
   }
 
   @Test
+  void aWriteMapsAFieldThatOnlyTheNextEditionTakes() {
+    Schema closed = Schema.parse(FIRST.withMappings(json("{'dynamic': false}"), 2));
+    Schema building = begun(closed, "{'mappings': {'dynamic': true}}");
+    byte[] listing = bytes("{'floor': 3}");
+
+    Schema grown = Schema.parse(building.withDynamicFields(building.check(listing).newFields(), 6));
+
+    assertThat(grown.has("floor")).isFalse();
+    assertThat(grown.next().has("floor")).isTrue();
+    assertThat(grown.check(listing).newFields()).isNull();
+  }
+
+  @Test
+  void aChangeToQueriesIsBuiltOnlyWhileListingsMayLackAStatedField() {
+    String ofQueries = "{'settings': {'analysis.filter.alike': {'type': 'stop'}}}";
+    JsonNode town = json("{'properties': {'town': {'type': 'keyword'}}}");
+    Schema stated = Schema.parse(Editions.withMappings(FIRST, town, 2));
+    Schema rebuilt = ended(begun(stated, "{}"), Redefinition.Outcome.SWITCHED);
+
+    assertThat(begun(stated, ofQueries).next()).isNotNull();
+    assertThat(begun(rebuilt, ofQueries).next()).isNull();
+    assertThat(begun(Schema.parse(FIRST.withDynamicFields(town, 2)), ofQueries).next()).isNull();
+  }
+
+  @Test
   void anOutcomeIsKnownThoughAnotherRedefinitionHasBegun() {
     Schema building = begun(FIRST, PAY_AS_NUMBER);
     var task =
