@@ -10,7 +10,7 @@ Kind: crash or hang
 **Cause.** A stuck member was evicted only if two would be left, though writes stop either way. Only its peers knew that it was stuck, so with no eviction neither health nor the coordinators heard of it.
 
 **Fix.** Once a stall has outlasted a write's 20 s, a well member evicts the stuck one whatever is left. A server tells roll calls and probes that it is stuck, until its disk has synced again. Health names it, and the planner treats it as down.
-In the case, all writes are taken again after about 30 s. An index that keeps failing holds up no write, so it is still evicted only if two would be left.
+An index that keeps failing holds up no write, so it is still evicted only if two would be left.
 
 **Considered and dropped.** Evicting after 8 s would fail writes that a shorter stall only delays.
 

@@ -164,7 +164,9 @@ public final class ServerWiring implements AutoCloseable {
   private List<Object> tellTroubles() {
     var all = new ArrayList<>(troubles.get().told());
     placement.lapse().ifPresent(all::add);
-    if (replication.isStuck() && host.network.level().current() >= Stuck.LEVEL) {
+    int level = host.maps.current().featureLevel();
+    if (replication.isStuck() && level >= Stuck.LEVEL) {
+      host.network.level().raise(level); // The map can come before any frame of its level.
       all.add(new Stuck(self));
     }
     return all;
