@@ -9,8 +9,8 @@ Kind: lost data
 
 **Cause.** Every name in a URL was stripped of spaces.
 
-**Fix.** Names are taken as they are given.
+**Fix.** A space around a name is a 400. A first fix took names as given, and a tester of it showed that `DELETE /x-*,%20-x-keep*` then deleted `x-keep`.
 
-**Test.** `AdminRequestsTest.aNameWithASpaceIsAnotherName`.
+**Test.** `AdminRequestsTest.aSpaceAroundANameDeletesNothing`.
 
-**Cost.** A list such as `a, b` needs its space taken out, as in OpenSearch.
+**Cost.** A list such as `a, b` needs its space taken out.

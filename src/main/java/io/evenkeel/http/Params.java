@@ -111,6 +111,11 @@ public record Params(Map<String, String> values) {
     if (names.stream().anyMatch(String::isBlank) || names.contains("-")) {
       throw ApiException.badRequest("[" + name + "] has a blank name: [" + value + "]");
     }
+    // Passing over " -kept" would delete what it was meant to keep, and stripping "jobs " what it
+    // never named.
+    if (names.stream().anyMatch(each -> !each.equals(each.strip()))) {
+      throw ApiException.badRequest("[" + name + "] has a space around a name: [" + value + "]");
+    }
     return names;
   }
 

@@ -283,4 +283,12 @@ class SearchParserTest {
                 parse("{'_source':{'excludes':['b','c.d.e']}}").source().apply(source), UTF_8))
         .isEqualTo("{\"a\" : 1.50,\"c.d\": [1e3],\"é\\\"\":\"\\u00e9\"}");
   }
+
+  @Test
+  void aNullIncludesNoBound() {
+    String range = "{'query':{'range':{'n':{'gt':9%s}}}}";
+
+    assertThat(parse(range.formatted(",'include_lower':null")).plan().query())
+        .isEqualTo(parse(range.formatted("")).plan().query());
+  }
 }

@@ -331,7 +331,6 @@ class LongOperationsIT extends SixtyListings {
   @ValueSource(
       strings = {"", "'sort': '_doc',", "'sort': {'n': 'desc'},", "'sort': ['n', '_score'],"})
   void aScrollShowsEachListingOnceInOrderWhileOthersComeAndGo(String sort) {
-    renewWeightsAtEachRouter();
     String search =
         "{"
             + sort

@@ -49,13 +49,6 @@ abstract class SixtyListings {
     cluster.client().send(Request.ndjson("/jobs/_bulk?refresh", bulk.replace('\'', '"'))).orThrow();
   }
 
-  /** A refresh waits for the new weights only at its own router. */
-  static void renewWeightsAtEachRouter() {
-    for (int router = 0; router < ROUTERS; router++) {
-      send("POST", "/jobs/_refresh", "");
-    }
-  }
-
   static void assertEndedWholeOrSaidWhy(JsonNode task, String count, int all) {
     if (!task.toString().contains("given a field")) {
       assertThat(task.at("/response/" + count).asInt()).isEqualTo(all);

@@ -194,7 +194,7 @@ class TwoRoutersIT {
   @Order(1)
   @CsvSource({
     "DELETE /jobs/_doc/1, a later request",
-    "POST /jobs/_delete_by_query?q=*, the write was not applied"
+    "POST /jobs/_delete_by_query?q=*, was given up"
   })
   void norDoesOneThatWaitedInAFrozenRoutersSocket(String request, String refusal)
       throws IOException {

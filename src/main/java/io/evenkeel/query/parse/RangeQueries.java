@@ -59,7 +59,7 @@ final class RangeQueries {
 
   private static Bound bound(
       ParseContext context, Options options, String exclusive, String plain, String includeKey) {
-    List<String> order = List.copyOf(options.remaining());
+    List<String> order = options.remaining().stream().filter(options::has).toList();
     var bound = new Bound(options.optionalText(plain), options.flag(includeKey, true));
     for (String key : List.of(exclusive, exclusive + "e")) {
       String value = options.optionalText(key);

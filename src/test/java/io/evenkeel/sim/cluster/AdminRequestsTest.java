@@ -7,10 +7,11 @@ import org.junit.jupiter.api.Test;
 
 class AdminRequestsTest {
   @Test
-  void aNameWithASpaceIsAnotherName() {
+  void aSpaceAroundANameDeletesNothing() {
     play(
         run -> {
-          assertThat(run.send("DELETE", "/jobs%20", "").status()).isEqualTo(404);
+          assertThat(run.send("DELETE", "/jobs%20", "").status()).isEqualTo(400);
+          assertThat(run.send("DELETE", "/j*,%20-jobs*", "").status()).isEqualTo(400);
           assertThat(run.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(200);
         });
   }
