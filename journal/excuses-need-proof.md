@@ -15,4 +15,4 @@ Short of that bound, `SwapSearch` looks for swaps between two groups, which keep
 The coordinators therefore have no reason to undo them. Nothing is copied unless the whole series of swaps levels the word.
 
 The search is greedy, and its work is bounded because it runs on the bank's thread. Choosing the best members is a packing problem, so it can miss a choice that exists.
-The word then stays named on green, as one beyond the bound does. It also spares the last 32 words that were levelled this way, so that two words do not undo each other's swaps.
+The word then stays named, and health yellow, as for one beyond the bound. It also spares the last 32 words that were levelled this way, so that two words do not undo each other's swaps.

@@ -19,7 +19,11 @@ On the second, health was read before and after 1,057 reports above 1.3x. It was
 For two words that were still above it at the end, we took the listings' groups from a search and tried every set of servers. The best spreads were 1.343x and 1.308x, and the words stood at 1.400x and 1.341x, within an excused word's allowance.
 
 **Wrong guess.** Servers count at different moments, so a report can overstate a word that grows fast. The pauses produced no such reading.
-The readings of 1.309x on 288 servers and 1.32x on 2,000 remain unexplained. The first missed a server and the second was at yellow health, so the promise covered neither.
+
+**Two readings in first loads,** 1.309x on 288 servers and 1.32x on 2,000, fit that guess better. Both words had a mean near 33, where one listing is 0.03x.
+The first had 43 against 32.86, and a cap of 43 needs a mean of 33.34, which is 1.5% more. The load grew by several percent a second, and a report waits up to 5 s for its servers. So it is enough that the busiest server counted half a second after the rest.
+The second needs 2% to 3%, and its busiest server was on the slowest machine, which would count last. Servers were also flapping in that load, so their neighbours' writes went unchecked, and it may have been [real](unlevel-at-a-return.md).
+Neither run kept the times of its counts, so this is no proof. `PromiseTest` reads all servers at one instant, and its first loads stay within 1.29x.
 
 **Fix.** Groups now [swap members](outage-leaves-words-above-limit.md), and small clusters are laid out evenly.
 

@@ -20,7 +20,8 @@ With the first two alone, rounds took 45 to 60 s and stood still for 8 s at a ti
 
 **Cost.** In such a jam, health may name a word that 7 s more of moves would have levelled.
 
-**Not explained.** `simulate employer --servers 6 --listings 6000` had also stalled with seed 1, at some commits. Its root can excuse no word, so this fix does not bear on it.
-Seeds 1 to 24 now take 3 to 14 s. Giving scarce credit to the fullest owner first was not tried.
+**The simulator's stall.** `simulate employer --servers 6 --listings 6000` had also stalled with seed 1, at some commits. Replayed at f74b2ead, it ends with a word at 62, 61, 37, 30, 38 and 61.
+One more delete would lower its limit to 61, and a check of every set of servers shows that no spread is under 62. So no move could help. A real root excuses such a word.
+The root in `simulate` is given no counts by group, so that it never does, and the deletes wait for good. Whether a seed ends in such a corner depends on which groups finish first.
 
 **Test.** `StuckWordTest`, and `SimulationTest.bulksEndWithinHalfAMinute`.

@@ -15,4 +15,4 @@ Kind: balance
 
 **Test.** `GridlocksTest`, `PlannerTest.inAGridlockTheMoveThatHelpsMostMayPassACap` and `RedefinedWordIT`.
 
-**Cost.** The switch waits for real levelling, and still goes ahead on yellow after 2 minutes. Around it many words are near their caps, and a single write can wait some seconds. `Orders.waivers` is new at feature level 16.
+**Cost.** The switch waits for real levelling. Around it many words are near their caps, and a single write can wait: up to 3.7 s in one run of the case, and 10.7 s on starved cores. `Orders.waivers` is new at feature level 16.

@@ -1,6 +1,6 @@
 # An idle cluster refused most of a bulk of uneven edits
 
-Status: partly fixed
+Status: fixed
 Kind: balance
 
 **Found by** a tester of balance.
@@ -15,8 +15,10 @@ That was not enough where the edits also took away an earlier word that was as t
 Moves in flight kept that word's credit out of the bank, so they are now forced from 2% under the limit, and none is made between nearly equal servers.
 And a bulk waited on only while writes at its own leader found room. A stuck word's changing cap now shows that others do.
 
-**Still open.** With both words at best near 1.26x, the last 221 of 2,235 such edits stood still for 15 s and were refused, on green. The cause is not established, and no test shows it.
+With both words at best near 1.26x, the last edits still stood for up to 15 s, and were refused. Five servers show the crawl: add a word to all of one server's listings, and then replace it with another.
+A server reported its counts only after one listing in 500 had changed, or after 5 s. Near the limit each step is a move or two, and a leader makes no more until it has heard of them. So each step took 5 s.
+A server now reports any change to a word whose moves are forced. Those 2,270 edits take 23 s, and stand for at most 0.4 s. Reporting promptly only from the full servers left stops of 6 s, since the targets' room was still stale.
 
-**Test.** `PlannerTest.listingsWhoseEditsWaitMoveToTheRoomThatThereIs`.
+**Test.** `PlannerTest.listingsWhoseEditsWaitMoveToTheRoomThatThereIs` and `CountReporterTest`.
 
-**Cost.** Such a bulk is still slow, since the cap can only follow the mean in steps of 7%: 10 to 25 s on a busy machine.
+**Cost.** Such a bulk is still slow, since the cap can only follow the mean in steps of 7%: 10 to 25 s on a busy machine. Servers send more reports while a word is stuck.

@@ -1,11 +1,11 @@
 # A word can be above 1.3x at the instant of a server's return
 
-Status: no fix is possible
+Status: partly fixed
 Kind: balance
 
 `verify` finds it in most long runs, and `VerifyIT` did at random: up to 2.6x in the first looks after a server is back in sync.
 
-## Why no system can prevent it
+## Why some of it cannot be prevented
 
 Take four servers, and create and fill an index while one is away. The other three serve all of it, so some server has a third of each word, and the mean
 over four is a quarter: 1.33x at best. With any number of servers, deleting listings that the absent one does not serve does the same. A listing can be
@@ -42,4 +42,40 @@ A server could enter its groups in the same map that publishes the moves to it. 
 The argument bounds no ratio, since deleting all that the others serve leaves the returning server the whole word. It does not explain an excess that grows, once the writes that were logged unchecked have landed.
 So the first row now ends if the ratio passes the peak of its first second. `BalanceHistoryTest.aReturnExplainsNoExcessThatGrowsAfterItsFirstSecond` has that rule.
 
-Not all of the excess is forced. One run had 3.27x in a single look, where an absent server alone gives 1.33x. Probably an index was being copied: its words were not steered yet and claimed no room, so its listings went to the emptiest server.
+## What is forced
+
+Let k of n servers be away, with a share s of a word's listings when they return. The others hold the rest, so the busiest server has at least
+
+    max((1 - s) n / (n - k), s n / k)
+
+times the mean. While an absent server's listings stay its own and no write is refused for its sake, the clients choose s, and no placement does.
+
+| Writes during the outage | s | Forced |
+|---|---|---|
+| A new word or index | 0 | n / (n - k): 1.33x for one of four servers, and 1.5x for one zone of three. It is within 1.3x while under 23% of the servers are away. |
+| Ordinary ones | Near k / n | Nothing |
+| Deletes that spare the absent servers, or edits that pick them | Up to 1 | Up to n / k |
+
+The rest is not forced: the servers that are present need not be uneven among themselves, and a returning one need not be given too much.
+
+## The attempt on the rest
+
+One run had 3.27x where 1.33x was forced, probably while an index was being copied. A new index has no steered word, so the rule saw only the totals, and sent every listing to the emptiest server.
+On a healthy cluster the caps stop that at 41 listings, but unchecked writes have none. **Such listings are now placed by their ids.**
+`ChoiceTest.aNewIndexsListingsDoNotPileUpOnTheEmptiestServerWhileNoCapStopsThem` put all 300 on one server before.
+
+We also tried keeping the caps among the servers that are present, once the absent one is marked down. One of four real servers was killed and restarted under bulks of 40 to 100 writes.
+Each figure is one run on a busy machine, and the second column's had more competition for its cores.
+
+| Writes | Before: peak, and slowest bulk | With both changes |
+|---|---|---|
+| New indexes | 1.61x, 3.2 s | 1.51x, 7.2 s |
+| New words on one present server | 1.50x, 3.0 s | 1.62x, 7.4 s |
+| Deletes that spare the absent server | 2.30x, 0.1 s | 2.00x, 1.7 s |
+
+**The caps were not kept.** They allow 1.29 n / (n - k), or 1.72x here, and moves already do better than that during an outage. The deletes' peak is on the returning server, which they cannot bind.
+And they lapse while that server catches up, which is when the last writes land. Holding them then would make writes wait for its recount.
+
+Letting neighbours cover the server's share until the words are level was not built. The n - k others would then search all of every word, which is the first row's excess for every word, and for longer.
+
+So a word can still be above the forced bound at a return, by the unevenness that moves tolerate or have yet to cure. Ending that takes an absent server that can be given listings and relieved of them, with another keeping its account.

@@ -32,7 +32,7 @@ final class DrainCommand implements Runnable {
   @Override
   public void run() {
     try (ClusterClient client = cluster.connect()) {
-      // The reply waits for words to be levelled, which goes on while it makes progress.
+      // The reply waits for words to be levelled.
       Request drain = Request.post("/_evenkeel/drain/" + Request.escape(server));
       JsonNode reply = client.send(drain.withTimeout(Duration.ofHours(1))).orThrow().json();
       System.out.println(server + " is draining. Keep it running until it leaves 'status'.");

@@ -110,6 +110,11 @@ public record Health(
             .formatted(names(map, filling)));
   }
 
+  /** Whether the map shows no fault that suspends the promise of balance. */
+  public static boolean promisesBalance(ClusterMap map) {
+    return of(map, 0).withFilling(map).status() == Status.GREEN;
+  }
+
   /** This health, but no better than yellow while a server is down, even one that is replaced. */
   public Health withDownServers(ClusterMap map) {
     return status == Status.GREEN && !servers(map, State.DOWN).isEmpty()

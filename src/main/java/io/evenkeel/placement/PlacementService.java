@@ -28,7 +28,6 @@ import io.evenkeel.placement.moves.MoveDriver;
 import io.evenkeel.placement.report.Answers;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Watch;
-import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -308,7 +307,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private void steered(Means means) {
     boolean newList = means.words().id() != loads.means().words().id();
     long moved = moves.moved();
-    boolean forced = means.aims().values().stream().anyMatch(Aim::forcesMoves);
+    boolean forced = means.forcesMoves();
     if ((forced && moved != movedWhenSteered) || means.stuckCapsDifferFrom(loads.means())) {
       advances.incrementAndGet();
     }
@@ -319,11 +318,13 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     }
     if (newList) {
       reporter.sendSoon();
+    } else if (forced) {
+      reporter.countsChanged();
     }
     planning.execute(
         () -> {
           watcher.takeAll();
-          if (loads.means().aims().values().stream().anyMatch(Aim::forcesMoves)) {
+          if (loads.means().forcesMoves()) {
 
             moves.hurry();
           }

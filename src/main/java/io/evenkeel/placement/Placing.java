@@ -59,7 +59,10 @@ final class Placing {
     if (size == 0) {
       return null;
     }
-    int server = size == 1 ? open[0] : choice.best(Arrays.copyOf(open, size), write.change());
+    int server =
+        size == 1
+            ? open[0]
+            : choice.best(Arrays.copyOf(open, size), write.change(), write.step().idHash());
     loads.note(write.change());
     int weight =
         write.needsWindow() && loads.isPromised()

@@ -1,6 +1,7 @@
 package io.evenkeel.placement;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Health;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
@@ -32,6 +33,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -43,6 +45,7 @@ public final class TreeBalanceClient implements BalanceClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_HEAT_WORDS = 100;
   private static final Duration ASKED_AGAIN = Duration.ofMillis(200);
+  private static final Duration LONGEST_LEVELLING = Duration.ofMinutes(10);
 
   /**
    * Words as counted just now, and which of them are tracked, worst first.
@@ -152,16 +155,30 @@ public final class TreeBalanceClient implements BalanceClient {
   }
 
   /**
-   * Completes once the server's drain would put no word above its limit unnamed, or levelling has
-   * stopped making progress, or the permit has ended.
+   * Completes once the words are ready for the server's drain, or the permit has ended. It fails
+   * with a 429 if that takes too long.
    */
   public CompletableFuture<Void> levelWithout(int server, Permit permit) {
+    return levelWithout(server, permit, Platform.nanoTime() + LONGEST_LEVELLING.toNanos());
+  }
+
+  private CompletableFuture<Void> levelWithout(int server, Permit permit, long untilNanos) {
     return tree.askRoot(new LevelWithout(server), TIMEOUT)
         .thenCompose(
-            root ->
-                Boolean.FALSE.equals(root.answer()) && permit.state() != Permit.State.ENDED
-                    ? Platform.after(ASKED_AGAIN).thenCompose(_ -> levelWithout(server, permit))
-                    : CompletableFuture.completedFuture(null));
+            root -> {
+              if (Objects.requireNonNullElseGet(
+                      root.answer(), () -> !Health.promisesBalance(maps.current()))
+                  || permit.state() == Permit.State.ENDED) {
+                return CompletableFuture.completedFuture(null);
+              }
+              if (Platform.nanoTime() - untilNanos >= 0) {
+                throw ApiException.overloaded(
+                    "the drain has not started, because some words would not yet be level without %s. Send it again to go on levelling them"
+                        .formatted(nameOf(server)));
+              }
+              return Platform.after(ASKED_AGAIN)
+                  .thenCompose(_ -> levelWithout(server, permit, untilNanos));
+            });
   }
 
   private Map<String, Integer> byName(CountsBy ofOneWord) {

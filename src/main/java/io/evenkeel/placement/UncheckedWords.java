@@ -8,6 +8,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Publications;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.runtime.SharedCall;
@@ -30,7 +31,6 @@ import java.util.function.Supplier;
  * such a sign, since it cannot know what came before. Thread-safe.
  */
 public final class UncheckedWords {
-  private static final double PROMISED_RATIO = 1.3;
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(10);
   private static final int FEW_WORDS = 100;
@@ -80,8 +80,7 @@ public final class UncheckedWords {
         .balance(FEW_WORDS)
         .thenCompose(
             worst ->
-                worst.words().size() == FEW_WORDS
-                        && worst.words().getLast().ratio() > PROMISED_RATIO
+                worst.words().size() == FEW_WORDS && worst.words().getLast().ratio() > Caps.PROMISE
                     ? client.balance(WordTally.TRACKED_WORDS)
                     : CompletableFuture.completedFuture(worst));
   }
@@ -161,7 +160,7 @@ public final class UncheckedWords {
     List<String> over =
         report.words().stream()
             .filter(word -> indexes.contains(word.index()))
-            .filter(word -> word.ratio() > PROMISED_RATIO && !word.nearItsBest())
+            .filter(word -> word.ratio() > Caps.PROMISE && !word.nearItsBest())
             .map(word -> "%s in [%s]".formatted(word.word(), word.index()))
             .toList();
     if (over.isEmpty()) {

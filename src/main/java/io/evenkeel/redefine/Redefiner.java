@@ -28,7 +28,6 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -60,9 +59,6 @@ public final class Redefiner {
 
   /** A switch waits until every group could lose a copy and still be searched. */
   private static final int LEAST_COPIES = 2;
-
-  /** On a settled cluster, words are levelled or named well within this time. */
-  private static final long LONGEST_LEVELLING_NANOS = Duration.ofMinutes(2).toNanos();
 
   private static final int MOST_FAILURE_CHARS = 1500;
 
@@ -125,7 +121,6 @@ public final class Redefiner {
     final RedefinitionTask task;
     final Edition edition;
     Build build = new Build(0, 0, 0, null);
-    OptionalLong levellingSince = OptionalLong.empty();
     CompletableFuture<?> look = completedFuture(null);
     CompletableFuture<Outcome> proposal = completedFuture(new Outcome.Unknown());
 
@@ -190,19 +185,23 @@ public final class Redefiner {
       end(watch, Redefinition.Outcome.CANCELLED, "");
     } else if (watch.look.isDone()) {
       watch.look =
-          isBuilt(watch)
-              .thenCompose(built -> built ? isLevel(watch) : completedFuture(false))
+          isReady(watch)
               .thenComposeAsync(
                   level -> level ? switchOver(watch) : completedFuture(null), parts.loop());
     }
+  }
+
+  private CompletableFuture<Boolean> isReady(Watch watch) {
+    return isBuilt(watch).thenCompose(built -> built ? isLevel(watch) : completedFuture(false));
   }
 
   /** Has the edition's words levelled, and says whether the switch need wait for that no more. */
   private CompletableFuture<Boolean> isLevel(Watch watch) {
     ClusterMap map = parts.maps().current();
     IndexInfo index = map.index(watch.edition.indexId());
-    boolean promised = Health.of(map, 0).withFilling(map).status() == Health.Status.GREEN;
-    if (parts.isLevel == null || !promised || watch.build.listings() <= Caps.LEAST) {
+    if (parts.isLevel == null
+        || !Health.promisesBalance(map)
+        || watch.build.listings() <= Caps.LEAST) {
       return completedFuture(true);
     }
     if (index == null || !watch.edition.equals(Edition.next(index)) || !watch.proposal.isDone()) {
@@ -213,11 +212,7 @@ public final class Redefiner {
     if (counted.size() == 1) {
       return countNext(index, map).thenApply(_ -> false);
     }
-    long now = parts.loop().nowNanos();
-    watch.levellingSince = OptionalLong.of(watch.levellingSince.orElse(now));
-    return now - watch.levellingSince.getAsLong() > LONGEST_LEVELLING_NANOS
-        ? completedFuture(true)
-        : parts.isLevel.apply(counted.getLast().wordSpace());
+    return parts.isLevel.apply(counted.getLast().wordSpace());
   }
 
   /** The command holds only if no index has changed, so no other has taken the word space. */
@@ -246,11 +241,11 @@ public final class Redefiner {
         .thenCompose(
             counted ->
                 counted
-                    ? parts.loop().after(STATISTICS_SPREAD).thenCompose(_ -> isBuilt(watch))
+                    ? parts.loop().after(STATISTICS_SPREAD).thenCompose(_ -> isReady(watch))
                     : completedFuture(false))
         .thenAcceptAsync(
-            built -> {
-              if (built) {
+            ready -> {
+              if (ready) {
                 end(watch, Redefinition.Outcome.SWITCHED, "");
               }
             },

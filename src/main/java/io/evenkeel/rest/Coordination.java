@@ -254,7 +254,7 @@ public final class Coordination {
         () -> new TreeBalanceClient(tree, maps).unlevelable(patience));
   }
 
-  /** Blocks until the words would be level without that server, are named, or get no better. */
+  /** Blocks until the words are ready for that server's drain, or throws a 429. */
   public void levelWithout(int server, Permit permit) {
     new TreeBalanceClient(tree, maps).levelWithout(server, permit).join();
   }

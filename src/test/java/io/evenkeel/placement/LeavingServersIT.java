@@ -125,7 +125,7 @@ class LeavingServersIT {
    * 1.33x.
    */
   @Test
-  void aWordThatADrainMustPutAboveTheLimitIsNamedBeforeItStartsAndLevelAfterIt() {
+  void aWordWhoseGroupsADrainLeavesTooFewServersIsLevelFromItsStart() {
     try (TestCluster cluster = TestCluster.start(5, 1)) {
       cluster.send("PUT", "/jobs", MAPPING).orThrow();
       int groups = status(cluster).at("/groups/total").asInt();
@@ -161,12 +161,13 @@ class LeavingServersIT {
 
       cluster.send("POST", "/_evenkeel/drain/" + drained, "").orThrow();
 
-      assertThat(unlevelable(cluster)).contains("tag=late");
-      assertThat(Wait.until(Duration.ofMinutes(2), () -> hasLeft(cluster, drained))).isTrue();
-      awaitGreen(cluster);
       var rest =
           new ServerCounts(
               cluster, all.stream().filter(each -> !each.equals(drained)).toList(), LATE);
+      JsonNode report = cluster.send("GET", "/_evenkeel/balance", "").orThrow().json();
+      assertThat(report.at("/worst/ratio").asDouble()).as("%s", report).isBetween(1.0, 1.3);
+      assertThat(Wait.until(Duration.ofMinutes(2), () -> hasLeft(cluster, drained))).isTrue();
+      awaitGreen(cluster);
       assertThat(rest.inTurn()).as("with a mean of 100").allMatch(each -> each <= 130);
       assertThat(rest.sumAtRest()).isEqualTo(400);
     }

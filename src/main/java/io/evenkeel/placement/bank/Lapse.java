@@ -9,12 +9,17 @@ import java.util.Objects;
 /**
  * A time in which the bank cannot vouch for the promise, though the map shows nothing wrong. It
  * lasts from when a server is late until all are counted again and every word is within its bounds,
- * or while a tracked word is excused and may yet be levelled, or while moves may pass caps.
+ * or while a tracked word is excused and is uneven or may yet be levelled, or while moves may pass
+ * caps.
  *
  * @param laggards some of the servers that are late, or were last
  * @param words those excused words, if no server is late
  */
 public record Lapse(List<Integer> laggards, @Since(16) List<String> words) {
+  /** How health's line about excused words begins. */
+  public static final String OF_WORDS =
+      "These words are in groups that reach too few servers to be level: ";
+
   public Lapse {
     words = Objects.requireNonNullElse(words, List.of());
   }
@@ -26,8 +31,7 @@ public record Lapse(List<Integer> laggards, @Since(16) List<String> words) {
   /** What health says of it. */
   public String problem(ClusterMap map) {
     if (!words.isEmpty()) {
-      return "These words are in groups that reach too few servers, and are being levelled: %s."
-          .formatted(Health.names(words));
+      return OF_WORDS + Health.names(words) + ".";
     }
     if (laggards.isEmpty()) {
       return "Many words are over their limits, and moves are levelling them.";

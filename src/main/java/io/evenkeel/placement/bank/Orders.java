@@ -3,8 +3,10 @@ package io.evenkeel.placement.bank;
 import static java.util.Objects.requireNonNullElse;
 
 import io.evenkeel.placement.steering.Aim;
+import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.placement.steering.Waivers;
 import io.evenkeel.wire.Since;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,11 +64,9 @@ public record Orders(
 
   /** Why the promise does not hold under these orders, or null. */
   @Nullable Lapse lapse() {
+    Collection<Long> uneven = worstRatio > (float) Caps.PROMISE ? unlevelable.keySet() : pending;
     List<String> names =
-        pending.stream()
-            .flatMap(word -> Stream.ofNullable(unlevelable.get(word)))
-            .sorted()
-            .toList();
+        uneven.stream().flatMap(word -> Stream.ofNullable(unlevelable.get(word))).sorted().toList();
     return names.isEmpty() && !waivers.suspendPromise() ? null : new Lapse(List.of(), names);
   }
 }

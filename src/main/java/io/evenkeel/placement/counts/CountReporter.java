@@ -68,7 +68,10 @@ public final class CountReporter {
   private List<Address> watchers = List.of();
 
   private long changesSent;
-  private boolean sentCounts;
+
+  /** Null unless the last update had a report. */
+  private @Nullable Report sent;
+
   private volatile boolean canWait;
 
   public CountReporter(
@@ -113,17 +116,32 @@ public final class CountReporter {
     return canWait;
   }
 
+  /** Hears that the counts or the stuck words have changed. */
   public void countsChanged() {
     long enough = counter.counts().count(SteeredWords.EVERY_LISTING) / CHANGED_ONE_IN;
-    canWait = counter.changes() - changesSent + FEW_CHANGES < enough;
+    canWait = counter.changes() - changesSent + FEW_CHANGES < enough && !means.get().forcesMoves();
     if (!counter.exact().isDone()) {
       return;
     }
-    if (!sentCounts) {
+    if (sent == null) {
       sendSoon();
-    } else if (counter.changes() - changesSent > enough) {
+    } else if (counter.changes() - changesSent > enough || misstatesAForcedWord(sent)) {
       reports.after(gapNanos());
     }
+  }
+
+  /** A forced move turns on single listings, and a leader makes none until it hears of its last. */
+  private boolean misstatesAForcedWord(Report last) {
+    Means now = means.get();
+    return last.isBy(now.words())
+        && now.aims().entrySet().stream()
+            .filter(aim -> aim.getValue().forcesMoves())
+            .map(Map.Entry::getKey)
+            .anyMatch(
+                word -> {
+                  int slot = now.words().slotOf(word);
+                  return slot >= 0 && last.counts()[slot] != counter.counts().count(word);
+                });
   }
 
   private void send() {
@@ -131,8 +149,8 @@ public final class CountReporter {
       reports.after(USUAL_GAP_NANOS);
       return;
     }
-    sentCounts = counter.exact().isDone();
-    var update = new Update(self, sentCounts ? report() : null, counter.listings());
+    sent = counter.exact().isDone() ? report() : null;
+    var update = new Update(self, sent, counter.listings());
     watchers.forEach(watcher -> network.send(watcher, update));
 
     changesSent = counter.changes();

@@ -100,7 +100,10 @@ public final class Answers {
         loop,
         each ->
             whenExact(
-                counter::nearlyCaughtUp, counts -> new CountsBy(counts.byGroup(each.words()))),
+                counter::nearlyCaughtUp,
+                counts ->
+                    new CountsBy(
+                        each.without().contains(self) ? Map.of() : counts.byGroup(each.words()))),
         CountsBy::merge);
     tree.register(Name.class, loop, name -> completedFuture(names(name.words())), Names::merge);
     tree.register(

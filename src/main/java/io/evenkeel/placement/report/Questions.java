@@ -4,10 +4,12 @@ import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.schema.WordKeys;
 import io.evenkeel.tree.Question;
+import io.evenkeel.wire.Since;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,8 +71,13 @@ public final class Questions {
   /** Asks for a few words' counts, server by server. */
   public record CountEach(long[] words) implements Question<CountsBy> {}
 
-  /** Asks for a few words' counts, group by group. */
-  public record CountGroups(long[] words) implements Question<CountsBy> {}
+  /** Asks for a few words' counts, group by group, as if some servers had none. */
+  public record CountGroups(long[] words, @Since(16) List<Integer> without)
+      implements Question<CountsBy> {
+    public CountGroups {
+      without = Objects.requireNonNullElse(without, List.of());
+    }
+  }
 
   /** Some words' counts, by server or by group. */
   public record CountsBy(Map<Integer, int[]> byId) {

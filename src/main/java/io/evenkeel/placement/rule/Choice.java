@@ -1,6 +1,7 @@
 package io.evenkeel.placement.rule;
 
 import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.replication.Placer;
 
 /**
  * The two-choice rule: take the candidate whose largest load over the listing's steered words is
@@ -27,6 +28,11 @@ public final class Choice {
     synchronized (loads) {
       return best(candidates, listing.resolve(loads.means().words()).gained);
     }
+  }
+
+  /** The same, but by the hash of its id where the counts are no guide. */
+  public int best(int[] candidates, WordChange listing, long idHash) {
+    return loads.isBlindTo(listing) ? Placer.byHash(idHash, candidates) : best(candidates, listing);
   }
 
   /** Places anew a listing whose server is leaving. */

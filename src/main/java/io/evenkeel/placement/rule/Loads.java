@@ -221,6 +221,18 @@ public final class Loads {
     return promised && byServer.containsKey(server);
   }
 
+  /**
+   * Whether nothing would keep such listings from piling up on the emptiest server: they claim no
+   * room, and none of their words is steered yet.
+   */
+  synchronized boolean isBlindTo(WordChange listing) {
+    return !promised
+        && Arrays.stream(listing.claim.gained())
+            .anyMatch(word -> word != SteeredWords.EVERY_LISTING)
+        && Arrays.stream(listing.resolve(means.words()).gained)
+            .allMatch(slot -> slot == SteeredWords.TOTAL);
+  }
+
   /** Whether a watched server is full of a stuck word. In a large cluster some server always is. */
   public synchronized boolean hasFullServer() {
     Levels now = levels();

@@ -33,7 +33,7 @@ public record Report(
     return new Report(server, listId, rest, included, leaders);
   }
 
-  boolean isBy(SteeredWords list) {
+  public boolean isBy(SteeredWords list) {
     return listId == list.id() && counts.length == list.size();
   }
 }

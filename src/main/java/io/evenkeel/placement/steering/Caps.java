@@ -2,6 +2,9 @@ package io.evenkeel.placement.steering;
 
 /** How many listings with a word one server may have. */
 public final class Caps {
+  /** The most that the busiest server may have of a tracked word, as a multiple of the mean. */
+  public static final double PROMISE = 1.3;
+
   /**
    * The highest cap, as a multiple of the mean. The hundredth up to the promise is for whoever
    * audits it, and cannot count all servers at one instant.

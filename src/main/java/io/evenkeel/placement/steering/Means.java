@@ -58,6 +58,10 @@ public record Means(
                     != now.getValue().cap());
   }
 
+  public boolean forcesMoves() {
+    return aims.values().stream().anyMatch(Aim::forcesMoves);
+  }
+
   /** The word's aim, if it has one. */
   public @Nullable Aim aimAt(int slot) {
     return aims.isEmpty() ? null : aims.get(words.hashes()[slot]);

@@ -27,29 +27,9 @@ final class Drains {
   /** A router that still wants a drain has asked again within this time. */
   private static final long WANTED_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** Forced moves bring a word nearer to its limit well within this time, if any can. */
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
-
-  private static final long UNKNOWN = Long.MAX_VALUE;
-
-  /** One drain's wait, which lasts for as long as the words' excess keeps reaching new lows. */
-  private final class Wait {
-    long askedAtNanos = loop.nowNanos();
-    private long gainedAtNanos = askedAtNanos;
-    private long excess = UNKNOWN;
-    private long leastExcess = UNKNOWN;
-
-    void see(long newExcess) {
-      excess = newExcess;
-      if (excess < leastExcess) {
-        leastExcess = excess;
-        gainedAtNanos = loop.nowNanos();
-      }
-    }
-
-    boolean isOver() {
-      return excess == 0 || loop.nowNanos() - gainedAtNanos >= PATIENCE_NANOS;
-    }
+  private static final class Wait {
+    long askedAtNanos;
+    boolean over;
   }
 
   private final Tree tree;
@@ -75,15 +55,14 @@ final class Drains {
   boolean mayStart(int server, ClusterMap map, @Nullable State state) {
     loop.requireInLoop();
     forgetUnwanted();
-    boolean promised = Health.of(map, 0).withFilling(map).status() == Health.Status.GREEN;
-    if (!promised
+    if (!Health.promisesBalance(map)
         || !isUp(server, map)
         || (!wanted.containsKey(server) && state != null && sparesAnyServer(state))) {
       return true;
     }
     Wait wait = wanted.computeIfAbsent(server, _ -> new Wait());
     wait.askedAtNanos = loop.nowNanos();
-    return wait.isOver();
+    return wait.over;
   }
 
   /** Whether each word would be within its limit without the server that has the most of it. */
@@ -110,15 +89,17 @@ final class Drains {
         .thenComposeAsync(
             gathered -> {
               Counted counted = gathered.answer();
-              if (counted == null
-                  || counted.tally().servers() == 0
-                  || state.anyRuns(gathered.missing())) {
+              if (counted == null || state.anyRuns(gathered.missing())) {
+                return completedFuture(null);
+              }
+              if (counted.tally().servers() == 0) { // The coordinators refuse such drains.
+                waits.forEach(each -> each.over = true);
                 return completedFuture(null);
               }
               State without = state.without(leaving, counted.tally());
               return stuck
                   .review(without)
-                  .thenRun(() -> waits.forEach(each -> each.see(stuck.excess(without))));
+                  .thenRun(() -> waits.forEach(each -> each.over = stuck.areAtTheirBest(without)));
             },
             loop);
   }

@@ -121,7 +121,6 @@ final class StuckWords {
     /** Whether no group is changing hands, or is about to. */
     boolean isAtRest() {
       return isSettled()
-          && leaving.isEmpty()
           && !map.isSplitting()
           && map.servers().stream().noneMatch(each -> each.state() == ServerInfo.State.DRAINING);
     }
@@ -319,7 +318,7 @@ final class StuckWords {
       return name(state);
     }
     judgedAtNanos = loop.nowNanos();
-    return tree.gather(new CountGroups(judged), timeout)
+    return tree.gather(new CountGroups(judged, state.leaving()), timeout)
         .thenComposeAsync(
             counts -> {
               judge(judged, counts, state);
@@ -328,19 +327,15 @@ final class StuckWords {
             loop);
   }
 
-  /**
-   * By how many listings the words' busiest servers are over their caps, in all. It is 0 only if
-   * every word is level, or is named and as near to level as moves can take it.
-   */
-  long excess(State state) {
+  /** Whether every word is level, or as near to that as moves and other members can take it. */
+  boolean areAtTheirBest(State state) {
+    List<Long> pending = pending(state);
     return state.overTheirLimits().stream()
-        .mapToLong(
-            word -> {
-              int slot = state.counted().slotOf(word);
-              int cap = names.containsKey(word) ? listed(word).cap() : state.limit(slot);
-              return Math.max(0, state.tally().max()[slot] - cap);
-            })
-        .sum();
+        .allMatch(
+            word ->
+                names.containsKey(word)
+                    && !pending.contains(word)
+                    && state.tally().max()[state.counted().slotOf(word)] <= listed(word).cap());
   }
 
   /** A word that holds no write has time while servers fill, since that goes at a measured pace. */
@@ -383,7 +378,7 @@ final class StuckWords {
       words.putLast(judged[i], stuck);
       int limit = Caps.at(listings.values().stream().mapToDouble(n -> n).sum() / servers);
       if (stuck.bound() > limit && state.isTracked(judged[i])) {
-        narrow.put(judged[i], new SwapSearch.Word(listings, limit));
+        narrow.put(judged[i], new SwapSearch.Word(listings, limit, state.leaving()));
       }
     }
     if (!narrow.isEmpty() && state.isAtRest()) {

@@ -30,12 +30,17 @@ final class SwapSearch {
    * A word's listings, and the most that a server may have.
    *
    * @param byGroup lacks the groups that have none
+   * @param leaving the servers that are about to be drained, and may have none
    */
-  record Word(SortedMap<Integer, Integer> byGroup, int limit) {
+  record Word(SortedMap<Integer, Integer> byGroup, int limit, List<Integer> leaving) {
+    List<Integer> staying(List<Integer> members) {
+      return members.stream().filter(member -> !leaving.contains(member)).toList();
+    }
+
     Spread over(List<List<Integer>> members) {
       return Spread.upTo(
           byGroup.entrySet().stream()
-              .map(each -> new Spread.Holding(each.getValue(), members.get(each.getKey())))
+              .map(each -> new Spread.Holding(each.getValue(), staying(members.get(each.getKey()))))
               .toList(),
           limit);
     }
@@ -108,12 +113,13 @@ final class SwapSearch {
         map.servers().stream()
             .filter(each -> each.state() == ServerInfo.State.UP && hasRoom.test(each.id()))
             .map(ServerInfo::id)
-            .filter(id -> !spread.isBottleneck(id))
+            .filter(id -> !spread.isBottleneck(id) && !word.leaving.contains(id))
             .sorted(comparingInt(spread::listingsOn))
             .toList();
     List<Integer> fullest =
         word.byGroup.keySet().stream()
-            .filter(group -> members.get(group).stream().allMatch(spread::isBottleneck))
+            .filter(
+                group -> word.staying(members.get(group)).stream().allMatch(spread::isBottleneck))
             .sorted(comparingInt(group -> -word.in(group)))
             .limit(GROUPS_TRIED)
             .toList();

@@ -1,9 +1,11 @@
 package io.evenkeel.tools.local;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.placement.bank.Lapse;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.client.Response;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -49,13 +51,20 @@ final class Readiness {
                 || router.send(summary).json().path("map_version").asLong() >= mapVersion;
     boolean ready =
         await(mapIsNew)
-            && (await(() -> router.send(health).ok()) || (mayStillFill && isFilling(router)));
+            && (await(() -> isFit(router.send(health))) || (mayStillFill && isFilling(router)));
     if (!ready) {
       String problem = router.send(health).json().path("problems").path(0).asText("see 'status'.");
       throw new CommandException(
           "The cluster is running but not %s after %d s: %s"
               .formatted(status, limit.toSeconds(), problem));
     }
+  }
+
+  /** A word that nothing can level keeps health yellow for good. */
+  private static boolean isFit(Response health) {
+    JsonNode problems = health.json().path("problems");
+    return health.ok()
+        || (problems.size() == 1 && problems.get(0).asText().startsWith(Lapse.OF_WORDS));
   }
 
   private static boolean isFilling(ClusterClient router) {

@@ -256,8 +256,7 @@ final class Simulation {
       var included = new HashMap<Integer, Report.Progress>();
       groups.forEach(group -> included.put(group.id, group.included()));
       reports = servers.reports(leadersOf, included);
-      if (risingSteeredAt < 0
-          && servers.means().words().slotOf(Texts.hashOf(Texts.RISING_WORD)) >= 0) {
+      if (risingSteeredAt < 0 && steersRisingWord()) {
         risingSteeredAt = (int) Math.ceilDiv(nowNanos, TICK_NANOS);
       }
     }
@@ -318,6 +317,10 @@ final class Simulation {
             .collect(joining("; "));
     return new RunResult(
         method.label, List.copyOf(ratios), Set.copyOf(fillingTicks), tracked, moved, notes);
+  }
+
+  boolean steersRisingWord() {
+    return servers.means().words().slotOf(Texts.hashOf(Texts.RISING_WORD)) >= 0;
   }
 
   /** The tick at which the rising word joined the list, or -1. */

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Lopsided claims, landings, moves and the bank's messages come in any order, and nothing tries to
@@ -21,6 +23,11 @@ class PromiseTest {
   private static final int SERVERS = 4;
   private static final int WORDS = 3;
   private static final long[] NONE = {};
+
+  /** Tries one write, given the phase's favourite server and its share of gains. */
+  private interface Workload {
+    void write(int favourite, double gains);
+  }
 
   private record Granted(int server, Claim claim) {}
 
@@ -44,6 +51,56 @@ class PromiseTest {
   @ParameterizedTest(name = "seed {0}, from {1}, beside {2}")
   @CsvSource({"1, 0, 0", "2, 35, 0", "3, 35, 0", "4, 300, 0", "5, 90, 4999", "6, 90, 4999"})
   void thePromiseHoldsInAnyOrder(long seed, int start, int otherWords) {
+    play(seed, start, otherWords, this::anyWrite);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void itHoldsInAFirstLoadWhoseListingsEachHaveSeveralWords(long seed) {
+    play(seed, 0, 0, (favourite, _) -> write(mostly(favourite), new Claim(severalWords(), NONE)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void itHoldsWhileEditsOfOneServerTradeOneWordForAnother(long seed) {
+    play(
+        seed,
+        300,
+        0,
+        (favourite, gains) -> {
+          var trade = new Claim(new long[] {1}, new long[] {2});
+          write(favourite, gains < 0.5 ? trade : trade.reversed());
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void itHoldsWhileAnEmployersListingsAreDeletedFromAllServersButOne(long seed) {
+    play(
+        seed, 300, 0, (_, _) -> write(random.nextInt(1, SERVERS), new Claim(NONE, severalWords())));
+  }
+
+  /** Word 3 first falls out of the tracked ones, and then overtakes one of the others. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void itHoldsWhileAWordTrendsOnAServerThatDeletesHollowOut(long seed) {
+    play(
+        seed,
+        90,
+        WordTally.TRACKED_WORDS - 2,
+        (_, _) -> {
+          boolean rising = generation > 100;
+          if (!rising) {
+            write(random.nextInt(SERVERS), new Claim(NONE, new long[] {3}));
+          } else if (random.nextBoolean()) {
+            write(0, new Claim(NONE, new long[] {1, 2}));
+          } else {
+            write(mostly(0), new Claim(new long[] {3}, NONE));
+          }
+        });
+  }
+
+  private void play(long seed, int start, int otherWords, Workload workload) {
     random = new SplittableRandom(seed);
     truth = new int[SERVERS][1 + WORDS + otherWords];
     for (int[] counts : truth) {
@@ -59,7 +116,7 @@ class PromiseTest {
       double gains = random.nextDouble();
       for (int step = 0; step < 1_500; step++) {
         switch (random.nextInt(8)) {
-          case 0, 1 -> write(favourite, gains);
+          case 0, 1 -> workload.write(favourite, gains);
           case 2 -> move(favourite);
           case 3, 4 -> land();
           case 5, 6 -> count(random.nextInt(SERVERS));
@@ -71,15 +128,30 @@ class PromiseTest {
     assertThat(worst).as("the claims reached the limit").isGreaterThan(1.24);
   }
 
-  private void write(int favourite, double gains) {
+  private void anyWrite(int favourite, double gains) {
     long[] word = {1 + random.nextInt(WORDS)};
     boolean gain = random.nextDouble() < gains;
     int server = gain && random.nextBoolean() ? favourite : random.nextInt(SERVERS);
     var claim = gain ? new Claim(word, NONE) : new Claim(NONE, word);
-    if ((gain || (server != favourite && settled(server, word) > 0))
+    if (gain || server != favourite) {
+      write(server, claim);
+    }
+  }
+
+  private void write(int server, Claim claim) {
+    if (Arrays.stream(claim.lost()).allMatch(word -> settled(server, new long[] {word}) > 0)
         && servers.ledgers.get(server).claim(claim).isEmpty()) {
       granted.add(new Granted(server, claim));
     }
+  }
+
+  private int mostly(int favourite) {
+    return random.nextBoolean() ? favourite : random.nextInt(SERVERS);
+  }
+
+  private long[] severalWords() {
+    long lacking = random.nextInt(WORDS + 1);
+    return LongStream.rangeClosed(1, WORDS).filter(word -> word != lacking).toArray();
   }
 
   /** How many listings with the word are there in every map, and are not being deleted. */

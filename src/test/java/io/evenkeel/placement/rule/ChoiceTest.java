@@ -52,6 +52,22 @@ class ChoiceTest {
     assertThat(best(SERVERS, 1)).isZero();
   }
 
+  @Test
+  void aNewIndexsListingsDoNotPileUpOnTheEmptiestServerWhileNoCapStopsThem() {
+    leader = new Leaders(counts(9_000), counts(8_600), counts(9_000));
+    leader.loads.watch(List.of(0, 1, 2), SERVERS.length, /* healthy= */ false);
+
+    int[] placed = new int[SERVERS.length];
+    for (int idHash = 0; idHash < 300; idHash++) {
+      WordChange listing = WordChange.adding(new long[] {7});
+      int server = new Choice(leader.loads).best(SERVERS, listing, idHash);
+      var _ = leader.loads.charge(0, server, listing);
+      placed[server]++;
+    }
+
+    assertThat(placed).containsExactly(100, 100, 100);
+  }
+
   private int best(int[] candidates, long... words) {
     return new Choice(leader.loads).best(candidates, WordChange.adding(words));
   }

@@ -86,7 +86,7 @@ class RegroupingTest {
 
   private void see(int seconds) {
     for (int second = 0; second < seconds && bestRatio() > 1.29; second++) {
-      var word = new SwapSearch.Word(new TreeMap<>(byGroup), (int) (1.29 * mean()));
+      var word = new SwapSearch.Word(new TreeMap<>(byGroup), (int) (1.29 * mean()), List.of());
       regrouping.see(Map.of(WORD, word), maps.current());
       world.runFor(Duration.ofSeconds(1));
     }

@@ -89,11 +89,11 @@ class StuckWordsTest {
   }
 
   @Test
-  void aDrainGoesAheadAfterTwentySecondsWithoutProgress() {
+  void aDrainDoesNotGoAheadForLackOfProgress() {
     counts = new int[] {126, 126, 83, 83, 82};
     nodes.getLast().pause();
 
-    assertThat(secondsWaitedOf(60)).isEqualTo(20);
+    assertThat(secondsWaitedOf(300)).isEqualTo(300);
   }
 
   private int secondsWaitedOf(int most) {

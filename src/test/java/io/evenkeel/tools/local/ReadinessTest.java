@@ -3,6 +3,8 @@ package io.evenkeel.tools.local;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.placement.bank.Lapse;
 import io.evenkeel.testing.StubServer;
 import io.evenkeel.testing.StubServer.Reply;
 import io.evenkeel.tools.client.ClusterClient;
@@ -20,11 +22,26 @@ class ReadinessTest {
     assertThatThrownBy(() -> awaitGreen("down", true)).hasMessageContaining("not green");
   }
 
+  @Test
+  void aWordThatCannotBeLevelledIsNotWaitedFor() {
+    String word = "\"" + new Lapse(List.of(), List.of("nurse")).problem(ClusterMap.EMPTY) + "\"";
+
+    assertThatCode(() -> awaitAnswering("{\"problems\": [%s]}".formatted(word), false))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(
+            () -> awaitAnswering("{\"problems\": [%s, \"Down\"]}".formatted(word), false))
+        .hasMessageContaining("not green");
+  }
+
   private static void awaitGreen(String otherServer, boolean mayStillFill) throws IOException {
     String body =
         """
         {"health": "yellow", "servers": [{"state": "up", "filling": true}, {"state": "%s"}]}"""
             .formatted(otherServer);
+    awaitAnswering(body, mayStillFill);
+  }
+
+  private static void awaitAnswering(String body, boolean mayStillFill) throws IOException {
     try (var router =
             new StubServer((path, _) -> Reply.json(path.endsWith("health") ? 408 : 200, body));
         var client = new ClusterClient(Endpoint.of(List.of(router.url())))) {

@@ -83,11 +83,13 @@ class BalanceIT {
       writes.writeAll(ofOneGroup, "cornered");
       JsonNode health = cluster.get("/_cluster/health");
       assertThat(health.path("unlevelable_words").toString()).contains("cornered");
-      assertThat(health.path("status").asText()).as("%s", health).isEqualTo("green");
+      await(() -> cluster.get("/_cluster/health").path("problems").toString().contains("cornered"));
+      assertThat(cluster.get("/_cluster/health").path("status").asText()).isEqualTo("yellow");
       assertThat(cluster.balance().path("waited").asLong()).isPositive();
 
       writes.deleteAll(ofOneGroup);
       await(() -> cluster.get("/_cluster/health").path("unlevelable_words").isEmpty());
+      await(() -> cluster.get("/_cluster/health").path("status").asText().equals("green"));
     }
   }
 

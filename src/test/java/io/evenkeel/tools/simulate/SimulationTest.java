@@ -115,6 +115,20 @@ class SimulationTest {
     assertThat(run.risingSteeredAt()).isBetween(0, 4);
   }
 
+  /** It rises so slowly that its counts alone would not keep it on the list. */
+  @Test
+  void aRisingWordStaysSteeredFromMinuteToMinute() {
+    var run = new Simulation(LOADED.copy(), Method.EVENKEEL);
+    TickWrites rising =
+        TickWrites.of(SIZE.writes() / 8, 0, 0).with(Texts.RISING, Scenario.RISING_SHARE);
+    run.run(15, rising);
+
+    while (run.now() < 200) {
+      run.run(1, rising);
+      assertThat(run.steersRisingWord()).as("steered at %d s", run.now()).isTrue();
+    }
+  }
+
   @Test
   void aRisingWordIsLevelBeforeItIsTracked() {
     World world = LOADED.copy();

@@ -1,0 +1,18 @@
+# Health was green with a named word at 1.63x
+
+Status: fixed
+Kind: balance
+
+**Found by** a tester who recorded requests under faults, on six servers with eight groups of two copies.
+
+**How it showed.** The run ended on green, with a word in `unlevelable_words` at 1.63x and no swap of members.
+
+**Cause.** Health turned green once the search for other members had given up, though the manual said that green means level.
+That run's counts were not kept. In its layout, [no members help](../excuses-need-proof.md#changing-members) once one group has 43% of a word, and 54% gives 1.63x.
+We suspected the greedy search. But on 400 random words in that layout, it levels every one that a search of all choices of members levels.
+
+**Fix.** Health is yellow while a word is named and any tracked word is above 1.3x. `up` does not wait if that is the only problem.
+
+**Test.** `OrdersTest`, `BalanceIT`, `ReadinessTest` and `SwapSearchTest`.
+
+**Cost.** Health stays yellow until writes spread such a word or make it rare, so other waits for green time out.
