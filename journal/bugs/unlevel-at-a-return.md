@@ -62,7 +62,7 @@ The rest is not forced: the servers that are present need not be uneven among th
 
 One run had 3.27x where 1.33x was forced, probably while an index was being copied. A new index has no steered word, so the rule saw only the totals, and sent every listing to the emptiest server.
 On a healthy cluster the caps stop that at 41 listings, but unchecked writes have none. **Such listings are now placed by their ids.**
-`ChoiceTest.aNewIndexsListingsDoNotPileUpOnTheEmptiestServerWhileNoCapStopsThem` put all 300 on one server before.
+`ChoiceTest.aNewIndexsListingsDoNotPileUpOnTheEmptiestServerWhileNoCapStopsThem` put all 300 on one server before. On four real servers, an index of 300 listings that came during a pause peaked at 1.98x before, and at 1.25x and 1.30x in two runs since.
 
 We also tried keeping the caps among the servers that are present, once the absent one is marked down. One of four real servers was killed and restarted under bulks of 40 to 100 writes.
 Each figure is one run on a busy machine, and the second column's had more competition for its cores.
