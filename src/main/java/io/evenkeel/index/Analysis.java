@@ -91,7 +91,7 @@ final class Analysis {
           source, listing.mappingVersion(), stage == Stage.SEARCHED ? shipped : Change.UNANALYSED);
     }
     try {
-      var trial = new TrialReading(own, source, listing.mappingVersion());
+      var trial = new TrialReading(own, source, listing.mappingVersion(), false);
       JsonNode unmapped = trial.unmapped();
       if (unmapped != null) {
         throw new Unreadable(

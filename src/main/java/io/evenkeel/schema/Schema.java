@@ -520,7 +520,7 @@ public final class Schema {
       return checked;
     }
     try {
-      var trial = new TrialReading(next, source, Integer.MAX_VALUE);
+      var trial = new TrialReading(next, source, Integer.MAX_VALUE, true);
       JsonNode unmapped = trial.unmapped();
       return new Checked(
           counted().size() == 1

@@ -9,8 +9,10 @@ public final class TrialReading {
   private final ValueCollector values;
   private final @Nullable JsonNode unmapped;
 
-  /** Throws a 400 that names any value which does not fit. */
-  public TrialReading(Schema edition, byte[] source, int mappingVersion) {
+  /**
+   * Throws a 400 that names any value which does not fit. Only a write must obey {@code strict}.
+   */
+  public TrialReading(Schema edition, byte[] source, int mappingVersion, boolean isWrite) {
     var dynamic = new DynamicFields(edition.detectsDates());
     values =
         edition.read(
@@ -20,7 +22,7 @@ public final class TrialReading {
             Budget.For.LISTING,
             ValueCollector::new,
             (parent, name, value) -> {
-              if (parent.dynamic() == Mapped.Dynamic.TRUE) {
+              if (isWrite || parent.dynamic() == Mapped.Dynamic.TRUE) {
                 dynamic.found(parent, name, value);
               }
             });

@@ -298,4 +298,12 @@ class EditionsTest {
                 .nestedAbove("places"))
         .isEmpty();
   }
+
+  @Test
+  void aWriteDuringTheBuildMustFitTheNextEditionsStrictness() {
+    Schema building = begun(FIRST, "{'mappings': {'dynamic': 'strict'}}");
+
+    assertThatThrownBy(() -> building.check(bytes("{'unheard_of': 1}")))
+        .hasMessageContainingAll("changing to", "unheard_of");
+  }
 }
