@@ -60,21 +60,21 @@ final class RangeQueries {
   private static Bound bound(
       ParseContext context, Options options, String exclusive, String plain, String includeKey) {
     List<String> order = options.remaining().stream().filter(options::has).toList();
-    var bound = new Bound(options.optionalText(plain), options.flag(includeKey, true));
+    boolean flag = options.flag(includeKey, true);
+    var bound = new Bound(options.optionalText(plain), flag);
     for (String key : List.of(exclusive, exclusive + "e")) {
       String value = options.optionalText(key);
-      if (value != null && bound.value() != null) {
+      if (value == null) {
+        continue;
+      } else if (bound.value() != null) {
         throw options.error("has two bounds on the side of [" + key + "]");
       }
-      // As in OpenSearch, the later of two keys decides.
-      boolean included =
-          order.indexOf(includeKey) > order.indexOf(key)
-              ? bound.included()
-              : !key.equals(exclusive);
-      bound = value == null ? bound : new Bound(value, included);
-    }
-    if (options.flag(includeKey, bound.included()) != bound.included()) {
-      context.refuseInWrite("an [" + includeKey + "] that contradicts its bound");
+      boolean included = !key.equals(exclusive);
+      if (options.has(includeKey) && flag != included) {
+        context.refuseInWrite("an [" + includeKey + "] that contradicts its bound");
+      }
+      // As in OpenSearch, the later of the two keys decides.
+      bound = new Bound(value, order.indexOf(includeKey) > order.indexOf(key) ? flag : included);
     }
     return bound;
   }
