@@ -20,29 +20,39 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An index whose files are damaged or removed is rebuilt from the store. */
 class DamagedIndexTest extends OneIndexedServer {
-  @Test
-  void aBaseThatIsDamagedWhileItIsOpenIsNotFoldedIntoTheNext() throws IOException {
+  enum Damaged {
+    COPY,
+    MAPPED_FILE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBaseThatIsDamagedWhileItIsOpenIsNotFoldedIntoTheNext(Damaged part) throws IOException {
     server.start();
     writeMany(FOLDED, "nurse");
     server.fold();
-    turnNursesIntoPursesInMemory();
+    damage(part);
     writeMany(FOLDED / 2, "driver");
     // The clock stays short of the next patrol, so it is the fold that finds the damage.
     server.skip(Duration.ofSeconds(30));
     awaitRepair(FOLDED / 2, Duration.ofMillis(1));
   }
 
-  @Test
-  void aBaseThatIsDamagedWhileNothingIsWrittenIsFoundAndRebuilt() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void aBaseThatIsDamagedWhileNothingIsWrittenIsFoundAndRebuilt(Damaged part) throws IOException {
     server.start();
     writeMany(FOLDED, "nurse");
     server.fold();
-    turnNursesIntoPursesInMemory();
+    damage(part);
     awaitRepair(FOLDED, Duration.ofSeconds(30));
   }
 
@@ -53,12 +63,7 @@ class DamagedIndexTest extends OneIndexedServer {
     server.fold();
     turnNursesIntoPurses();
 
-    try (View view = server.index().open(server.current(), everything())) {
-      Plan nurses = Plan.of(new Node.Term("title", "nurse", 1, 1), 0);
-      assertThat(IndexedServer.search(view, nurses).total())
-          .as("the nurses found")
-          .isEqualTo(FOLDED);
-    }
+    assertThat(nursesFound()).as("the nurses found").isEqualTo(FOLDED);
   }
 
   private void turnNursesIntoPurses() throws IOException {
@@ -70,11 +75,27 @@ class DamagedIndexTest extends OneIndexedServer {
     }
   }
 
-  private void turnNursesIntoPursesInMemory() {
+  private void damage(Damaged part) throws IOException {
+    switch (part) {
+      case COPY -> forEachBase(base -> BaseMemory.replace(base, "nurse", "purse"));
+      case MAPPED_FILE -> {
+        forEachBase(BaseMemory::starve);
+        turnNursesIntoPurses();
+      }
+    }
+  }
+
+  private long nursesFound() {
+    try (View view = server.index().open(server.current(), everything())) {
+      return IndexedServer.search(view, Plan.of(new Node.Term("title", "nurse", 1, 1), 0)).total();
+    }
+  }
+
+  private void forEachBase(Consumer<Base> action) {
     try (View view = server.index().open(server.current(), everything())) {
       for (var shown : view.segments()) {
         if (shown.segment() instanceof Base base) {
-          BaseMemory.replace(base, "nurse", "purse");
+          action.accept(base);
         }
       }
     }
@@ -84,10 +105,7 @@ class DamagedIndexTest extends OneIndexedServer {
     IndexedServer.await(
         () -> {
           server.skip(step);
-          try (View view = server.index().open(server.current(), everything())) {
-            Plan nurses = Plan.of(new Node.Term("title", "nurse", 1, 1), 0);
-            return IndexedServer.search(view, nurses).total() == listings;
-          }
+          return nursesFound() == listings;
         });
     assertAgreesWithStore();
     assertThat(ids(everything(), "purse")).isEmpty();

@@ -4,10 +4,23 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.concurrent.CompletableFuture;
 
-/** Lets a test play faulty memory. */
+/** Lets a test play faulty or scarce memory. */
 public final class BaseMemory {
   private BaseMemory() {}
+
+  /** Leaves no room for the base's copy, so that its file is mapped from now on. */
+  public static void starve(Base base) {
+    MappedFile file = base.file();
+    var none = new CopyRoom(() -> -1, 0);
+    CopyRoom.OF_PROCESS.remove(file);
+    none.add(file);
+    CompletableFuture.runAsync(none::shrink, MappedFile.CLOSER).join();
+    if (file.isCopied()) {
+      throw new IllegalStateException(base.path() + " is still a copy");
+    }
+  }
 
   /** Replaces some text in the base's copy by as much. */
   public static void replace(Base base, String text, String other) {
