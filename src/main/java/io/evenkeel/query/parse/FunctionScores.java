@@ -136,7 +136,7 @@ final class FunctionScores {
     SearchClock clock = context.clock();
     String seed =
         Objects.requireNonNullElseGet(
-            options.optionalText("seed"), () -> clock.forScores(clock::millis).toString());
+            options.optionalText("seed"), () -> Long.toString(clock.seed()));
     String path = options.text("field", LuceneLayout.ID);
     options.finish();
     boolean byId = path.equals(LuceneLayout.ID) || path.equals("_seq_no");

@@ -13,6 +13,7 @@ public final class SearchClock {
   private final long searchMillis;
   private @Nullable LongSupplier scoreMillis;
   private boolean scoring;
+  private boolean realTime;
   private int readsForScores;
 
   SearchClock(long searchMillis) {
@@ -47,17 +48,25 @@ public final class SearchClock {
 
   /** Parses something with the real time throughout. */
   <T> T atRealTime(Supplier<T> parse) {
-    LongSupplier before = scoreMillis;
-    scoreMillis = null;
+    boolean before = realTime;
+    realTime = true;
     try {
       return parse.get();
     } finally {
-      scoreMillis = before;
+      realTime = before;
     }
   }
 
+  /**
+   * Seeds random scores. It is the same at the real time, since a near seed gives unrelated scores.
+   */
+  long seed() {
+    return scoreMillis == null ? searchMillis : scoreMillis.getAsLong();
+  }
+
   long millis() {
-    long millis = scoring && scoreMillis != null ? scoreMillis.getAsLong() : searchMillis;
+    long millis =
+        scoring && !realTime && scoreMillis != null ? scoreMillis.getAsLong() : searchMillis;
     readsForScores += millis == searchMillis ? 0 : 1;
     return millis;
   }

@@ -86,6 +86,25 @@ class CursorsIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'function_score': {'random_score': {}}}, 'min_score': 0.5",
+        "{'function_score': {'random_score': {}, 'min_score': 0.5}}",
+        """
+        {'function_score': {'min_score': 0.5, 'functions': [
+          {'filter': {'range': {'posted': {'lt': 'now'}}}, 'random_score': {}}]}}"""
+      })
+  void aMinScoreCutsTheRandomScoresThatTheHitsShow(String query) {
+    jobs.load("east", "", 200, _ -> "{'posted': '2020-01-01T00:00:00Z'}");
+
+    JsonNode page =
+        jobs.search(
+            "east", "{'size': 200, 'sort': ['_score', '_id'], 'query': %s}".formatted(query));
+
+    assertThat(page.findValues("_score")).isNotEmpty().allMatch(score -> score.asDouble() >= 0.5);
+  }
+
   @Test
   void anyNumberOfScrollIdsCanBeCleared() {
     String ids = String.join(",", Collections.nCopies(1000, "'" + "x".repeat(15_000) + "'"));
