@@ -29,6 +29,7 @@ If it is in fact new, steps 3 and 4 treat it as edited, and the promises hold.
 
 - A scroll starts with one round to all servers. If one is silent, that takes up to 2 s more.
 - Each page's plan has about three bytes for each group, and runs with the costly searches. From some 2,000 groups on, the keepers hold that part of the id.
+- Each page reads through the deferred ids that the keepers hold, in the router's memory, and sends them to a keeper that has restarted or was last told 10 s ago.
 - A page that counts or defers takes four searches.
 - A base has 8 more bytes for each listing, in a new format.
 - Until the cluster is at feature level 16, a scroll shows new listings as `2e4dda70` does. Either release can go on with the other's ids.

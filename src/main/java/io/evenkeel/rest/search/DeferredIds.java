@@ -48,6 +48,8 @@ final class DeferredIds {
 
   /** Leaves all but the top with the keepers, as far as they take it. */
   JsonNode top() {
+    keeper.remind(
+        top.path("below").textValue(), part -> Json.parseObject(part).path("below").textValue());
     ArrayNode all = ids();
     top.putArray("ids");
     long bytes = 0;

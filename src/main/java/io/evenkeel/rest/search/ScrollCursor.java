@@ -10,6 +10,8 @@ import io.evenkeel.query.result.Hit;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -76,28 +78,31 @@ final class ScrollCursor {
     int size = page.request().size();
     int found = page.page().size();
     long own = page.page().stream().filter(each -> matches.isUntouched(each.hit())).count();
-    if ((found == size || deferred.isEmpty()) && (own == found || fits(found, untouched - own))) {
+    if ((found == size || deferred.isEmpty()) && (own == found || fits(found - own, untouched))) {
       untouched -= own;
       return pass(page);
     }
     if (untouched > 0) {
       untouched = matches.countUntouched(after);
     }
-    var hits = new ArrayList<SearchResult.Shown>();
+    // An edit can move a listing ahead of the cursor after it was chosen or deferred.
+    var hits = new LinkedHashMap<String, SearchResult.Shown>();
     while (hits.size() < size) {
       List<String> ids = choose(size - hits.size());
-      ids = ids.isEmpty() ? deferred.take(size - hits.size()) : ids;
+      ids = ids.isEmpty() ? deferred.take(size - hits.size()).reversed() : ids;
       if (ids.isEmpty()) {
         break;
       }
-      List<SearchResult.Shown> still = matches.withIds(ids).page();
-      hits.addAll(still);
-      left -= still.size();
+      // In the order of choosing, so that a later edit pushes no untouched one past the total.
+      var still = new HashMap<String, SearchResult.Shown>();
+      matches.withIds(ids).page().forEach(each -> still.put(each.hit().id(), each));
+      ids.forEach(id -> hits.computeIfAbsent(id, still::get));
     }
-    return page.withPage(hits);
+    left -= hits.size();
+    return page.withPage(List.copyOf(hits.values()));
   }
 
-  private boolean fits(int hits, long untouchedAfterThem) {
+  private boolean fits(long hits, long untouchedAfterThem) {
     return untouchedAfterThem <= 0 || hits + untouchedAfterThem <= left;
   }
 

@@ -9,8 +9,12 @@ import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,7 @@ record ScrollIds(KeptNotes notes) {
   private static final int LONGEST = 15 << 10;
 
   private static final int MOST_BYTES_OF_A_START = 6 << 10;
+  private static final int TOLD_AT_ONCE = 64;
   private static final Codec<Checkpoint> STARTS = Codec.of(Checkpoint.class);
 
   /** If no keeper takes a large search, the id has it all, and still works in a body. */
@@ -56,13 +61,38 @@ record ScrollIds(KeptNotes notes) {
     return notes.remember(key, part).join() == KeptNotes.Outcome.KEPT ? key : null;
   }
 
-  /** Throws a 404 if the part is lost. */
+  /**
+   * Tells the keepers again of a chain of parts that a later page needs, since they forget when
+   * they restart. It stops at one that is not to be had, which fails only the page that reads it.
+   *
+   * @param next gives the key that a part names, or null for the last
+   */
+  void remind(@Nullable String first, Function<byte[], @Nullable String> next) {
+    var underWay = new ArrayDeque<CompletableFuture<?>>();
+    for (String key = first; key != null; ) {
+      byte[] part = notes.find(key).exceptionally(_ -> Optional.empty()).join().orElse(null);
+      if (part == null) {
+        break;
+      }
+      if (underWay.size() == TOLD_AT_ONCE) {
+        underWay.remove().join();
+      }
+      underWay.add(notes.remember(key, part));
+      key = next.apply(part);
+    }
+    underWay.forEach(CompletableFuture::join);
+  }
+
+  /** Reads a part, and reminds the keepers of it. Throws a 404 if it is lost. */
   byte[] kept(String key) {
-    return notes
-        .find(key)
-        .join()
-        .orElseThrow(
-            () -> CursorWeights.lost("what did not fit in this scroll's id is no longer kept"));
+    byte[] part =
+        notes
+            .find(key)
+            .join()
+            .orElseThrow(
+                () -> CursorWeights.lost("what did not fit in this scroll's id is no longer kept"));
+    notes.remember(key, part).join();
+    return part;
   }
 
   ScrollId read(String text) {

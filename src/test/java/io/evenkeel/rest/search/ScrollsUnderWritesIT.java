@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.tools.local.NodeFolder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,7 +19,7 @@ class ScrollsUnderWritesIT {
   private static final String OPEN = "{'title': 'night nurse', 'pay': %d}";
   private static final String CLOSED = "{'title': 'porter', 'pay': %d}";
 
-  private final Jobs jobs = new Jobs(TestCluster.shared());
+  private Jobs jobs = new Jobs(TestCluster.shared());
 
   @ParameterizedTest
   @ValueSource(strings = {"'_doc'", "'_score'", "{'pay': 'desc'}"})
@@ -63,6 +64,54 @@ class ScrollsUnderWritesIT {
     assertThat(rest(first, _ -> {}).subList(0, 55)).containsAll(untouched);
   }
 
+  @Test
+  void listingsThatAreEditedIntoThePageThatReachesTheTotalFollowItsUntouchedOnes() {
+    write("a", SIZE, OPEN);
+    write("b", 3, CLOSED);
+    List<String> untouched = write("c", 5, OPEN);
+    JsonNode first = begin("'_id'");
+    List<String> edited = write("b", 3, OPEN);
+
+    List<String> ids = rest(first, _ -> {});
+
+    assertThat(ids.subList(SIZE, SIZE + 5)).isEqualTo(untouched);
+    assertThat(ids.subList(SIZE + 5, ids.size())).isEqualTo(edited);
+  }
+
+  @Test
+  void aDeferredListingThatMovesOntoTheLastPageIsOnItOnce() {
+    jobs.load("jobs", "a", 25, i -> OPEN.formatted(10 * i));
+    write("b", 1, CLOSED);
+    JsonNode first = begin("'pay'");
+    jobs.load("jobs", "b", 1, _ -> OPEN.formatted(125));
+    JsonNode second = next(first);
+    jobs.load("jobs", "b", 1, _ -> OPEN.formatted(999));
+
+    assertThat(rest(second, _ -> {})).doesNotHaveDuplicates().hasSize(16).endsWith("b0");
+  }
+
+  @Test
+  void deferredListingsOutliveARollingRestart() {
+    try (var cluster = TestCluster.start(3, 1)) {
+      jobs = new Jobs(cluster);
+      String other = "b".repeat(400);
+      write("a", SIZE, OPEN);
+      write(other, 50, CLOSED);
+      write("c", 6 * SIZE, OPEN);
+      JsonNode first = begin("'_id'");
+      List<String> deferred = write(other, 50, OPEN);
+
+      JsonNode page = next(first);
+      for (String node : List.of("server-0", "server-1", "server-2", "router-0")) {
+        NodeFolder.stop(List.of(cluster.local().node(node)));
+        cluster.local().up();
+        page = next(page);
+      }
+
+      assertThat(rest(page, _ -> {})).doesNotHaveDuplicates().containsAll(deferred);
+    }
+  }
+
   private List<String> write(String prefix, int count, String source) {
     jobs.load("jobs", prefix, count, i -> source.formatted(i % 7));
     return IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
@@ -75,6 +124,11 @@ class ScrollsUnderWritesIT {
         "{'sort': [%s], 'query': {'match': {'title': 'night nurse'}}}".formatted(sort));
   }
 
+  private JsonNode next(JsonNode page) {
+    return jobs.send(
+        "POST", "/_search/scroll", "{'scroll_id': %s}".formatted(page.get("_scroll_id")));
+  }
+
   /** Reads to the end. Every page but the last must have exactly the size that was asked for. */
   private List<String> rest(JsonNode first, Consumer<String> onEach) {
     var all = new ArrayList<String>();
@@ -84,9 +138,7 @@ class ScrollsUnderWritesIT {
       assertThat(all.size() % SIZE).isZero();
       all.addAll(ids);
       ids.forEach(onEach);
-      page =
-          jobs.send(
-              "POST", "/_search/scroll", "{'scroll_id': %s}".formatted(page.get("_scroll_id")));
+      page = next(page);
     }
     return all;
   }
