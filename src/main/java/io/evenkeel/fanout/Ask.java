@@ -46,13 +46,13 @@ final class Ask {
 
   private boolean settled;
 
-  Ask(Gather gather, Attempt attempt, int server, List<Share> shares) {
+  Ask(Gather gather, Attempt attempt, int server, Address address, List<Share> shares) {
     this.gather = gather;
     this.attempt = attempt;
     this.server = server;
     this.shares = shares;
     peers = gather.peers;
-    address = peers.address(server);
+    this.address = address;
     exchange = new Exchange(gather, address);
   }
 
@@ -73,9 +73,9 @@ final class Ask {
   }
 
   /** Whether that server has yet to answer for the share, here or further up. */
-  boolean isAwaiting(int other, Share share) {
+  boolean isAwaiting(Address other, Share share) {
     Ask above = attempt.parent();
-    return (other == server && open && shares.contains(share))
+    return (other.equals(address) && open && shares.contains(share))
         || (above != null && above.isAwaiting(other, share));
   }
 
@@ -88,6 +88,7 @@ final class Ask {
       if (allowances >= 1 || ageNanos >= 3 * gather.frame.tick().periodNanos()) {
         peers.lateness.suspect(address);
       }
+      var _ = peers.detours.find(server); // So that one is known by the time the server is lost.
       if (peers.lateness.isLost(address)) {
         failed(false);
       } else if (allowances >= 1) {
@@ -167,7 +168,7 @@ final class Ask {
 
   private void failed(boolean outdated) {
     open = false;
-    gather.failed(server, shares, outdated);
+    gather.failed(address, shares, outdated);
     if (second == null) {
       List<Share> returned = shares;
       shares = List.of();
@@ -183,7 +184,7 @@ final class Ask {
     second = null;
     exchange.accept(got);
     peers.outages.answered(gather.frame.indexId(), shares, got.leftOut());
-    gather.failed(server, got.leftOut(), false);
+    gather.failed(address, got.leftOut(), false);
     settle(got.leftOut());
   }
 

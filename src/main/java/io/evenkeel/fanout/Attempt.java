@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   private static final int NOBODY = -1;
 
+  private record Detour(int server, Address address) {}
+
   private final Gather gather;
   private final Peers peers;
   private final @Nullable Ask parent;
@@ -128,7 +130,7 @@ final class Attempt {
     List<Share> displaced = new ArrayList<>();
     for (Share share : shares) {
       int first = gather.cut.standIns().getOrDefault(share, share.owner());
-      if (mayAsk(first, share)
+      if (mayAsk(peers.address(first), share)
           && map.serves(first, map.group(share.group()))
           && !isRelieved(first)) {
         byServer.computeIfAbsent(first, _ -> new ArrayList<>()).add(share);
@@ -136,12 +138,18 @@ final class Attempt {
         displaced.add(share);
       }
     }
+    Map<Detour, List<Share>> byDetour = new LinkedHashMap<>();
     Set<Integer> covered = new HashSet<>();
     Set<Integer> covering = new HashSet<>();
     for (Share share : displaced) {
       int server = choose(share, map, quickest(share, byServer.keySet(), covering));
       if (server == NOBODY) {
-        postponeOrGiveUp(share);
+        Detour detour = detourFor(share, map);
+        if (detour == null) {
+          postponeOrGiveUp(share);
+        } else {
+          byDetour.computeIfAbsent(detour, _ -> new ArrayList<>()).add(share);
+        }
         continue;
       }
       byServer.computeIfAbsent(server, _ -> new ArrayList<>()).add(share);
@@ -150,12 +158,23 @@ final class Attempt {
         peers.get(share.owner()).covered++;
       }
     }
-    byServer.forEach(this::ask);
+    byServer.forEach((server, some) -> ask(server, peers.address(server), some));
+    byDetour.forEach((detour, some) -> ask(detour.server, detour.address, some));
   }
 
-  private void ask(int server, List<Share> shares) {
+  private @Nullable Detour detourFor(Share share, ClusterMap map) {
+    for (int server : candidates(map.group(share.group()))) {
+      Address address = peers.detours.find(server);
+      if (address != null && mayAsk(address, share)) {
+        return new Detour(server, address);
+      }
+    }
+    return null;
+  }
+
+  private void ask(int server, Address address, List<Share> shares) {
     unsettledAsks++;
-    asks.add(new Ask(gather, this, server, shares));
+    asks.add(new Ask(gather, this, server, address, shares));
     asks.getLast().send();
   }
 
@@ -178,7 +197,7 @@ final class Attempt {
           (unfit ? 4 : peers.lateness.isLate(address) ? 2 : 0)
               + (map.serves(server, group) ? 0 : 1);
       boolean better = rank < bestRank || (rank == bestRank && quickest.compare(server, best) < 0);
-      if (better && mayAsk(server, share) && !peers.lateness.isLost(address)) {
+      if (better && mayAsk(address, share) && !peers.lateness.isLost(address)) {
         best = server;
         bestRank = rank;
       }
@@ -216,7 +235,7 @@ final class Attempt {
     return !gather.relieved.isEmpty() && gather.relieved.contains(peers.address(server));
   }
 
-  private boolean mayAsk(int server, Share share) {
+  private boolean mayAsk(Address server, Share share) {
     return !gather.hasFailed(server, share)
         && (parent == null || !parent.isAwaiting(server, share));
   }

@@ -59,7 +59,7 @@ final class Gather {
   private final long leftAtNanos;
 
   /** Who has refused or failed each share, since it last had no candidate left. */
-  private final Map<Share, Set<Integer>> failures = new HashMap<>();
+  private final Map<Share, Set<Address>> failures = new HashMap<>();
 
   int slowest = -1;
   @Nullable Address lastPeer;
@@ -255,13 +255,13 @@ final class Gather {
     }
   }
 
-  void failed(int server, List<Share> shares, boolean forOutdatedMap) {
+  void failed(Address server, List<Share> shares, boolean forOutdatedMap) {
     peers.loop.requireInLoop();
     outdated |= forOutdatedMap;
     shares.forEach(share -> failures.computeIfAbsent(share, _ -> new HashSet<>()).add(server));
   }
 
-  boolean hasFailed(int server, Share share) {
+  boolean hasFailed(Address server, Share share) {
     return !failures.isEmpty() && failures.getOrDefault(share, Set.of()).contains(server);
   }
 

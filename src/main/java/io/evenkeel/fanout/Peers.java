@@ -47,6 +47,7 @@ final class Peers {
   final MapSource maps;
   final Lateness lateness;
   final Outages outages;
+  final Detours detours;
   final Credit credit;
   final RetryBudget budget;
   final Glossaries glossaries;
@@ -83,6 +84,7 @@ final class Peers {
     this.maps = maps;
     lateness = calls.lateness();
     outages = new Outages(loop, lateness);
+    detours = new Detours(loop, calls, maps);
     lag = new Lag(loop);
     ownStride = new Stride(loop);
     watched = new WatchedClock(loop);

@@ -21,7 +21,7 @@ class OneWayCutsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2, 6, 13, 48, 56})
+  @ValueSource(longs = {2, 6, 9, 13, 24, 48, 56})
   void soIsEverySearchThroughTheRouterWhoseLinksAreCut(long seed) {
     searchThroughCuts(seed, true);
   }
