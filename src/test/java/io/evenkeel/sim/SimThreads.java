@@ -23,10 +23,16 @@ public final class SimThreads implements Threads, Platform.Simulated {
   private static final int WAKES_PER_SLOW_ONE = 20;
   private static final Duration STALL_STEP = Duration.ofMillis(20);
 
+  /** It reads the clock for each listing that it adds, and holds no lock then. */
+  private static final String INDEX_WRITER = "io.evenkeel.index.LocalIndex";
+
+  private static final ScopedValue<Boolean> POOLED = ScopedValue.newInstance();
+
   private final SimNode node;
   private final SequencedSet<SimThread> woken = new LinkedHashSet<>();
   private boolean stalled;
   private long lagNanos;
+  private long indexingNanos;
 
   SimThreads(SimNode node) {
     this.node = node;
@@ -47,6 +53,14 @@ public final class SimThreads implements Threads, Platform.Simulated {
     lagNanos = longest.toNanos();
   }
 
+  /**
+   * Makes each listing take up to that long to index, while the rest of the node runs on. Otherwise
+   * the index would always empty its backlog, and reconcile all its groups, in one instant.
+   */
+  public void indexingTakes(Duration longest) {
+    indexingNanos = longest.toNanos();
+  }
+
   /** Lets a dead node's threads run once more, to free its files and memory after the run. */
   public void cleanUp(Runnable closing) {
     spawn(closing);
@@ -61,7 +75,8 @@ public final class SimThreads implements Threads, Platform.Simulated {
   }
 
   private void start(Runnable task, boolean mayStall) {
-    new SimThread(thread -> wake(thread, mayStall)).start(() -> within(task));
+    new SimThread(thread -> wake(thread, mayStall))
+        .start(() -> ScopedValue.where(POOLED, !mayStall).run(() -> within(task)));
   }
 
   private void wake(SimThread thread, boolean mayStall) {
@@ -118,7 +133,26 @@ public final class SimThreads implements Threads, Platform.Simulated {
 
   @Override
   public long nowNanos() {
+    if (indexingNanos > 0 && !POOLED.orElse(true) && isIndexing()) {
+      long endNanos = node.nowNanos() + random().nextLong(indexingNanos);
+      while (endNanos - node.nowNanos() > 0) {
+        parkNanos(endNanos - node.nowNanos());
+      }
+      LockSupport.unpark(Thread.currentThread()); // The pause may have used up a wake-up.
+    }
     return node.nowNanos();
+  }
+
+  private static boolean isIndexing() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .limit(4)
+                    .anyMatch(
+                        frame ->
+                            frame.getClassName().equals(INDEX_WRITER)
+                                && frame.getMethodName().equals("add")));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.http.SimHttp.Call;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /** Sends each request to a random router, on a connection of its own. */
@@ -16,6 +17,22 @@ final class ApiClient {
 
   boolean idle() {
     return waiting == 0;
+  }
+
+  void awaitGreen() {
+    var last = new AtomicReference<Answer>();
+    cluster.await(
+        () -> {
+          send(new Call("GET", "/_cluster/health", ""), last::set, () -> {});
+          awaitReplies();
+          return last.get().json().path("status").asText().equals("green");
+        },
+        SeededRun.RECOVERY_LIMIT,
+        () -> "never green: " + last);
+  }
+
+  void awaitReplies() {
+    cluster.await(this::idle, SeededRun.RECOVERY_LIMIT, () -> "a request has no reply");
   }
 
   /** Calls one of the two, once: {@code broken} if the router dies or the client hangs up. */

@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** The histories of one index's ids. It is closed when the index is about to be deleted. */
@@ -38,6 +39,20 @@ final class ApiIndex {
     return IntStream.range(0, count)
         .mapToObj(i -> byId.computeIfAbsent(kind + "-" + i, RaceHistory::new))
         .toList();
+  }
+
+  /** Runs the cluster until the index exists, and returns its id. */
+  long create(SimCluster cluster, Operator operator) {
+    var id = new CompletableFuture<Long>();
+    operator.createIndex(name, DEFINITION, id::complete);
+    cluster.await(id::isDone, SeededRun.RECOVERY_LIMIT, () -> "no index");
+    open = true;
+    return id.join();
+  }
+
+  /** An id that no client has used. */
+  RaceHistory newId() {
+    return byId.computeIfAbsent("new-" + byId.size(), RaceHistory::new);
   }
 
   void check() {

@@ -21,7 +21,7 @@ final class ApiReaders {
   /** Each version has a tag of its own, so that facet tells which version of each id it counted. */
   private static final String FACETS =
       """
-      , "aggs": {"tags": {"terms": {"field": "tag", "size": 2000}}, "sum": {"sum": {"field": "number"}}}
+      , "aggs": {"tags": {"terms": {"field": "tag", "size": %d}}, "sum": {"sum": {"field": "number"}}}
       """;
 
   private static final String CONTESTED = "{\"term\": {\"kind\": \"contested\"}}";
@@ -104,6 +104,31 @@ final class ApiReaders {
     search(index, "{\"match_all\": {}}", new Query(index.byId.values(), "", 10, true));
   }
 
+  void readEverything(ApiIndex index) {
+    long goal = tally.of(Tally.READ) + tally.of(Tally.SEARCHED) + index.contested.size() + 1;
+    index.contested.forEach(id -> get(index, id));
+    searchAll(index);
+    client.awaitReplies();
+    Violation.unless(
+        tally.of(Tally.READ) + tally.of(Tally.SEARCHED) == goal,
+        () -> "a healthy, idle cluster does not answer in full");
+  }
+
+  /** For an index that no client deletes from, and that has too many ids for a facet. */
+  void countEverything(ApiIndex index) {
+    long least = index.byId.values().stream().filter(id -> id.lastKnown() != null).count();
+    client.send(
+        new Call("GET", "/" + index.name + "/_count", ""),
+        answer -> {
+          long count = answer.json().path("count").asLong();
+          Violation.unless(
+              count >= least && count <= index.byId.size(),
+              () -> least + " listings were acknowledged, but a count got " + answer);
+        },
+        () -> {});
+    client.awaitReplies();
+  }
+
   private void search(ApiIndex index, String clause, Query query) {
     String body =
         """
@@ -114,7 +139,9 @@ final class ApiReaders {
                 clause,
                 query.size,
                 cluster.any(List.of("\"_score\"", "{\"number\": \"desc\"}")),
-                query.facets ? FACETS : "");
+                query.facets
+                    ? FACETS.formatted(Math.clamp(2L * query.ids.size(), 2_000, 10_000))
+                    : "");
     look(
         index,
         new Call("POST", "/" + index.name + "/_search", body),

@@ -1,13 +1,10 @@
 package io.evenkeel.sim.cluster;
 
-import io.evenkeel.http.SimHttp.Answer;
-import io.evenkeel.http.SimHttp.Call;
 import io.evenkeel.map.Command;
 import io.evenkeel.sim.HashOrder;
 import io.evenkeel.sim.cluster.Attempt.Kind;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -45,9 +42,9 @@ final class ApiRun extends SeededRun {
     sufferFaults();
     runHealthy();
     loading = false;
-    awaitReplies();
+    client.awaitReplies();
     world.runFor(Duration.ofNanos(Searches.VISIBILITY_NANOS));
-    readEverything();
+    readers.readEverything(index);
     index.check();
   }
 
@@ -78,7 +75,7 @@ final class ApiRun extends SeededRun {
   }
 
   private void runHealthy() {
-    awaitGreen();
+    client.awaitGreen();
     trace.accept("green");
     healthy = true;
     loading = true;
@@ -86,32 +83,6 @@ final class ApiRun extends SeededRun {
     world.runFor(HEALTHY_TIME);
     healthy = false;
     index.check();
-  }
-
-  private void awaitGreen() {
-    var last = new AtomicReference<Answer>();
-    cluster.await(
-        () -> {
-          client.send(new Call("GET", "/_cluster/health", ""), last::set, () -> {});
-          awaitReplies();
-          return last.get().json().path("status").asText().equals("green");
-        },
-        RECOVERY_LIMIT,
-        () -> "never green: " + last);
-  }
-
-  private void awaitReplies() {
-    cluster.await(client::idle, RECOVERY_LIMIT, () -> "a request has no reply");
-  }
-
-  private void readEverything() {
-    long goal = tally.of(Tally.READ) + tally.of(Tally.SEARCHED) + index.contested.size() + 1;
-    index.contested.forEach(id -> readers.get(index, id));
-    readers.searchAll(index);
-    awaitReplies();
-    Violation.unless(
-        tally.of(Tally.READ) + tally.of(Tally.SEARCHED) == goal,
-        () -> "a healthy, idle cluster does not answer in full");
   }
 
   private void startLoad() {

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Replay a failing seed with {@link Seeds} and {@code -Dsim.whole=true}. */
+/** Replay a failing seed with {@link Seeds} and {@code -Dsim.whole=api}. */
 class ApiSimulationTest {
   private static final int SEEDS = Integer.getInteger("sim.seeds", 10);
 
   @Test
   void allFivePromisesHoldForRacingClientsThroughRandomFaults() {
-    Seeds seeds = Seeds.runWhole(0, SEEDS);
+    Seeds seeds = Seeds.runWhole(ApiRun::new, 0, SEEDS);
 
     assertThat(seeds.failures).isEmpty();
     for (String work :
@@ -32,8 +32,8 @@ class ApiSimulationTest {
 
   @Test
   void aSeedAlwaysGivesTheSameRun() {
-    assertThat(Seeds.runWhole(0, 1).tally.toString())
+    assertThat(Seeds.runWhole(ApiRun::new, 0, 1).tally.toString())
         .contains("events")
-        .isEqualTo(Seeds.runWhole(0, 1).tally.toString());
+        .isEqualTo(Seeds.runWhole(ApiRun::new, 0, 1).tally.toString());
   }
 }

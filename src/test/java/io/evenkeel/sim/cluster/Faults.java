@@ -67,12 +67,17 @@ final class Faults {
   private final Spells spells;
   private final NetworkFaults network;
 
-  Faults(SimCluster cluster, Operator operator, Runnable recreateIndex, Consumer<String> trace) {
+  Faults(
+      SimCluster cluster,
+      Operator operator,
+      Runnable recreateIndex,
+      Duration longest,
+      Consumer<String> trace) {
     this.cluster = cluster;
     this.operator = operator;
     this.recreateIndex = recreateIndex;
     this.trace = trace;
-    spells = new Spells(cluster, trace);
+    spells = new Spells(cluster, longest, trace);
     network = new NetworkFaults(cluster, spells);
     coordinators = cluster.coordinators;
     losses = new Losses(cluster);
@@ -83,7 +88,11 @@ final class Faults {
   }
 
   void inject(Kind kind) {
-    ServerProcess server = cluster.any(cluster.servers);
+    inject(kind, cluster.any(cluster.servers));
+  }
+
+  /** If the fault is one of a server, it is of that one. */
+  void inject(Kind kind, ServerProcess server) {
     int coordinator = cluster.random().nextInt(coordinators.count());
     RouterProcess router = cluster.any(cluster.routers);
     takeBackups();

@@ -23,6 +23,19 @@ final class RaceHistory {
     }
   }
 
+  /** From when a new listing has 2 s to reach every search. */
+  enum Start {
+    /**
+     * That is the promise. An index that lags holds the acknowledgement back, and goes on
+     * answering.
+     */
+    ACKNOWLEDGEMENT,
+    /**
+     * From any reply that shows it. That holds where edits soon stop such an index from answering.
+     */
+    FIRST_SIGHT
+  }
+
   /** An update found that version unchanged. */
   private record Noop(Look look, long version) {}
 
@@ -99,9 +112,13 @@ final class RaceHistory {
 
   /** Checks all that has happened so far. */
   void check() {
+    check(Start.FIRST_SIGHT);
+  }
+
+  void check(Start start) {
     noops.forEach(this::checkNoop);
-    checkAbsences(false);
-    checkAbsences(true);
+    checkAbsences(false, start);
+    checkAbsences(true, start);
     List<Attempt> applied = writes.stream().filter(Attempt::isApplied).toList();
     for (Attempt write : applied) {
       require(write.refusal == 0, "a refused write was applied", write);
@@ -184,7 +201,7 @@ final class RaceHistory {
   }
 
   /** Some delete must explain each absence. If only one can, the absence has shown that delete. */
-  private void checkAbsences(boolean ofSearches) {
+  private void checkAbsences(boolean ofSearches, Start start) {
     record Gap(Attempt delete, long endNanos) {}
     List<Attempt> listings =
         writes.stream().filter(write -> write.isApplied() && !write.deletes()).toList();
@@ -194,7 +211,7 @@ final class RaceHistory {
         var ends =
             listings.stream()
                 .filter(delete::precedes)
-                .mapToLong(next -> dueNanos(next, ofSearches));
+                .mapToLong(next -> dueNanos(next, ofSearches, start));
         gaps.add(new Gap(delete, ends.min().orElse(NEVER)));
       }
     }
@@ -206,20 +223,24 @@ final class RaceHistory {
       for (Attempt listing : listings.reversed()) {
         boolean mayBeGone = !causes.isEmpty() && listing.currentNanos <= look.toNanos;
         require(
-            mayBeGone || look.fromNanos <= dueNanos(listing, ofSearches),
+            mayBeGone || look.fromNanos <= dueNanos(listing, ofSearches, start),
             "a listing is missing",
             listing,
             look);
       }
       if (causes.size() == 1) {
         long lagNanos = ofSearches ? Searches.VISIBILITY_NANOS : 0;
-        causes.getFirst().delete.wasCurrent(look.fromNanos - lagNanos, look.toNanos);
+        boolean dated = !ofSearches || start == Start.FIRST_SIGHT;
+        causes.getFirst().delete.wasCurrent(dated ? look.fromNanos - lagNanos : 0, look.toNanos);
       }
     }
   }
 
-  private static long dueNanos(Attempt listing, boolean inSearches) {
+  private static long dueNanos(Attempt listing, boolean inSearches, Start start) {
     boolean mayLag = inSearches && !listing.result.equals("updated");
+    if (mayLag && start == Start.ACKNOWLEDGEMENT) {
+      return listing.result.isEmpty() ? NEVER : listing.endedNanos + Searches.VISIBILITY_NANOS;
+    }
     return listing.knownNanos + (mayLag ? Searches.VISIBILITY_NANOS : 0);
   }
 

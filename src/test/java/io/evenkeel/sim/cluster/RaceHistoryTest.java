@@ -24,6 +24,20 @@ class RaceHistoryTest {
   }
 
   @Test
+  void thoseSecondsCanBeCountedFromItsAcknowledgementOrFromItsFirstSight() {
+    Attempt held = write(Kind.INDEX, 10, 5_000, "created");
+    id.counted(held.number, search(20));
+    id.absent(search(6_900));
+    id.check(RaceHistory.Start.ACKNOWLEDGEMENT);
+    assertThatThrownBy(id::check).hasMessageContaining("a listing is missing");
+
+    id.absent(search(7_100));
+
+    assertThatThrownBy(() -> id.check(RaceHistory.Start.ACKNOWLEDGEMENT))
+        .hasMessageContaining("a listing is missing");
+  }
+
+  @Test
   void anEditedListingMayNeverBeMissing() {
     write(Kind.INDEX, 10, 20, "created");
     write(Kind.INDEX, 30, 40, "updated");

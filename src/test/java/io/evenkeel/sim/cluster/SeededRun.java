@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -29,21 +30,30 @@ abstract class SeededRun {
   private boolean faulting = true;
 
   SeededRun(long seed, Consumer<String> trace, Function<SimWorld, WholeNodes> whole) {
+    this(seed, trace, whole, shape -> shape);
+  }
+
+  /** It may alter the shape that the seed chooses. */
+  SeededRun(
+      long seed,
+      Consumer<String> trace,
+      Function<SimWorld, WholeNodes> whole,
+      UnaryOperator<SimCluster.Shape> alter) {
     this.trace = trace;
     world = new SimWorld(seed);
     random = world.random();
     world.encodeMessages(random.nextInt(8) == 0);
 
     WholeNodes nodes = whole.apply(world);
-    cluster = new SimCluster(world, randomShape(nodes != null), TUNING, nodes);
+    cluster = new SimCluster(world, alter.apply(randomShape(nodes != null)), TUNING, nodes);
     operator = new Operator(cluster);
   }
 
-  /** Starts the load, calls {@link #sufferFaults}, and checks the outcome. */
+  /** Starts the load, brings on the faults, and checks the outcome. */
   abstract void play();
 
-  /** The fault that deletes an index and creates it again. */
-  abstract void recreateIndex();
+  /** The fault that deletes an index and creates it again, in the runs that have it. */
+  void recreateIndex() {}
 
   final void run() {
     trace.accept(cluster.shape.toString());
@@ -92,7 +102,7 @@ abstract class SeededRun {
   }
 
   /** Drains and losses together can leave too few machines, and then only new ones help. */
-  private void replaceMachines() {
+  final void replaceMachines() {
     long staying =
         cluster.servers.stream()
             .filter(server -> !operator.hasDrained(server))
@@ -112,7 +122,7 @@ abstract class SeededRun {
   }
 
   private Faults startFaults() {
-    var faults = new Faults(cluster, operator, this::recreateIndex, trace);
+    var faults = new Faults(cluster, operator, this::recreateIndex, Spells.LONGEST, trace);
     double share = random.nextDouble(0.1, 0.8);
     List<Faults.Kind> kinds = new ArrayList<>(Arrays.asList(Faults.Kind.values()));
     Faults.Kind certain = cluster.any(kinds);

@@ -9,16 +9,19 @@ import java.util.stream.LongStream;
 /**
  * Runs a range of seeds on all cores. As a program it takes {@code FIRST COUNT}, or one seed, which
  * it replays with its faults and the nodes' logs on the simulated clock. With {@code
- * -Dsim.whole=true} the nodes are whole.
+ * -Dsim.whole=api}, {@code recoveries} or {@code restarts}, the nodes are whole.
  */
 public final class Seeds {
+  private static final Map<String, Kind> WHOLE =
+      Map.of("api", ApiRun::new, "recoveries", RecoveryRun::new, "restarts", RestartRun::new);
+
   final Tally tally = new Tally();
   final Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
 
   private final Kind kind;
 
   /** What a seed runs. */
-  private interface Kind {
+  interface Kind {
     SeededRun of(long seed, Consumer<String> trace);
   }
 
@@ -27,8 +30,8 @@ public final class Seeds {
   }
 
   /** One at a time, because all the search indexes in a process share its allowances of memory. */
-  static Seeds runWhole(long first, long count) {
-    var seeds = new Seeds(ApiRun::new);
+  static Seeds runWhole(Kind kind, long first, long count) {
+    var seeds = new Seeds(kind);
     LongStream.range(first, first + count).forEach(seeds::runOne);
     return seeds;
   }
@@ -51,14 +54,19 @@ public final class Seeds {
   }
 
   public static void main(String[] args) {
-    boolean whole = Boolean.getBoolean("sim.whole");
+    String name = System.getProperty("sim.whole");
+    boolean whole = name != null;
+    Kind kind = whole ? WHOLE.get(name) : Run::new;
+    if (kind == null) {
+      throw new IllegalArgumentException("sim.whole must be one of " + WHOLE.keySet());
+    }
     if (args.length == 1) {
-      replay(whole ? ApiRun::new : Run::new, Long.parseLong(args[0]));
+      replay(kind, Long.parseLong(args[0]));
       return;
     }
     long first = Long.parseLong(args[0]);
     long count = Long.parseLong(args[1]);
-    Seeds seeds = whole ? runWhole(first, count) : run(first, count);
+    Seeds seeds = whole ? runWhole(kind, first, count) : run(first, count);
     System.out.printf("%d of %s seeds failed. %s%n", seeds.failures.size(), args[1], seeds.tally);
     System.exit(seeds.failures.isEmpty() ? 0 : 1);
   }

@@ -10,9 +10,12 @@ final class Spells {
 
   private final SimCluster cluster;
   private final Consumer<String> trace;
+  private final Duration longest;
   private int active;
 
-  Spells(SimCluster cluster, Consumer<String> trace) {
+  /** A fault that has no length of its own lasts up to the longest. */
+  Spells(SimCluster cluster, Duration longest, Consumer<String> trace) {
+    this.longest = longest;
     this.cluster = cluster;
     this.trace = trace;
   }
@@ -22,7 +25,7 @@ final class Spells {
   }
 
   void during(Kind kind, Object target, Runnable start, Runnable undo) {
-    during(kind, target, cluster.upTo(LONGEST), start, undo);
+    during(kind, target, cluster.upTo(longest), start, undo);
   }
 
   void during(Kind kind, Object target, Duration length, Runnable start, Runnable undo) {

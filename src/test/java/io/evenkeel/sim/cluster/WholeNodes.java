@@ -3,8 +3,10 @@ package io.evenkeel.sim.cluster;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.http.Departure;
 import io.evenkeel.http.SimHttp;
+import io.evenkeel.index.ServerIndexes;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.Replica;
+import io.evenkeel.replication.ReplicationParts;
 import io.evenkeel.replication.SimServer;
 import io.evenkeel.router.RouterApi;
 import io.evenkeel.runtime.Address;
@@ -13,6 +15,7 @@ import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.server.IndexedServer;
 import io.evenkeel.server.ServerWiring;
 import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimThreads;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.snapshot.blob.Storage;
 import io.evenkeel.store.RecordStore;
@@ -29,6 +32,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.lucene.util.IOUtils;
 
 /** Starts servers and routers with all their parts, wired by the product's own classes. */
@@ -47,6 +51,11 @@ final class WholeNodes implements AutoCloseable {
   private final Path root;
   private final Map<SimNode, IndexedServer> runs = new LinkedHashMap<>();
   private final Map<ServerProcess, Path> folders = new HashMap<>();
+
+  ReplicationParts.Limits limits = SimServer.LIMITS;
+
+  /** Is given the threads of each server that starts. */
+  Consumer<SimThreads> onServerStart = _ -> {};
 
   /** The search index maps real files. They are kept in memory if possible, to spare the syncs. */
   WholeNodes(SimWorld world) {
@@ -76,6 +85,7 @@ final class WholeNodes implements AutoCloseable {
     if (node.random().nextInt(3) == 0) {
       node.threads().lag(SLOW_INDEX);
     }
+    onServerStart.accept(node.threads());
     var store = new RecordStore(process.disk.mount(node), "simulated");
     var host =
         new ServerWiring.Host(
@@ -87,7 +97,7 @@ final class WholeNodes implements AutoCloseable {
             coordinators,
             store,
             new Headroom(),
-            SimServer.LIMITS,
+            limits,
             folders.computeIfAbsent(process, _ -> newFolder(root)));
     node.threads()
         .within(
@@ -113,6 +123,11 @@ final class WholeNodes implements AutoCloseable {
 
   private InstantSource clockOf(SimNode node) {
     return () -> time.instant().plus(clockErrors.getOrDefault(node.self(), Duration.ZERO));
+  }
+
+  /** Those of a server that is {@linkplain ServerProcess#run running}. */
+  ServerIndexes indexesOf(ServerProcess server) {
+    return runs.get(server.node).index();
   }
 
   Storage storage() {

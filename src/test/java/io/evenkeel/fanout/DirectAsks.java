@@ -1,0 +1,55 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.index.Share;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Glossary;
+import io.evenkeel.query.result.Hit;
+import io.evenkeel.query.result.PackedAnswers;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks a chosen server for shares, as a router might, with no hedges or covers of its own. */
+public final class DirectAsks {
+  private static final Duration WAIT = Duration.ofSeconds(5);
+
+  private final Calls calls;
+  private long requests;
+
+  public DirectAsks(Calls calls) {
+    this.calls = calls;
+  }
+
+  /** Gives the share's hits, or nothing if the server refuses it or does not answer. */
+  public CompletableFuture<Optional<List<Hit>>> ask(
+      Address server, Share share, long indexId, long mapVersion, Plan plan) {
+    var frame =
+        new Frame(
+            calls.self(),
+            ++requests,
+            mapVersion,
+            indexId,
+            false,
+            WAIT.toNanos(),
+            1,
+            Demand.NONE,
+            Load.UNKNOWN.capacity(),
+            new Tick(0, 1),
+            Jobs.plain(BareFrames.pack(List.of(plan))),
+            new long[0],
+            false);
+    var ask = new Protocol.AskShares(frame, Glossary.Known.NO_COPY, List.of(share), Hold.NONE);
+    return calls
+        .call(server, ask, WAIT)
+        .handle(
+            (reply, _) ->
+                Optional.ofNullable(reply)
+                    .filter(got -> !got.isRefusal())
+                    .map(
+                        got ->
+                            new PackedAnswers(got.answers(), new Glossary()).read(0, plan).hits()));
+  }
+}
