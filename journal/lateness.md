@@ -58,4 +58,5 @@ A relay now says which shares it left out, and the router asks for those directl
 `OneWayCutsTest` has the five seeds, and all their searches are complete. The price is up to a range's worth of new connections when a relay is cut off.
 
 With the asking router's own links cut too, 6 seeds of 12 still had incomplete searches. In each, it could reach no serving member of some group, and was that range's relay itself, so asking directly took the same links.
-It now asks a spare first. Cuts that leave a group with no leased member, or that hide one from both a relay and its asker, can still cost a complete answer.
+It now asks a spare first. A member that is hidden from both a relay and its asker is [asked through another server](bugs/k41-cuts-hide-a-member.md).
+Cuts that leave a group with no leased member can still cost a complete answer.

@@ -58,7 +58,7 @@ final class RecoveryRun extends SeededRun {
     var faults = new SecondFaults(cluster, operator, tally, trace);
     for (int pair = 0; pair < PAIRS; pair++) {
       world.runFor(Duration.ofSeconds(1));
-      faults.sufferPair();
+      faults.sufferPair(this::writeBurst);
       replaceMachines();
       cluster.awaitRest(RECOVERY_LIMIT);
       cluster.servers.forEach(copies::check);
@@ -99,6 +99,11 @@ final class RecoveryRun extends SeededRun {
 
   private void write(RaceHistory id, Kind kind) {
     writers.writeAll(index, List.of(id), kind, writers::anyTitle);
+  }
+
+  private void writeBurst() {
+    List<RaceHistory> ids = Stream.generate(index::newId).limit(BULK).toList();
+    writers.writeAll(index, ids, Kind.CREATE, writers::anyTitle);
   }
 
   private void editAndChase(ShareSearches shares) {

@@ -48,6 +48,7 @@ final class SecondFaults {
   private static final Duration FALLING_BEHIND = Duration.ofSeconds(3);
 
   private static final Duration RETURN = Duration.ofSeconds(1);
+  private static final int BURSTS = 4;
   private static final int SPLITS_AT_ONCE = 10;
 
   private final SimCluster cluster;
@@ -73,12 +74,15 @@ final class SecondFaults {
     threads.schedule(COLD, () -> threads.indexingTakes(Duration.ZERO));
   }
 
-  /** Takes a cluster at rest through one pair, and returns when both are undone. */
-  void sufferPair() {
+  /**
+   * Takes a cluster at rest through one pair, and returns when both are undone. It may ask for
+   * bursts of writes.
+   */
+  void sufferPair(Runnable burst) {
     ClusterMap map = cluster.map();
     ServerProcess victim = cluster.at(map.server(cluster.any(cluster.any(map.groups()).members())));
     if (cluster.random().nextInt(3) == 0) {
-      fallBehind(victim);
+      fallBehind(victim, burst);
     } else {
       Kind first = cluster.any(FIRST);
       faults.inject(first, victim);
@@ -96,10 +100,13 @@ final class SecondFaults {
   }
 
   /** The server is evicted with writes still queued for its index, and returns with them. */
-  private void fallBehind(ServerProcess victim) {
+  private void fallBehind(ServerProcess victim, Runnable burst) {
     trace.accept("FALLS_BEHIND " + victim);
     SimThreads threads = victim.node.threads();
     threads.stall(true);
+    for (int i = 0; i < BURSTS; i++) {
+      world.after(FALLING_BEHIND.multipliedBy(i).dividedBy(BURSTS), burst);
+    }
     world.runFor(FALLING_BEHIND);
     world.isolate(victim.address);
     world.runFor(FALLING_BEHIND);
