@@ -175,7 +175,7 @@ Three batches of 70, 150 and 40 seeds broke no promise. We also broke the produc
 | A move changes the owner for every generation at once | No |
 
 So these runs have been seen to fail for promises 2, 4 and 5, and not yet for 1 and 3. Servers seldom differ for long enough for a search to meet it.
-So a third of them now have a slow index, and searches of everything are more frequent. The four misses have not been shown to be caught since.
+So a third of them now have a slow index, and searches of everything are more frequent. [Other runs](#second-faults-and-standby-copies) catch the four misses.
 
 With slow indexes a seed at first no longer replayed. We suspected the waking of threads, wrongly. Comparing traces found three orders that no seed had chosen:
 
@@ -184,6 +184,41 @@ With slow indexes a seed at first no longer replayed. We suspected the waking of
 | The words that an edit loses, and so the one that it waits for | A counter in HPPC, which the whole process shares | The simulator sets it after each event |
 | The indexes that a server wakes | `Map.copyOf`, which differs between processes | A plain hash map |
 | The ids that a bulk's updates settle | Identity hashes | Their order in the bulk |
+
+## Second faults and standby copies
+
+The runs above missed those four, and two real bugs: [a second stop](bugs/second-stop-hides-listings.md) and [a split](bugs/split-doubles-and-revives-listings.md).
+They stay as they were, and two kinds were added beside them.
+
+| What the runs lacked | Now |
+|---|---|
+| Routers prefer owners and name nearly the same map. | `ShareSearches` asks any member, as of any recent map. |
+| Ids were overwritten, and an edit stops a late index from answering. | New ids keep coming, and are written once. |
+| Power was seldom lost everywhere. | It is in every seed. |
+| Nobody looked at standby listings. | `CopyAudit` compares each index with its store. |
+| An index emptied its backlog, or opened all its groups, in one instant. | Adding a listing takes time. |
+| No index had two files, and 8 kB of log never reached back to a checkpoint. | `RestartRun` has 17,000 listings and the product's limits. |
+
+The first nine breaks were not kept, so they were planted again from their descriptions. Most runs stopped at the first seed that failed. Any change to the product gives the seeds other courses.
+
+| Break | Planted in | Caught by |
+|---|---|---|
+| No confirming of edits | `ShareServer` | `api` 0 |
+| An unknown outcome is a refusal | `PendingPart` | `api` 1 |
+| A late write is not refused | `Dates` | `api` 0 |
+| A hang-up is ignored | `PendingPart` | `api` 2 |
+| Writes claim no room | `Placing` | `api` 0 |
+| Entries are not synced | `GroupLog` | `recoveries` 0, as a group that never recovers, not as a missing listing |
+| An index may lag 20 s | `Releases` | `recoveries` 0 |
+| A cover waits for no clearance | `ShareServer` | `recoveries` 0 |
+| A move shows in every generation | `Selection` | `recoveries` 0 |
+| A split doubles listings | `StoreFollower` and `Backlog`, without the fix and the audit | `recoveries` 2 and 7 on one tree, and none of 0 to 7 on a later one |
+| A second stop hides listings | `2e4dda70` itself, since the fix deleted the checkpoint | `restarts` 0 and 1, of 0 to 3 |
+
+The last two workloads were shaped with their bugs in hand. They show that the simulator can reach such states, not that it would have found them unaided.
+
+A draft failed 2 of about 50 seeds on the right product. A search had shown a new listing whose acknowledgement a stalled index held back, and 2 s later that index still answered without it.
+Promise 1 counts from the acknowledgement, so the new run does too. The old run still counts from the first sight.
 
 ## What a run of replication checks
 
