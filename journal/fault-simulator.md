@@ -215,6 +215,9 @@ The first nine breaks were not kept, so they were planted again from their descr
 | A split doubles listings | `StoreFollower` and `Backlog`, without the fix and the audit | `recoveries` 2 and 7 on one tree, and none of 0 to 7 on a later one |
 | A second stop hides listings | `2e4dda70` itself, since the fix deleted the checkpoint | `restarts` 0 and 1, of 0 to 3 |
 
+So the split's bug is caught only now and then: by 3 of 32 runs, over four drafts with 30 groups. It needs the index to take the upper half first, and `SplitWhileBehindTest` remains its guard.
+On the right product 164 seeds of recoveries passed, and 23 more after bursts of new ids were added. Few seeds of restarts were run.
+
 The last two workloads were shaped with their bugs in hand. They show that the simulator can reach such states, not that it would have found them unaided.
 
 A draft failed 2 of about 50 seeds on the right product. A search had shown a new listing whose acknowledgement a stalled index held back, and 2 s later that index still answered without it.

@@ -18,12 +18,6 @@ final class ApiReaders {
   static final String EXPORTED = "exports checked";
   static final String REFUSED = "gets and searches refused";
 
-  /** Each version has a tag of its own, so that facet tells which version of each id it counted. */
-  private static final String FACETS =
-      """
-      , "aggs": {"tags": {"terms": {"field": "tag", "size": %d}}, "sum": {"sum": {"field": "number"}}}
-      """;
-
   private static final String CONTESTED = "{\"term\": {\"kind\": \"contested\"}}";
 
   /**
@@ -139,14 +133,20 @@ final class ApiReaders {
                 clause,
                 query.size,
                 cluster.any(List.of("\"_score\"", "{\"number\": \"desc\"}")),
-                query.facets
-                    ? FACETS.formatted(Math.clamp(2L * query.ids.size(), 2_000, 10_000))
-                    : "");
+                query.facets ? facets(query.ids.size()) : "");
     look(
         index,
         new Call("POST", "/" + index.name + "/_search", body),
         true,
         (reply, look) -> new Result(index, query, reply, look).check());
+  }
+
+  /** Each version has a tag of its own, so that facet tells which version of each id it counted. */
+  private static String facets(int ids) {
+    return """
+    , "aggs": {"tags": {"terms": {"field": "tag", "size": %d}}, "sum": {"sum": {"field": "number"}}}
+    """
+        .formatted(Math.clamp(2L * ids, 2_000, 10_000));
   }
 
   private void look(ApiIndex index, Call call, boolean searches, BiConsumer<JsonNode, Look> then) {
