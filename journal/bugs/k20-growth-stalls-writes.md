@@ -17,6 +17,9 @@ The least shares of `Rests` and `Headroom` were suspected, but explain little. I
 | Word counts and plans of moves | 11 to 13% |
 | Indexers | 2 to 5% |
 
-**Left to try.** Lower the compiler's priority on a server that is starved. Today that waits for 25,000 searches. Have fewer servers of one machine fill at once. Neither has been tried.
+**Fix.** [The evictions are mended](k23-starved-servers-are-evicted.md). The slow writes are not.
+In the runs before and after that fix, 33 servers did not all start within the case's 4 minutes, so it sent no writes.
 
-No test reproduces it, since it takes real processes that are short of CPU.
+**Left to try.** Have fewer servers of one machine fill at once. Lowering the compiler's priority would give a founder about a third more: Linux divides the cores by process here, and the optimizing compiler took a quarter of a founder's part.
+
+No test reproduces the stall, since it takes real processes that are short of CPU.

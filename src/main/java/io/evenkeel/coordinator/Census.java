@@ -13,10 +13,13 @@ final class Census {
   private final BitSet involved = new BitSet();
   private final BitSet inSync = new BitSet();
   private final BitSet behind = new BitSet();
+  private final BitSet missed = new BitSet();
   private final BitSet offeredACopy = new BitSet();
   private final List<Group> withOneCopy = new ArrayList<>();
 
-  /** Of the groups that a server is a member of, those that have it in sync less the others. */
+  /**
+   * Of the groups that a server is a member of, those that have it in sync less those that miss it.
+   */
   private final int[] margins;
 
   Census(ClusterMap map) {
@@ -37,7 +40,12 @@ final class Census {
       for (int member : group.members()) {
         involved.set(member);
         boolean kept = group.inSync().contains(map.server(member).replica());
-        margins[member] += kept ? 1 : -1;
+        // A group that is being handed over to it still has all its copies.
+        boolean misses = !kept && group.inSync().size() < group.members().size();
+        margins[member] += kept ? 1 : misses ? -1 : 0;
+        if (misses) {
+          missed.set(member);
+        }
         if (!kept) {
           behind.set(member);
           if (map.serves(group.leader(), group)) {
@@ -75,8 +83,8 @@ final class Census {
     return behind.get(server);
   }
 
-  /** Whether its latest run is in sync in most of the groups that it is a member of. */
-  boolean isMostlyKept(int server) {
-    return margins[server] > 0;
+  /** Whether some groups miss its latest run, and no more have that in sync. */
+  boolean isMostlyEvicted(int server) {
+    return missed.get(server) && margins[server] <= 0;
   }
 }

@@ -169,7 +169,7 @@ final class Prober {
   }
 
   private long patienceNanos(int server, Census census) {
-    if (census.isBehind(server) && (isUnreachable(server) || !census.isMostlyKept(server))) {
+    if (census.isBehind(server) && (isUnreachable(server) || census.isMostlyEvicted(server))) {
       return EVICTED_SILENCE_NANOS;
     }
     return isUnreachable(server) ? REFUSING_NANOS : SILENCE_NANOS;

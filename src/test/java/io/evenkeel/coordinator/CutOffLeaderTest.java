@@ -121,6 +121,21 @@ class CutOffLeaderTest {
   }
 
   @Test
+  void aNewServerThatAwaitsItsCopiesIsNotTakenForEvictedWhenItStalls() {
+    var rig = new Rig(1, 3);
+    layOut(rig);
+    Rig.Follower added = rig.server(3);
+    rig.await(
+        "a group for it",
+        () -> rig.leadersMap().groups().stream().anyMatch(group -> group.members().contains(3)));
+
+    rig.world.invariant(
+        () -> assertThat(rig.coordinators.map().servers()).allMatch(ServerInfo::live));
+    added.node().pause();
+    rig.world.runFor(Duration.ofSeconds(5));
+  }
+
+  @Test
   void aServerThatNoCoordinatorHearsIsMarkedDown() {
     var rig = new Rig(1, 3);
     Rig.Follower server = layOut(rig).getFirst();

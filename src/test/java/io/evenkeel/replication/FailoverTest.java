@@ -235,6 +235,43 @@ class FailoverTest {
     rig.run(0.5);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aServerThatKeepsStallingIsNotEvictedForALongerStallUntilItHasBeenCalm(int server) {
+    stutter(server, 4);
+    stall(server, 4);
+    assertThat(rig.group().epoch()).isEqualTo(1);
+
+    rig.run(20);
+    rig.server(server).node().pause();
+    assertThat(rig.time(() -> rig.put("a", "one"))).isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void aFollowerThatKeepsStallingHasLongerToTakeEntries() {
+    int starved = rig.follower(0);
+    rig.drop(Append.class, starved);
+    var write = rig.send(rig.op("a", "one"));
+    stutter(starved, 6);
+    assertThat(rig.group().epoch()).isEqualTo(1);
+
+    stutter(starved, 3);
+    assertThat(Rig.written(rig.await(write)).copies()).isEqualTo(2);
+  }
+
+  private void stutter(int server, int times) {
+    for (int i = 0; i < times; i++) {
+      stall(server, 0.7);
+    }
+  }
+
+  private void stall(int server, double seconds) {
+    rig.server(server).node().pause();
+    rig.run(seconds);
+    rig.server(server).node().resume();
+    rig.run(1.3);
+  }
+
   @Test
   void pausesOfUnderASecondEvictNobody() {
     for (int round = 0; round < 30; round++) {

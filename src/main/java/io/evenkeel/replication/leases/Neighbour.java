@@ -35,6 +35,7 @@ final class Neighbour {
   private static final long HARMLESS_LAG = Timing.SILENCE - 2 * Timing.HEARTBEAT;
 
   final ServerInfo server;
+  final Stutter stutter;
 
   /** This server's lease from the neighbour. */
   LeaseEnd held;
@@ -73,6 +74,7 @@ final class Neighbour {
 
   Neighbour(ServerInfo server, long nowNanos) {
     this.server = server;
+    stutter = new Stutter(nowNanos);
     answeredNanos = nowNanos + Timing.FIRST_CONTACT;
     promptNanos = nowNanos;
     held = LeaseEnd.longBefore(nowNanos);
@@ -130,6 +132,7 @@ final class Neighbour {
       answeredNanos = hasAnswered() ? request.nanos() : nowNanos;
     }
     lastGranted = request;
+    stutter.answered(nowNanos);
     lagNanos = nowNanos - request.nanos() - Timing.HEARTBEAT;
     if (lagNanos <= HARMLESS_LAG) {
       promptNanos = nowNanos;

@@ -268,6 +268,12 @@ public final class Neighbours {
             .count();
   }
 
+  /** How much longer than usual that peer may take, because things have been slow. */
+  public long patienceNanos(Replica replica) {
+    Neighbour peer = peers.get(replica);
+    return peer == null ? 0 : patience.extraNanos(peer);
+  }
+
   /** By how much the peer is more patient than this server, if at all. */
   public long greaterPatienceNanos(Replica replica) {
     Neighbour peer = peers.get(replica);

@@ -17,7 +17,8 @@ import java.util.function.Function;
  * <p>Slow all round means that this server stalled, that peers on two machines were late and then
  * answered after all, or that more were late together than the loss of one zone would explain. One
  * troubled machine earns no other patience. It earns some itself while its answers keep coming
- * through a queue, which shortens as the writes that wait for it slow down.
+ * through a queue, which shortens as the writes that wait for it slow down, or while they {@link
+ * Stutter}.
  *
  * <p>Starved machines are late again and again, and a freeze is over when it ends. So patience that
  * would hold up writes lasts only while delays keep coming.
@@ -35,7 +36,7 @@ final class Patience {
    * After this long with no delay, plus as long as delays had kept coming, only the free patience
    * is left.
    */
-  private static final long CALM = 3 * Timing.SECOND;
+  static final long CALM = 3 * Timing.SECOND;
 
   /** After this long, the silence of nearly everyone is taken at face value. */
   private static final long LONGEST_DEAFNESS = 15 * Timing.SECOND;
@@ -65,7 +66,11 @@ final class Patience {
   /** What to add to the silence that gets that peer evicted. */
   long extraNanos(Neighbour peer) {
     boolean mayCatchUp = clock.nowNanos() - peer.promptNanos < LONGEST_LAG;
-    return Math.max(extraNanos, mayCatchUp ? earnedBy(peer.lagNanos, Timing.MOST_PATIENCE) : 0);
+    long own =
+        peer.stutter.goesOn()
+            ? Timing.MOST_PATIENCE
+            : earnedBy(peer.lagNanos, Timing.MOST_PATIENCE);
+    return Math.max(extraNanos, mayCatchUp ? own : 0);
   }
 
   private static long earnedBy(long delayNanos, long mostNanos) {
@@ -98,7 +103,10 @@ final class Patience {
     long now = clock.nowNanos();
     delays.values().removeIf(delay -> now - delay.seenNanos > MEMORY);
     List<Neighbour> late = lateFor(Timing.STALL, peers);
-    if (count(late, ServerInfo::machine) >= 3 && count(late, ServerInfo::zone) >= 2) {
+    // A server that is cut off must not evict a sound peer while it waits for one that stutters.
+    boolean besideAStutter = late.size() > 1 && late.stream().anyMatch(it -> it.stutter.goesOn());
+    if (besideAStutter
+        || (count(late, ServerInfo::machine) >= 3 && count(late, ServerInfo::zone) >= 2)) {
       manyLateNanos = now;
     }
     update();

@@ -273,7 +273,8 @@ final class FollowerLink {
     boolean unreleased = released < log.committed();
     // One that waits for its index may apply no more. It watches that index itself.
     boolean unapplied = applied < log.committed() && released >= applied;
-    stalled = watch.stalled(unsynced || unapplied, durable + applied) && !connecting();
+    long patience = host.neighbours.patienceNanos(replica);
+    stalled = watch.stalled(unsynced || unapplied, durable + applied, patience) && !connecting();
     boolean unpledged = member.pledge() != null && !pledged;
     if ((unsynced
             || unreleased

@@ -20,12 +20,17 @@ public final class StallWatch {
 
   /** Ask on every tick: a gap between calls starts the time again. */
   public boolean stalled(boolean behind, long newPosition) {
+    return stalled(behind, newPosition, 0);
+  }
+
+  /** The same, with that much added to the limit. */
+  public boolean stalled(boolean behind, long newPosition, long extraNanos) {
     long now = clock.nowNanos();
     if (!behind || newPosition != position || now - askedNanos > Timing.SECOND) {
       position = newPosition;
       movedNanos = now;
     }
     askedNanos = now;
-    return now - movedNanos > limitNanos;
+    return now - movedNanos > limitNanos + extraNanos;
   }
 }
