@@ -29,9 +29,13 @@ class ForkedMapsTest {
   }
 
   private static ClusterMap grow(ClusterMap map, String field) {
+    return grow(map, field, "keyword");
+  }
+
+  private static ClusterMap grow(ClusterMap map, String field, String type) {
     IndexInfo index = map.indexes().getFirst();
     var added =
-        StrictJson.stored("{\"properties\": {\"%s\": {\"type\": \"keyword\"}}}".formatted(field));
+        StrictJson.stored("{\"properties\": {\"%s\": {\"type\": \"%s\"}}}".formatted(field, type));
     String grown = Schema.parse(index.definition()).withMappings(added, index.mappingVersion() + 1);
     return after(map, new Command.UpdateIndex(index.id(), index.mappingVersion(), grown));
   }
@@ -57,6 +61,19 @@ class ForkedMapsTest {
       assertThat(List.of("job.pay", "job.city", "zip")).allMatch(schema::has);
       assertThat(schema.wordHashes(listing, 2)).containsExactly(schema.keyOf("job.pay=high"));
     }
+  }
+
+  @Test
+  @KnownBug(value = "k8-rare-losses", failsAt = "the other side's words")
+  void aFieldThatTheyGaveDifferentTypesLosesNoValue() {
+    ClusterMap base =
+        after(START, new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 1, 1));
+    byte[] listing = "{\"pay\": \"high\"}".getBytes(UTF_8);
+
+    ClusterMap merged = MapMerger.merge(grow(base, "pay"), grow(grow(base, "pay", "long"), "zip"));
+
+    Schema schema = Schema.parse(merged.indexes().getFirst().definition());
+    assertThat(schema.wordHashes(listing, 2)).as("the other side's words").isNotEmpty();
   }
 
   @Test

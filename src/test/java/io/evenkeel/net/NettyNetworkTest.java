@@ -14,7 +14,9 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.ThreadLoop;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.tools.local.Wait;
+import io.evenkeel.wire.ByteWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -45,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 class NettyNetworkTest {
   @AutoClose private static final FreeAddresses ADDRESSES = new FreeAddresses();
   private static final Duration PATIENT = Duration.ofSeconds(60);
+  private static final int TOO_LARGE = Math.toIntExact(Connection.MAX_FRAME_BYTES + 1);
 
   record Echo(byte[] bytes, boolean bulky) implements NodeRequest<Echo> {}
 
@@ -301,29 +304,54 @@ class NettyNetworkTest {
 
   @Test
   void aFrameThatTheHeapCannotHoldCostsTheNextMessageNothing() throws Exception {
-    record Next(int value) implements Message {}
+    assertThat(sizesReceived(TOO_LARGE, 7)).endsWith(7);
+  }
+
+  @Test
+  @KnownBug(value = "large-message-is-dropped", failsAt = "the sizes that arrive")
+  void aMessageOfOverAThirdOfTheHeapArrives() throws Exception {
+    assertThat(sizesReceived(TOO_LARGE, 7)).as("the sizes that arrive").startsWith(TOO_LARGE);
+  }
+
+  /** Sends two messages with that many bytes, holding neither in memory, and awaits the second. */
+  private List<Integer> sizesReceived(int first, int second) throws IOException {
+    record Zeros(byte[] bytes) implements Message {}
     Address address = start("c", ADDRESSES.next()).self();
-    var received = new CompletableFuture<Next>();
-    networks.getFirst().listen(Next.class, Runnable::run, (_, next) -> received.complete(next));
+    var sizes = new CopyOnWriteArrayList<Integer>();
+    var done = new CompletableFuture<Boolean>();
+    networks
+        .getFirst()
+        .listen(
+            Zeros.class,
+            Runnable::run,
+            (_, zeros) -> {
+              sizes.add(zeros.bytes.length);
+              if (zeros.bytes.length == second) {
+                done.complete(true);
+              }
+            });
     byte[] hello =
         new Hello("c", ADDRESSES.next(), PeerLane.Kind.BULKY).encode(address).toByteArray();
-    byte[] next = networks.getFirst().level().encode(new Next(7));
+    byte[] empty = networks.getFirst().level().encode(new Zeros(new byte[0]));
     byte[] mebibyte = new byte[1 << 20];
-    long mebibytes = (Connection.MAX_FRAME_BYTES >> 20) + 1;
 
     try (var socket = new Socket(address.host(), address.port());
         var out = new DataOutputStream(socket.getOutputStream())) {
       out.writeInt(hello.length);
       out.write(hello);
-      out.writeInt(Math.toIntExact(mebibytes << 20));
-      for (long i = 0; i < mebibytes; i++) {
-        out.write(mebibyte);
+      for (int size : List.of(first, second)) {
+        var head = new ByteWriter();
+        head.writeRaw(empty, 0, empty.length - 1);
+        head.writeUnsigned(size);
+        out.writeInt(head.size() + size);
+        out.write(head.toByteArray());
+        for (int left = size; left > 0; left -= mebibyte.length) {
+          out.write(mebibyte, 0, Math.min(left, mebibyte.length));
+        }
       }
-      out.writeInt(next.length);
-      out.write(next);
-
-      assertThat(received).succeedsWithin(PATIENT).isEqualTo(new Next(7));
+      assertThat(done).succeedsWithin(PATIENT);
     }
+    return sizes;
   }
 
   private Calls start(String cluster, Address address) throws IOException {

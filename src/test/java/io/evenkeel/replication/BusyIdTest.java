@@ -4,6 +4,7 @@ import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,6 +38,20 @@ class BusyIdTest {
         .doesNotHaveDuplicates();
     assertThat(together).as("in simulated time").isLessThan(alone.multipliedBy(10));
     assertThat(attempts.get()).isBetween(100, 400);
+  }
+
+  @Test
+  @KnownBug(value = "k22-busy-id-on-small-cores", failsAt = "the starved router's write")
+  void aWriteThatIsOnlySlowIsAcknowledgedThoughAnotherOvertakesIt() {
+    WriteOp slow = rig.op("a", "slow").arrived(new WriteOp.Arrival(rig.nowNanos(rig.router), true));
+    rig.run(0.4);
+    var later = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), true);
+    rig.await(rig.otherRouter.write(List.of(rig.op("a", "quick").arrived(later))));
+
+    WriteResult result = rig.write(slow);
+
+    assertThat(rig.get("a")).isEqualTo("quick");
+    assertThat(Rig.status(result)).as("the starved router's write").isEqualTo(200);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.runtime.Message;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -257,6 +258,15 @@ class FailoverTest {
 
     stutter(starved, 3);
     assertThat(Rig.written(rig.await(write)).copies()).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug(value = "k37-failure-on-starved-cores", failsAt = "the write's status")
+  void aWriteOutlastsThePatienceForALeaderThatStuttersAndThenFreezes() {
+    stutter(rig.leader(), 4);
+    rig.server(rig.leader()).node().pause();
+
+    assertThat(status(rig.write(rig.op("a", "one")))).as("the write's status").isEqualTo(200);
   }
 
   private void stutter(int server, int times) {

@@ -414,6 +414,22 @@ class HeldUpWritesTest {
     assertThat(rig.get("a")).as("the deleted listing").isEqualTo("absent");
   }
 
+  @Test
+  @KnownBug(value = "given-up-write-follows-delete-by-query", failsAt = "the given-up listing")
+  void aNewLeaderKnowsOfAnEarlierWriteByQuery() {
+    WriteOp put = arrived(rig.router, rig.op("c", "new"));
+    rig.node(rig.router).pause();
+    rig.run(1);
+    var query = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), false);
+    rig.await(rig.otherRouter.settleAll(rig.indexId(), query, Permit.ALWAYS));
+    rig.kill(rig.leader());
+    rig.run(5);
+    rig.node(rig.router).resume();
+    var _ = rig.write(put);
+
+    assertThat(rig.get("c")).as("the given-up listing").isEqualTo("absent");
+  }
+
   private void settle(List<String> ids) {
     var now = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), false);
     assertThat(rig.await(rig.otherRouter.settle(rig.indexId(), Map.of(0, ids), now, Permit.ALWAYS)))

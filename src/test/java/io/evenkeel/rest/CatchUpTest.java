@@ -9,6 +9,7 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Outcome;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.tree.RollCall;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,25 @@ class CatchUpTest {
 
     assertThatThrownBy(latest(new RollCall(Set.of(0), version))::join)
         .hasMessageContaining("may lack a change");
+  }
+
+  @Test
+  @KnownBug(value = "few-servers-confirm-an-old-map", failsAt = "whether an old map is confirmed")
+  void norDoTwoThatAreCutOffWithTheRouterWhileTheThirdReturns() {
+    maps.apply(new Command.MarkServer(maps.current().server(2).replica(), false));
+    ClusterMap old = maps.current();
+    var beyondTheCut = new LocalCoordinator(old, () -> 0);
+    for (int server = 2; server >= 0; server--) {
+      beyondTheCut.apply(new Command.MarkServer(old.server(server).replica(), server == 2));
+    }
+    beyondTheCut.apply(new Command.CreateIndex("jobs", "{}", 0, 1));
+    assertThat(beyondTheCut.current().indexes()).hasSize(1);
+
+    var lacksTheIndex =
+        latest(new RollCall(Set.of(0, 1), old.version()))
+            .handle((map, refusal) -> refusal == null && map.indexes().isEmpty());
+
+    assertThat(lacksTheIndex.join()).as("whether an old map is confirmed").isFalse();
   }
 
   @Test

@@ -8,8 +8,10 @@ import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Probe;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteReply;
+import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +58,26 @@ class ResumedServersTest {
     new Operator(cluster).order(new Command.NoteCommits(List.of(commit)), _ -> {});
 
     assertThatOnlyTheFirstGroupStops();
+  }
+
+  @Test
+  @KnownBug(value = "all-copies-from-old-disks", failsAt = "reads from before the commit")
+  void theyAnswerNoReadBeforeTheyAreTold() {
+    run.world.filter(this::acknowledgeFromFurtherOn);
+    for (int round = 0; round < 10; round++) {
+      run.writeStallMillis(); // Each goes through any one router.
+    }
+    run.world.filter((_, _, _) -> false);
+    List<String> ids =
+        run.ledger.inGroup(0, cluster.map().ranges()).stream().map(each -> each.id).toList();
+
+    var reads =
+        cluster.routers.getFirst().documents.read(run.ledger.indexId, ids, Duration.ofSeconds(1));
+    cluster.await(reads::isDone, Duration.ofMinutes(1), () -> "no answer");
+
+    assertThat(reads.join())
+        .as("reads from before the commit")
+        .noneMatch(ReadResult.Found.class::isInstance);
   }
 
   private boolean acknowledgeFromFurtherOn(Address from, Address to, Message message) {

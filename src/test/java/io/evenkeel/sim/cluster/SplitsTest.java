@@ -3,9 +3,11 @@ package io.evenkeel.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.store.MemoryDisk;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -148,6 +150,30 @@ class SplitsTest {
 
     cluster.servers.getFirst().disk.tight = false;
     splitUpTo(2 * GROUPS);
+  }
+
+  @Test
+  @KnownBug(value = "k26-smaller-stalls", failsAt = "the members of sound groups")
+  void aNewServerGetsGroupsWhileARoundWaitsForOneThatIsDown() {
+    Outages wide = new Outages(1, 9, 1, 24).settle();
+    SimCluster nine = wide.cluster;
+    List<Integer> dead = nine.map().group(0).members();
+    List<Integer> sound =
+        nine.map().groups().stream()
+            .filter(group -> group.members().stream().noneMatch(dead::contains))
+            .map(Group::id)
+            .toList();
+    dead.forEach(id -> nine.at(nine.map().server(id)).kill());
+    new Operator(nine).order(new Command.WantGroups(48), _ -> {});
+    nine.await(() -> nine.map().isSplitting(), LIMIT, () -> "no round");
+    THREE.forEach(_ -> nine.addServer());
+    wide.runMillis(60_000);
+
+    assertThat(sound)
+        .isNotEmpty()
+        .as("the members of sound groups")
+        .flatMap(id -> nine.map().group(id).members())
+        .containsAnyOf(9, 10, 11);
   }
 
   private void splitUpTo(int groups) {
