@@ -17,6 +17,6 @@ Servers that resume from images of their memory are [reminded](../noticing-rollb
 
 A group that goes on from an older copy [searches all of it](orphans-after-rollback.md), a damaged copy that is ahead [stops an older one from winning](three-bad-bytes.md), and an older map [erases nothing](old-map-erases-index.md).
 
-**Test.** `RollbackTest.writesThatOnlyRoutersKnowOfAreMissedAloudAndOnce`, which stops the servers at the instant of the write. `ResumedServersTest` gives the witnesses later commits; no real image was resumed.
+**Test.** `RollbackTest.writesThatOnlyRoutersKnowOfAreMissedAloudAndOnce`, which stops the servers at the instant of the write. `ResumedServersTest` gives the witnesses later commits; no real image was resumed. Each class has a `@KnownBug` for what is left.
 
 **Cost.** Some 20 bytes in each acknowledgement, and a message of feature level 16. A group's restart takes one more round trip and log entry, 1 s more if a router is frozen, and waits until the leading coordinator has run for 2 s.

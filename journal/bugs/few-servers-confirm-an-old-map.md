@@ -11,6 +11,6 @@ Kind: wrong answer
 
 **Fix.** They must also include all but one holder of each group, as for restarted coordinators. Such servers can still be cut off together with the router while others acknowledge a change.
 
-**Test.** `CatchUpTest.norDoesOneWhoseMapTakesTheOthersToBeDown`.
+**Test.** `CatchUpTest.norDoesOneWhoseMapTakesTheOthersToBeDown`. The test after it is the `@KnownBug` for what is left.
 
 **Cost.** With the coordinators and two members of a group down, what needs a confirmed map gets a 503.

@@ -1,6 +1,6 @@
 # A given-up write of a new id outlived a later delete by query
 
-Status: fixed
+Status: partly fixed
 Kind: lost data
 
 **Found by** a tester of the core.
@@ -11,7 +11,7 @@ Kind: lost data
 
 **Fix.** Each leader remembers when the last write by query was asked for, and refuses the [held-up](../held-up-writes.md) writes of earlier requests.
 
-**Limit.** A new leader does not know of it, since a barrier [logs nothing](../stamps.md#barriers).
+**Limit.** A new leader does not know of it, since a barrier [logs nothing](../stamps.md#barriers). If it assumed one, every write that waits out a frozen leader would get a 429. So the followers would have to learn of it. `HeldUpWritesTest.aNewLeaderKnowsOfAnEarlierWriteByQuery` is the `@KnownBug`.
 
 **Test.** `HeldUpWritesTest.aNewIdGivesWayToALaterWriteByQueryIfItIsHeldUp`.
 

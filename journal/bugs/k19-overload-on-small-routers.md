@@ -7,4 +7,4 @@ Kind: other
 
 **Tried.** Six servers with 20,000 listings and five routers, all with heaps of 256 MiB, shared one busy core. For 25 s, 600 clients asked for a facet of 20,000 values through relays, and two routers were frozen meanwhile.
 
-**Result.** In one run, all 2,566 searches were whole, and no node ran out of memory. That is far too small to prove the cause.
+**Result.** In one run, all 2,566 searches were whole, and no node ran out of memory. That is far too small to prove the cause. No remainder is known, so no test shows one.

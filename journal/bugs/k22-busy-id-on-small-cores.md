@@ -9,6 +9,15 @@ Kind: other
 
 **Result.** In one run, 91 of 173 single writes got a 429, and so did items in 19 of 39 bulks. The slowest took 7.1 s. No outcome was unknown, and nobody was evicted.
 
-**Cause.** The single writes were [late](../../docs/replication.md#late-writes): a request that came over 75 ms after them had written the id. That refusal keeps a write from undoing a later one.
+It was run again after [racing writes got back their 0.25 s](../held-up-writes.md), with other tests on the same cores. Each figure is from one run, and the other load differed.
 
-**Fix.** None was tried. No test reproduces it.
+| Single writes with a 429 | After that change | On `2e4dda70` |
+|---|---|---|
+| One core, 40 s | 108 of 170, and two got a 503 | 157 of 297 |
+| Four cores, 20 s | 88 of 964 | 24 of 1,648 |
+
+**Cause.** The writes were [late](../../docs/replication.md#late-writes): a request that came over 0.25 s after them had written the id, or 10 ms if their router had stalled. That refusal keeps a write from undoing a later one. A starved router cannot tell a client that waits from one whose close a proxy hides.
+
+**Fix.** None. A wider tolerance would let given-up writes undo later ones. Acknowledging a late write without applying it would leave it no version.
+
+**Test.** `BusyIdTest.aWriteThatIsOnlySlowIsAcknowledgedThoughAnotherOvertakesIt` is the `@KnownBug`.

@@ -10,3 +10,4 @@ Kind: other
 **Result.** In one run, all 149 writes succeeded, and the slowest took 5.0 s, within the promised 8. All 363 searches were whole.
 
 **Left.** Patience alone can take 7.5 s, so a slow eviction after that could still pass the bound. The loss of 20 servers at once was not tried.
+If the frozen server leads the group, a router can refuse a write with a 503 after 4 s, before that patience ends. `FailoverTest.aWriteOutlastsThePatienceForALeaderThatStuttersAndThenFreezes` is the `@KnownBug`.

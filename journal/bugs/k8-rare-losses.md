@@ -18,5 +18,5 @@ Kind: lost data
 
 **What is left.**
 - Damage costs its record, of up to 32 KiB. Its rows have no checksums of their own, so searching it would give wrong listings. `RescueTest.aBadByteInTheWriteAheadLogCostsOneListing` is the `@KnownBug`.
-- A field that two forks gave different types has one of them, and fields are not joined across a redefinition.
+- A field that two forks gave different types has one of them, so searches miss the other side's values. `ForkedMapsTest.aFieldThatTheyGaveDifferentTypesLosesNoValue` is the `@KnownBug`. Nor are fields joined across a redefinition.
 - Early clusters are not told apart by coordinators' stores, or if one made all its indexes at later versions than the other's upgrade. Drawing a founding at the upgrade was dropped: a leftover folder has none, and a backup from before would get another.

@@ -15,4 +15,4 @@ A frame of over 128 MiB and a third of the receiver's heap is skipped, with a wa
 
 **Limit.** Such a message is still not delivered, and a sender that retries needs a larger heap there. No request is known to make one: the definitions in a whole map have 8 Mi characters at most.
 
-**Test.** `NettyNetworkTest.aMessageLargerThanTheLimitOnWaitingBytesArrivesWhole` and `aFrameThatTheHeapCannotHoldCostsTheNextMessageNothing`.
+**Test.** `NettyNetworkTest.aMessageLargerThanTheLimitOnWaitingBytesArrivesWhole` and `aFrameThatTheHeapCannotHoldCostsTheNextMessageNothing`. `aMessageOfOverAThirdOfTheHeapArrives` is the `@KnownBug`.
