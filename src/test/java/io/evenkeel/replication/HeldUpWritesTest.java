@@ -181,7 +181,7 @@ class HeldUpWritesTest {
   void writesThatRaceMayComeInEitherOrder() {
     WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
     rig.run(0.1);
-    written(write(rig.otherRouter, delete("a")));
+    written(write(rig.otherRouter, rig.op("a", "other")));
 
     written(rig.write(edit));
   }
@@ -311,6 +311,21 @@ class HeldUpWritesTest {
 
     assertThat(rig.write(edit)).isEqualTo(WriteErrors.LATE);
     assertThat(rig.get("a")).isEqualTo(later);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.02, absent", "0.1, absent", "0.09, newer", "0.2, newer"})
+  @KnownBug(value = "k4-write-delayed-before-its-router", failsAt = "the later write")
+  void norDoesItIfItsRouterIsOnlySlow(double patienceSeconds, String later) {
+    WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
+    rig.run(patienceSeconds);
+    written(write(rig.otherRouter, later.equals("absent") ? delete("a") : rig.op("a", later)));
+    rig.run(0.1);
+
+    WriteResult result = rig.write(edit);
+
+    assertThat(rig.get("a")).as("the later write").isEqualTo(later);
+    assertThat(result).isEqualTo(WriteErrors.LATE);
   }
 
   @Test
