@@ -23,6 +23,13 @@ final class MapChecker {
     unchecked.add(map);
   }
 
+  /** For a whole cluster that is put back from old disks, and so uses versions again. */
+  void forget() {
+    versions.tailMap(0L, false).clear();
+    compared.clear();
+    unchecked.clear();
+  }
+
   ClusterMap newest() {
     return versions.lastEntry().getValue();
   }
