@@ -14,4 +14,4 @@ The rest of the file does not count for a column that has both a last zero and s
 
 **Test.** `TwoReadingsTest.pairsOfIdsKeepTheirSpelling`, `aCommaThatMaySeparateAListIsAskedAbout` and `pairsAreAskedAboutThoughOtherColumnsHaveDecimalCommas`.
 
-**Cost.** Some files need `--type`.
+**Cost.** Some files need `--type`, such as one with both `37,5` and `38,50` under a neutral name.

@@ -13,4 +13,4 @@ Kind: wrong answer
 
 **Test.** `RareWordSuggestionsTest`.
 
-**Cost.** Two more rounds to the servers for a search with a `term` suggester, which needed none.
+**Cost.** Two more rounds to the servers for a search with a `term` suggester, which needed none. In one run under writes, a cluster answered a sixth as many a second. Under `_only_nodes`, it offers only those servers' terms.
