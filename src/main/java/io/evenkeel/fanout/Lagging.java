@@ -43,9 +43,10 @@ final class Lagging {
         && leftOut.stream().anyMatch(share -> groups.get(share.group()) && isWell(share.group()));
   }
 
-  /** A member that has lost its peers may be unable to answer until they are back. */
+  /** A member that has lost a peer may be unable to answer until that is back or evicted. */
   private boolean isWell(int group) {
     ClusterMap map = peers.map();
-    return map.serving(map.group(group)).stream().filter(replied::get).count() >= 2;
+    List<Integer> members = map.serving(map.group(group));
+    return members.size() >= 2 && members.stream().allMatch(replied::get);
   }
 }

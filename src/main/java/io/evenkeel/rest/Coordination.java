@@ -383,8 +383,12 @@ public final class Coordination {
             });
   }
 
-  /** Blocks until the command is applied or rejected. Throws a 500 if neither is known. */
+  /**
+   * Blocks until the command is applied or rejected. Throws a 500 if neither is known, and a 503 if
+   * the permit has ended before it is sent.
+   */
   public Optional<Outcome.Rejected> submit(Command command, Permit permit) {
+    permit.require();
     return switch (coordinators.submit(command, permit).join()) {
       case Outcome.Applied(long version) -> {
         awaitVersion(version);

@@ -32,6 +32,10 @@ public record Refresher(
       List<OpenIndex> indexes, WriteOp.Arrival arrival, Permit permit) {
     Map<Integer, Stamps> starts =
         documents.settleAll(indexes.getFirst().id(), arrival, permit).join();
+    // Leaders note the request by index, for the writes that must give way to it.
+    indexes.stream()
+        .skip(1)
+        .forEach(each -> documents.settleAll(each.id(), arrival, permit).join());
     List<String> missing =
         documents.refreshAll(indexes.stream().map(OpenIndex::name).toList()).join();
     if (!missing.isEmpty()) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All members of one group refuse it, because their indexes are behind. */
@@ -49,9 +50,10 @@ class LaggingTest {
     rig.assertComplete(rig.search(LIMIT));
   }
 
-  @Test
-  void aGroupWithTwoDeadMembersIsStillNamed() {
-    members.subList(0, 2).forEach(server -> rig.servers.get(server).crash(false));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aGroupWithDeadMembersIsStillNamed(int dead) {
+    members.subList(0, dead).forEach(server -> rig.servers.get(server).crash(false));
 
     assertThat(rig.search(LIMIT).coverage().missing()).containsAll(rig.map.group(0).owners());
   }

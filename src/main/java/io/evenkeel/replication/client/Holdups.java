@@ -22,10 +22,12 @@ final class Holdups {
   /** On a cold and starved cluster, parts take half of this with no fault. */
   private static final long LONG_WAIT_NANOS = 5 * Timing.SECOND;
 
+  private static final int ALL_GROUPS = -1;
+
   /** The parts of one way wait for each other. A bulk waits for all its groups. */
   private record Way(long indexId, int group) {
     Way(Part part) {
-      this(part.indexId(), part.bulk() ? -1 : part.group());
+      this(part.indexId(), part.bulk() ? ALL_GROUPS : part.group());
     }
   }
 
@@ -55,6 +57,18 @@ final class Holdups {
     }
     if (lateness.isGone(leader) || pending.underWayFor(now) > LONG_WAIT_NANOS) {
       blockedNanos.putLast(new Way(part), now);
+    }
+  }
+
+  /** As {@link #watch}, for a slow read, since an update reads first. Any thread may call this. */
+  void watchRead(long indexId, int group, Address leader) {
+    lateness.suspect(leader);
+    if (lateness.isGone(leader)) {
+      loop.execute(
+          () -> {
+            blockedNanos.putLast(new Way(indexId, group), loop.nowNanos());
+            blockedNanos.putLast(new Way(indexId, ALL_GROUPS), loop.nowNanos());
+          });
     }
   }
 

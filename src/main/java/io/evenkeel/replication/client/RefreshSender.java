@@ -140,11 +140,26 @@ final class RefreshSender {
           calls.lateness().suspect(map.server(server).address());
         }
       }
+      pingByDetours();
       loop.schedule(CHECK, this::check);
     }
 
+    /** It is not, if only its link to this router is cut. */
     private boolean isDown(ServerInfo server) {
-      return unreachable.contains(server.id()) || calls.lateness().isLost(server.address());
+      return (unreachable.contains(server.id()) || calls.lateness().isLost(server.address()))
+          && !confirmed.isEmpty()
+          && calls.lateness().isSilent(detourTo(server));
+    }
+
+    private void pingByDetours() {
+      if (!confirmed.isEmpty()) {
+        awaited.stream()
+            .map(id -> maps.current().server(id))
+            .filter(
+                each ->
+                    unreachable.contains(each.id()) || calls.lateness().isSilent(each.address()))
+            .forEach(each -> calls.lateness().suspect(detourTo(each)));
+      }
     }
 
     /** One that has not answered is next asked through one that has, in case a link is cut. */
@@ -153,6 +168,10 @@ final class RefreshSender {
         return server.address();
       }
       askedDirectly.remove(server.id());
+      return detourTo(server);
+    }
+
+    private Address detourTo(ServerInfo server) {
       Address between = maps.current().server(confirmed.iterator().next()).address();
       return DetourNetwork.through(between, server.address());
     }
@@ -167,6 +186,7 @@ final class RefreshSender {
       asked.remove(server.id());
       if (failure instanceof CallException call && call.kind() == CallException.Kind.UNREACHABLE) {
         unreachable.add(server.id());
+        pingByDetours();
       }
       if (reply == null) {
         return;
@@ -177,6 +197,7 @@ final class RefreshSender {
       if (confirmed.add(server.id()) && awaited.remove(server.id()) && awaited.isEmpty()) {
         maps.atLeast(newestMap).thenRunAsync(this::check, loop);
       }
+      pingByDetours();
     }
   }
 }

@@ -81,6 +81,7 @@ public final class RemoteDocuments implements DocumentClient {
             loops.asker,
             network,
             calls.lateness(),
+            writes.holdups,
             maps,
             new ListingCache(CACHE_BYTES),
             new ReadRoom(memory));

@@ -102,7 +102,7 @@ final class WriteSender {
   private final Reminders reminders;
   private final ServerClocks clocks;
   private final SlowWrites slowWrites;
-  private final Holdups holdups;
+  final Holdups holdups;
   private final Detours detours = new Detours();
   private final long router;
   private final Map<Lane, Window> windows = new HashMap<>();

@@ -306,7 +306,8 @@ public final class Admissions {
       return Obstacle.VAGUE;
     }
     if (part.settlesAll()) {
-      leader.barriers.raiseAll(dates.now(), dates.written(part.settler(), null).askedAt());
+      leader.barriers.raiseAll(
+          part.indexId(), dates.now(), dates.written(part.settler(), null).askedAt());
     }
     part.settled()
         .forEach(id -> leader.barriers.raise(new ListingId(part.indexId(), id), dates.now()));

@@ -24,8 +24,8 @@ final class Barriers {
   /** By index, the latest of the barriers that are forgotten. */
   private final Map<Long, Long> forgottenAt = new HashMap<>();
 
-  /** By when the request of the last write by query had reached its router. */
-  private long queryAskedAt = Long.MIN_VALUE;
+  /** For each index, by when the request of the last write by query had reached its router. */
+  private final Map<Long, Long> queryAskedAt = new HashMap<>();
 
   /** An earlier leader may have raised any barrier up to that time. */
   Barriers(long leadsSince) {
@@ -37,8 +37,8 @@ final class Barriers {
     raisedAt.putLast(id, Math.max(cameAt, raisedAt.getOrDefault(id, cameAt)));
   }
 
-  void raiseAll(long cameAt, long askedAt) {
-    queryAskedAt = Math.max(queryAskedAt, askedAt);
+  void raiseAll(long indexId, long cameAt, long askedAt) {
+    queryAskedAt.merge(indexId, askedAt, Math::max);
     allRaisedAt = Math.max(allRaisedAt, cameAt);
   }
 
@@ -47,8 +47,8 @@ final class Barriers {
   }
 
   /** Such a write leaves no stamps on the ids that it did not find. */
-  boolean hasQueryAskedAfter(long time) {
-    return queryAskedAt > time;
+  boolean hasQueryAskedAfter(long indexId, long time) {
+    return queryAskedAt.getOrDefault(indexId, time) > time;
   }
 
   /** Whether a part that came after that time may have written the id, even in a deleted index. */
@@ -64,6 +64,7 @@ final class Barriers {
       Map.Entry<ListingId, Long> oldest = raisedAt.pollFirstEntry();
       forgottenAt.merge(oldest.getKey().indexId(), oldest.getValue(), Math::max);
     }
+    queryAskedAt.values().removeIf(time -> now - time > Timing.LONGEST_REQUEST);
     forgottenAt.values().removeIf(time -> now - time > Timing.LONGEST_REQUEST);
   }
 }

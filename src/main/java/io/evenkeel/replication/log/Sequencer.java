@@ -285,7 +285,7 @@ final class Sequencer {
   private boolean mayFollowUnstamped(WriteOp op, long time) {
     boolean deleted = op.onlyAsks() && member.host.map.index(op.indexId()) == null;
     if (part.heldUp()) {
-      return deleted || leader.barriers.hasQueryAskedAfter(time);
+      return deleted || leader.barriers.hasQueryAskedAfter(op.indexId(), time);
     }
     return deleted
         && leader.barriers.mayBeWrittenAfter(

@@ -62,6 +62,7 @@ final class PlayedCluster {
   private final Function<String, ReadResult> reads;
   private Supplier<Map<Integer, WriteResult.Failed>> settling = Map::of;
   private final List<Object> touched = new ArrayList<>();
+  private final List<Object> queried = new ArrayList<>();
   private final Set<ListingId> writtenLater = new HashSet<>();
   private List<String> unrefreshed = List.of();
   private boolean coordinated = true;
@@ -216,8 +217,18 @@ final class PlayedCluster {
   /** Prepares a write by query, while these servers confirm no refresh. */
   void showEarlierWrites(String name, String... silent) {
     unrefreshed = List.of(silent);
+    showEarlierWrites(List.of(name));
+  }
+
+  /** The indexes whose leaders were told of a write by query. */
+  List<Object> queried() {
+    return queried;
+  }
+
+  void showEarlierWrites(List<String> names) {
     new Refresher(documents(), null, coordination())
-        .showEarlierWrites(List.of(rewrites(name).index()), TASK, Permit.ALWAYS);
+        .showEarlierWrites(
+            names.stream().map(name -> rewrites(name).index()).toList(), TASK, Permit.ALWAYS);
   }
 
   Indexes indexes() {
@@ -253,7 +264,10 @@ final class PlayedCluster {
         }
         yield settling.get();
       }
-      case "settleAll" -> starts();
+      case "settleAll" -> {
+        queried.add(arguments[0]);
+        yield starts();
+      }
       case "refreshAll" -> unrefreshed;
       default -> ((List<?>) arguments[1]).stream().map(id -> reads.apply((String) id)).toList();
     };

@@ -91,6 +91,15 @@ class UnloggedOutcomesTest {
   }
 
   @Test
+  void aWriteByQueryIsMadeKnownForEachOfItsIndexes() {
+    cluster.createIndex("logs", "{}");
+    cluster.showEarlierWrites(List.of("jobs", "logs"));
+
+    assertThat(cluster.queried())
+        .containsExactly(cluster.index("jobs").id(), cluster.index("logs").id());
+  }
+
+  @Test
   void aWriteByQueryIsDatedByItsRequestSoThatItRefusesNoLaterOne() {
     cluster.rewrites("jobs").index(List.of(listing("a", "{}")));
 

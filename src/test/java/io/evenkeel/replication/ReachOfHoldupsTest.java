@@ -1,0 +1,85 @@
+package io.evenkeel.replication;
+
+import static io.evenkeel.replication.Rig.written;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.runtime.Permit;
+import io.evenkeel.testing.KnownBug;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which stalls hold a write up, and which later requests are no concern of it. */
+class ReachOfHoldupsTest {
+  private final Rig rig = new Rig();
+
+  @ParameterizedTest
+  @CsvSource({"1, 0.6", "300, 1.6"})
+  void anUpdateWhoseReadWasCutOffUndoesNoLaterWrite(int count, double cutSeconds) {
+    rig.put("0", "first");
+    WriteOp update = rig.op("0", "merged").arrived(now(rig.router).merging());
+    rig.world.isolate(rig.node(rig.router).self());
+    List<String> ids = IntStream.range(0, count).mapToObj(Integer::toString).toList();
+    var read = rig.router.read(rig.indexId(), ids, Duration.ofSeconds(10));
+    rig.run(cutSeconds);
+    writeLater("0");
+    rig.heal();
+    rig.await(read);
+    rig.run(0.2);
+
+    assertThat(rig.write(update)).isEqualTo(WriteErrors.LATE);
+
+    WriteOp sentAgain = rig.op("0", "merged").arrived(now(rig.router).merging());
+    rig.run(0.5);
+    writeLater("0");
+    written(rig.write(sentAgain));
+  }
+
+  @Test
+  void aWriteByQueryRefusesNothingInAnotherIndex() {
+    WriteOp put = rig.op("a", "new").arrived(now(rig.router));
+    rig.coordinator.apply(
+        new Command.ChangeIndexes(
+            1,
+            IndexInfo.mappingVersions(rig.map().indexes()),
+            new Command.ChangeIndexes.NewIndex("logs", "{}", 0),
+            Map.of(),
+            List.of()));
+    long logs = rig.map().indexes().getLast().id();
+    rig.node(rig.router).pause();
+    rig.run(1);
+    rig.await(rig.otherRouter.settleAll(logs, now(rig.otherRouter), Permit.ALWAYS));
+    rig.node(rig.router).resume();
+
+    written(rig.write(put));
+  }
+
+  @Test
+  @KnownBug(value = "swap-refuses-new-listings", failsAt = "an id that nobody wrote")
+  void aDeletedIndexRefusesOnlyTheIdsThatWereWrittenLater() {
+    rig.run(3);
+    long index = rig.indexId();
+    WriteOp question = WriteOp.delete(index, 0, "new", Condition.NEVER).arrived(now(rig.router));
+    rig.run(0.3);
+    writeLater("other");
+    rig.coordinator.apply(new Command.DeleteIndex(index));
+    rig.run(3);
+
+    assertThat(Rig.status(rig.write(question))).as("an id that nobody wrote").isEqualTo(409);
+  }
+
+  private void writeLater(String id) {
+    WriteOp op = rig.op(id, "newer").arrived(now(rig.otherRouter));
+    written(rig.await(rig.otherRouter.write(List.of(op))).getFirst());
+  }
+
+  private WriteOp.Arrival now(DocumentClient router) {
+    return new WriteOp.Arrival(rig.nowNanos(router), true);
+  }
+}
