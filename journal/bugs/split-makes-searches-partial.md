@@ -23,7 +23,7 @@ With that fix, on cores that other work filled too, 7 of about 140 searches were
 **Cause.** Members release new listings on an estimate of their index's pace, and refuse searches if they then miss the 2 s. All get the same writes, so they can miss it together. A router took any refusal by all members for an outage.
 
 **Fix.** A refusal says whether the member only lags: it is in sync, its index follows the group, and its lease has lapsed for under 8 s. A member that lacks the search's map lags too.
-If such a group has two live members and still no answer after the usual wait, the search gets a 429. No estimate could have been safe, since the cores can be taken away after it is made.
+If all members of such a group have replied, at least two, and there is still no answer after the usual wait, the search gets a 429. No estimate could have been safe, since the cores can be taken away after it is made.
 
 **Test.** `LaggingTest`, and `TrailingIndexesTest.anIndexThatMissesItsTimeOnlyLagsButOneThatHasFailedDoesNot`.
 
