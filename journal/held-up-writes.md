@@ -16,7 +16,7 @@ The first column is the rule of `2e4dda70`, and is all that applies below featur
 A write is held up if one of these has happened since its request came:
 
 - Its router stopped for 0.3 s.
-- Its group's leader left a part unanswered, and then ignored pings for 0.3 s. For a bulk, any group of its index counts.
+- Its group's leader left a part or a read by id unanswered, and then ignored pings for 0.3 s. For a bulk, any group of its index counts.
 - A part on that way took over 5 s, for any reason.
 
 | Also considered | Verdict |

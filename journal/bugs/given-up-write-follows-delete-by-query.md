@@ -15,4 +15,4 @@ Kind: lost data
 
 **Test.** `HeldUpWritesTest.aNewIdGivesWayToALaterWriteByQueryIfItIsHeldUp`.
 
-**Cost.** Those writes get a 429 even if the query would not have matched them, or was of another index.
+**Cost.** Those writes get a 429 even if the query would not have matched them.
