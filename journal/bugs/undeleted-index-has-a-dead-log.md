@@ -7,6 +7,8 @@ Kind: lost data
 
 **Cause,** from reading the code. `Replay` stops for good at the round that found the index deleted. `Log.since` gives a new snapshot the rounds of the minute before it, and one more, so it meets that round too.
 
+**Done so far.** A restore past the deletion of an index that the cluster has again gets a 400, which names the last moment that can be had. Its test is `aMomentAfterAnUndoneDeletionIsRefusedWithOneThatCanBeHad`. The answer is still wrong in another cluster, or once the index is deleted again.
+
 **What would fix it.** [Timelines in the log](../log-timelines.md). A deletion would end only its own timeline.
 
 **Test.** `LogAfterOldDisksTest.anIndexWhoseDeletionWasUndoneIsLogged`.

@@ -121,6 +121,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
           ? ApiException.unanswered(shortfall.reason() + " so far. See the repository's _log")
           : shortfall;
     }
+    replays.all().forEach(replay -> refuseIfUndeleted(replay, millis));
     if (!latest) {
       bases.forEach(index -> refuseIfReplaced(index.id(), millis, heirs));
     }
@@ -191,6 +192,20 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
           "a deleted or restored index's last writes have yet to be shipped. See the repository's _log");
     }
     client.require();
+  }
+
+  /** A replay ends at a deletion, even if a return to old disks has undone that. */
+  private void refuseIfUndeleted(Replay replay, long millis) {
+    IndexId index = replay.base().id();
+    Predicate<ClusterMap> hasIt =
+        map -> map.indexes().stream().map(IndexId::of).anyMatch(index::equals);
+    if (replay.deletedMillis() < millis
+        && hasIt.test(parts.coordination().map())
+        && hasIt.test(parts.coordination().latest().join())) {
+      throw ApiException.badRequest(
+          "the log of [%s] ends at %s, with a deletion that old disks have undone. Choose a moment up to that, or take a snapshot in a new repository"
+              .formatted(index.name(), Instant.ofEpochMilli(replay.deletedMillis())));
+    }
   }
 
   /** A deleted index has none of the writes that its name has taken since. */

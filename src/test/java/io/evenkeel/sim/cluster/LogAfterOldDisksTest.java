@@ -7,6 +7,8 @@ import io.evenkeel.sim.SimDisk;
 import io.evenkeel.store.MemoryDisk;
 import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,16 +28,25 @@ class LogAfterOldDisksTest {
   }
 
   @Test
-  @KnownBug(value = "undeleted-index-has-a-dead-log", failsAt = "listings at a later moment")
+  @KnownBug(value = "undeleted-index-has-a-dead-log", failsAt = "old disks have undone")
   void anIndexWhoseDeletionWasUndoneIsLogged() {
     play(
         run -> {
-          run.begin("1s");
-          Runnable putBack = copyDisks(run);
-          run.ok("DELETE", "/jobs", "");
-          run.pass(3);
-          putBack.run();
-          assertThat(run.restoredUntil(run.add(2))).as("listings at a later moment").isEqualTo(2);
+          deleteAndPutBack(run);
+          assertThat(run.restoredUntil(run.add(2))).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void aMomentAfterAnUndoneDeletionIsRefusedWithOneThatCanBeHad() {
+    play(
+        run -> {
+          deleteAndPutBack(run);
+          assertThat(run.restore(run.add(2)).status()).isEqualTo(400);
+          Matcher end =
+              Pattern.compile("ends at (\\S+Z)").matcher(run.restore("latest").toString());
+          assertThat(end.find()).as("latest is refused with a moment").isTrue();
+          assertThat(run.restoredUntil(end.group(1))).isOne();
         });
   }
 
@@ -90,6 +101,14 @@ class LogAfterOldDisksTest {
           run.pass(3);
           assertThat(run.restoredUntil("latest")).as("listings of the restored index").isEqualTo(2);
         });
+  }
+
+  private static void deleteAndPutBack(BackupScript run) {
+    run.begin("1s");
+    Runnable putBack = copyDisks(run);
+    run.ok("DELETE", "/jobs", "");
+    run.pass(3);
+    putBack.run();
   }
 
   /** Returns what puts the copies back. */
