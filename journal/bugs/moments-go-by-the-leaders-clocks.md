@@ -7,7 +7,7 @@ Kind: wrong answer
 
 **Cause.** A write is dated by its leader alone.
 
-**Fix.** While there is a log, each server and router reads the clocks of up to four machines every second. If most of that panel, which includes itself, show its clock to be wrong, it uses their median. A sound clock is never changed.
+**Fix.** While there is a log, each server and router compares its clock every second with a panel of up to five servers, [one for each machine](routers-machine-votes-twice.md). If most of them show its clock to be wrong, it uses their median. A sound clock is never changed.
 
 **What no design can do.** Two runs in which all clocks are 5 s fast, or all are right, look the same from inside. So do those in which one of two machines is fast, or the other slow. A reading is also uncertain by half its round trip. So the cut needs most clocks to be right, and an error of under about 40 ms passes. A node that has just started uses its own until the first replies.
 
@@ -17,4 +17,4 @@ Kind: wrong answer
 
 **Test.** `WrongClocksTest`. It replaces a test with a single clock, which nothing could pass.
 
-**Cost.** Four small calls a second from each node. It takes feature level 16.
+**Cost.** Up to five small calls a second from each node. It takes feature level 16.

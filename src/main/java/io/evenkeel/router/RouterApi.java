@@ -104,7 +104,8 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
     var rollCalls = new RollCalls(tree, shared, maps);
     var coordination =
         new Coordination(cluster, maps, coordinators, coordinators::standings, tree, shared, calls);
-    var indexes = new Indexes(coordination, time);
+    InstantSource agreed = AgreedClock.start(calls, loop, maps, time);
+    var indexes = new Indexes(coordination, agreed);
     var searcher = new Searcher(indexes, searchService, coordination, time, null);
     var refresher = new Refresher(documents, searchService, coordination);
     var tasks =
@@ -129,13 +130,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
         () -> !departure.hasBegun() && maps.current().laidOut() && !contact.isLost();
     var snapshots =
         SnapshotApi.start(
-            new SnapshotApi.Host(
-                host.threads,
-                loop,
-                calls,
-                storage,
-                wiring.routers(),
-                AgreedClock.start(calls, loop, maps, time)),
+            new SnapshotApi.Host(host.threads, loop, calls, storage, wiring.routers(), agreed),
             indexes,
             refresher);
     List<Route> routes =

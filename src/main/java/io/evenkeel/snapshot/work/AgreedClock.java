@@ -26,12 +26,14 @@ import java.util.stream.Stream;
 
 /**
  * The clock that dates what goes into a log. It is this node's wall clock, unless most of a panel
- * of up to five machines, this one included, show that to be wrong. Then it is the panel's median.
+ * of up to five machines, and two at least, show that to be wrong. Then it is the panel's median. A
+ * machine votes through one server. A router has no vote, since it may share a server's clock.
  * Readings run on with the monotonic clock, so a jump here is outvoted at once. Thread-safe.
  */
 public final class AgreedClock implements InstantSource {
   private static final int LEVEL = 16;
-  private static final int PEERS = 4;
+  private static final int PANEL = 5;
+  private static final int FEWEST_TO_OUTVOTE = 2;
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final long TOLERANCE_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -75,6 +77,7 @@ public final class AgreedClock implements InstantSource {
   private final Loop loop;
   private final InstantSource own;
   private final Map<Address, Reading> readings = new ConcurrentHashMap<>();
+  private volatile boolean votes;
 
   // Confined to the loop.
   private ClusterMap map = ClusterMap.EMPTY;
@@ -104,22 +107,27 @@ public final class AgreedClock implements InstantSource {
     long beforeNanos = loop.nowNanos();
     Instant time = own.instant();
     long nowNanos = loop.nowNanos();
-    int panel = 1;
+    boolean voting = votes;
+    List<Reading> peers = List.copyOf(readings.values());
     int ahead = 0;
     int behind = 0;
-    for (Reading each : readings.values()) {
-      panel++;
+    for (Reading each : peers) {
       ahead += each.judge(time, nowNanos) > 0 ? 1 : 0;
       behind += each.judge(time, beforeNanos) < 0 ? 1 : 0;
     }
-    if (2 * Math.max(ahead, behind) <= panel) {
+    int panel = peers.size() + (voting ? 1 : 0);
+    int against = Math.max(ahead, behind);
+    if (against < FEWEST_TO_OUTVOTE || 2 * against <= panel) {
       return time;
     }
     List<Instant> all =
-        Stream.concat(Stream.of(time), readings.values().stream().map(each -> each.at(nowNanos)))
+        Stream.concat(
+                voting ? Stream.of(time) : Stream.<Instant>empty(),
+                peers.stream().map(each -> each.at(nowNanos)))
             .sorted()
             .toList();
-    return all.get(all.size() / 2);
+    // Of two in the middle, the one nearer to this clock.
+    return all.get(ahead > behind ? panel / 2 : (panel - 1) / 2);
   }
 
   private void follow(ClusterMap next) {
@@ -131,7 +139,8 @@ public final class AgreedClock implements InstantSource {
 
   private void poll() {
     polling = map.featureLevel() >= LEVEL && Shipper.isNeededBy(map);
-    List<Address> peers = polling ? peers() : List.of();
+    List<Address> peers = new ArrayList<>(polling ? panel() : List.of());
+    votes = peers.remove(calls.self());
     readings.keySet().retainAll(peers);
     peers.forEach(this::read);
     if (polling) {
@@ -156,20 +165,18 @@ public final class AgreedClock implements InstantSource {
                 });
   }
 
-  /** The next servers after this node, one for each other machine, and live ones first. */
-  private List<Address> peers() {
+  /** One server for each machine: this node if it is one, then the next, and live ones first. */
+  private List<Address> panel() {
     var ring = new ArrayList<>(map.servers());
     ring.removeIf(server -> server.state() == ServerInfo.State.GONE);
     var machines = new HashSet<String>();
     int place = ring.stream().map(ServerInfo::address).toList().indexOf(calls.self());
-    if (place >= 0) {
-      machines.add(ring.get(place).machine());
-    }
     Collections.rotate(ring, place >= 0 ? -place : calls.self().toString().hashCode());
-    ring.sort(Comparator.comparing(server -> !server.live()));
+    ring.sort(
+        Comparator.comparing(server -> !server.live() && !server.address().equals(calls.self())));
     return ring.stream()
         .filter(server -> machines.add(server.machine()))
-        .limit(PEERS)
+        .limit(PANEL)
         .map(ServerInfo::address)
         .toList();
   }

@@ -10,13 +10,18 @@ import java.util.ArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** One story of backups, told step by step on a cluster whose index has one listing. */
 final class BackupScript extends SnapshotRun {
   private final Consumer<BackupScript> events;
 
   BackupScript(Consumer<BackupScript> events) {
-    super(1);
+    this(shape -> shape, events);
+  }
+
+  BackupScript(UnaryOperator<SimCluster.Shape> alter, Consumer<BackupScript> events) {
+    super(1, alter);
     this.events = events;
   }
 

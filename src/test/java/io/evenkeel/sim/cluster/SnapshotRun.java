@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 
 /**
  * Takes, deletes and restores snapshots under faults. One client writes one bulk at a time, so the
@@ -55,7 +56,11 @@ class SnapshotRun extends SeededRun {
   boolean unmounted;
 
   SnapshotRun(long seed) {
-    super(seed, _ -> {}, WholeNodes::new);
+    this(seed, shape -> shape);
+  }
+
+  SnapshotRun(long seed, UnaryOperator<SimCluster.Shape> alter) {
+    super(seed, _ -> {}, WholeNodes::new, alter);
     HashOrder.follow(world);
   }
 
@@ -82,7 +87,9 @@ class SnapshotRun extends SeededRun {
     snapshots.reversed().stream().limit(2).forEach(name -> restore(name, begunAt.get(name)));
     cluster.await(client::idle, RECOVERY_LIMIT, () -> "a restore has no reply");
     cluster.await(
-        () -> jobs() == 1, RECOVERY_LIMIT, () -> "jobs are left: " + cluster.map().registry());
+        () -> cluster.map().registry().size() == 2 && jobs() == 1,
+        RECOVERY_LIMIT,
+        () -> "not just the repository and its log are left: " + cluster.map().registry());
     ok("GET", "/_alias", "").forEachEntry((index, _) -> check(index));
     replayEveryMoment();
   }

@@ -37,18 +37,57 @@ class WrongClocksTest {
   void theRoutersWrongClocksDoNotMoveASnapshot(int seconds) {
     play(
         run -> {
-          run.cluster.routers.forEach(
-              router ->
-                  run.cluster.whole.clockErrors.put(router.address, Duration.ofSeconds(seconds)));
-          run.register("1s");
-          long before = run.add(2);
-          run.pass(2);
-          run.add(3);
-          run.snapshot();
-          run.pass(1);
-          assertThat(run.restoredUntil(run.add(4))).isEqualTo(4);
-          run.ok("DELETE", "/copy", "");
-          assertThat(run.restore(before).toString()).contains("Choose an earlier snapshot");
+          skewRouters(run, seconds);
+          assertASnapshotKeepsItsTime(run);
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1, 600", "3, 1, -600", "5, 2, 600", "5, 2, -600"})
+  void aMachineWithARouterAndAServerVotesOnce(int machines, int wrong, int seconds) {
+    new BackupScript(
+            _ -> new SimCluster.Shape(1, machines, 1, 4 * machines, 3, 1),
+            run -> {
+              skewRouters(run, seconds);
+              for (ServerProcess server : run.cluster.servers.subList(0, wrong)) {
+                run.cluster.whole.clockErrors.put(server.address, Duration.ofSeconds(seconds));
+              }
+              assertASnapshotKeepsItsTime(run);
+            })
+        .run();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, -30})
+  void theRoutersWrongClocksDoNotMoveTheCreationOfAnIndex(int seconds) {
+    play(
+        run -> {
+          skewRouters(run, seconds);
+          run.begin("1s");
+          long before = run.add(2);
+          run.pass(3);
+          run.ok("DELETE", "/jobs", "");
+          run.add(3);
+          run.pass(1);
+          assertThat(run.restore(run.add(4)).toString()).contains("another index had its name");
+          assertThat(run.restoredUntil(before)).isEqualTo(2);
+        });
+  }
+
+  private static void skewRouters(BackupScript run, int seconds) {
+    run.cluster.routers.forEach(
+        router -> run.cluster.whole.clockErrors.put(router.address, Duration.ofSeconds(seconds)));
+  }
+
+  private static void assertASnapshotKeepsItsTime(BackupScript run) {
+    run.register("1s");
+    long before = run.add(2);
+    run.pass(2);
+    run.add(3);
+    run.snapshot();
+    run.pass(1);
+    assertThat(run.restoredUntil(run.add(4))).isEqualTo(4);
+    run.ok("DELETE", "/copy", "");
+    assertThat(run.restore(before).toString()).contains("Choose an earlier snapshot");
   }
 }
