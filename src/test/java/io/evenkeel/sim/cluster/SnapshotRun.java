@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
@@ -40,6 +41,8 @@ class SnapshotRun extends SeededRun {
   static final String REPOSITORY = "/_snapshot/r";
   private static final int IDS = 200;
   private static final int MOST_RESTORES = 4;
+  private static final Set<String> LASTING_ENTRIES =
+      Set.of("change-dates", "feature-level", "founded/r", "job/LOG/r/", "repository/r");
 
   /** Each id's version at a time. A tombstone's is negative. */
   private record State(long millis, Map<String, Integer> versions) {}
@@ -87,9 +90,9 @@ class SnapshotRun extends SeededRun {
     snapshots.reversed().stream().limit(2).forEach(name -> restore(name, begunAt.get(name)));
     cluster.await(client::idle, RECOVERY_LIMIT, () -> "a restore has no reply");
     cluster.await(
-        () -> cluster.map().registry().size() == 2 && jobs() == 1,
+        () -> cluster.map().registry().keySet().equals(LASTING_ENTRIES),
         RECOVERY_LIMIT,
-        () -> "not just the repository and its log are left: " + cluster.map().registry());
+        () -> "entries are left over or missing: " + cluster.map().registry());
     ok("GET", "/_alias", "").forEachEntry((index, _) -> check(index));
     replayEveryMoment();
   }
