@@ -11,7 +11,7 @@ One tolerance cannot serve both. We had come to have four: 75 ms, 10 ms after a 
 | A plain write gives way to a request that came later by | 0.25 s | 10 ms, the kernel's tick |
 | An update with retries | Never gives way | The same 10 ms |
 
-The first column is the rule of `2e4dda70`, and is all that applies below feature level 16.
+The first column is the rule of `2e4dda70`, and is all that applies below feature level 16. But a plain write that would undo a delete always has the 10 ms: we had dropped that, and a review of the changed tests showed deleted listings coming back.
 
 A write is held up if one of these has happened since its request came:
 

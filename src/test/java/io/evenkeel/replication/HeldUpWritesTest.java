@@ -314,9 +314,19 @@ class HeldUpWritesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.02, absent", "0.1, absent", "0.09, newer", "0.2, newer"})
+  @ValueSource(doubles = {0.02, 0.1})
+  void norDoesItUndoADeleteIfItsRouterIsOnlySlow(double patienceSeconds) {
+    assertASlowEditGivesWay(patienceSeconds, "absent");
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.09, 0.2})
   @KnownBug(value = "k4-write-delayed-before-its-router", failsAt = "the later write")
-  void norDoesItIfItsRouterIsOnlySlow(double patienceSeconds, String later) {
+  void norAnEdit(double patienceSeconds) {
+    assertASlowEditGivesWay(patienceSeconds, "newer");
+  }
+
+  private void assertASlowEditGivesWay(double patienceSeconds, String later) {
     WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
     rig.run(patienceSeconds);
     written(write(rig.otherRouter, later.equals("absent") ? delete("a") : rig.op("a", later)));

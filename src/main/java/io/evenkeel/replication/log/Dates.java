@@ -28,10 +28,12 @@ record Dates(WriteAttempt attempt, long epoch, long sentAt, long now, long cameA
   /**
    * Whether the id was written for a later request. That may have come from this one's client,
    * while a cut or a proxy hides its close from the router.
+   *
+   * @param revives whether the write would bring back a deleted listing, which no race excuses
    */
-  Verdict judge(Arrival request, Stamps stored, Part part) {
+  Verdict judge(Arrival request, Stamps stored, Part part, boolean revives) {
     boolean own = stored.router() == router() && stored.routerNanos() == request.nanos();
-    long allowed = tolerance(part);
+    long allowed = revives ? Timing.ARRIVAL_TICK : tolerance(part);
     long atWorst = stored.nanosAskedAfter(earliest(request.earliestNanos()));
     if (own || atWorst <= allowed) {
       return Verdict.IN_TIME;

@@ -278,7 +278,9 @@ final class Sequencer {
     if (mayFollowUnstamped(op, dates.laterFrom(arrival, part))) {
       return part.stage() == Stage.FRESH ? Verdict.VAGUE : Verdict.LATE;
     }
-    return before == null ? Verdict.IN_TIME : dates.judge(arrival, before.stamps(), part);
+    return before == null
+        ? Verdict.IN_TIME
+        : dates.judge(arrival, before.stamps(), part, before.deleted() && op.source() != null);
   }
 
   /** Whether a request that came after that time may have dealt with the id, and left no stamps. */
