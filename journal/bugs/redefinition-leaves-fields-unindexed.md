@@ -14,7 +14,7 @@ A write maps its fields for the new edition even where the old one ignores them.
 
 **Considered and dropped.** Building whenever any field came later than the index would rebuild every dynamic index for a change of search synonyms.
 
-**Cost.** The build pauses for about half a second for each listing that brings fields. The first change to search synonyms after a `PUT _mapping` is built. `Build.unmapped` is new at level 16. Below that, such a redefinition fails and gives the mappings to name.
+**Cost.** The build pauses for about half a second for each listing that brings fields. `Build.unmapped` is new at level 16. Below that, such a redefinition fails and gives the mappings to name.
 
 **Limit.** An earlier release left no mark. An index that it amended is built by an empty body or by restating a field, but not by a change that only queries read.
 

@@ -59,7 +59,7 @@ public final class Editions {
             && next.get("settings").equals(definition.get("settings"));
     if (!request.isEmpty()
         && !restatesAdded
-        && !definition.has(AMENDED)
+        && !(definition.has(AMENDED) && request.has("mappings"))
         && indexing(next).equals(indexing(definition))) {
       definition.setAll(next);
       schema.countSearchAnalyzerChange(definition);

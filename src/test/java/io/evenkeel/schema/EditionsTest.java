@@ -131,13 +131,13 @@ class EditionsTest {
   }
 
   @Test
-  void aChangeToQueriesIsBuiltOnlyWhileListingsMayLackAStatedField() {
+  void aChangeOfMappingsIsBuiltWhileListingsMayLackAStatedField() {
     String ofQueries = "{'settings': {'analysis.filter.alike': {'type': 'stop'}}}";
     JsonNode town = json("{'properties': {'town': {'type': 'keyword'}}}");
     Schema stated = Schema.parse(Editions.withMappings(FIRST, town, 2));
     Schema rebuilt = ended(begun(stated, "{}"), Redefinition.Outcome.SWITCHED);
 
-    assertThat(begun(stated, ofQueries).next()).isNotNull();
+    assertThat(begun(stated, "{'mappings': {'_meta': {'a': 1}}}").next()).isNotNull();
     assertThat(begun(rebuilt, ofQueries).next()).isNull();
     assertThat(begun(Schema.parse(FIRST.withDynamicFields(town, 2)), ofQueries).next()).isNull();
   }
@@ -305,5 +305,17 @@ class EditionsTest {
 
     assertThatThrownBy(() -> building.check(bytes("{'unheard_of': 1}")))
         .hasMessageContainingAll("changing to", "unheard_of");
+  }
+
+  @Test
+  void aChangeThatOnlyQueriesReadNeedsNoBuildAfterAnAddedField() {
+    Schema amended =
+        Schema.parse(
+            Editions.withMappings(
+                FIRST,
+                StrictJson.object(bytes("{'properties': {'later': {'type': 'long'}}}"), "test"),
+                3));
+
+    assertThat(begun(amended, "{'settings': {'max_result_window': 50}}").next()).isNull();
   }
 }
