@@ -27,6 +27,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,15 +46,27 @@ final class Leftovers {
   private enum Age {
     NOT_NEWER,
     NEWER,
-    /** The cluster's was written later, but has a lower number, as one from a backup would. */
+    /** The cluster's was written later, but has no higher number, as one from a backup would. */
     CONTESTED
   }
 
-  private record Written(long term, long seqNo, long version, boolean external, boolean deleted) {
-    static final Written NEVER = new Written(-1, 0, 0, false, true);
+  private record Written(
+      long term, long seqNo, long version, boolean external, boolean deleted, long checksum) {
+    static final Written NEVER = new Written(-1, 0, 0, false, true, 0);
 
     static Written of(Listing it) {
-      return new Written(it.term(), it.seqNo(), it.version(), it.external(), it.deleted());
+      return new Written(
+          it.term(), it.seqNo(), it.version(), it.external(), it.deleted(), checksumOf(it));
+    }
+
+    private static long checksumOf(Listing listing) {
+      byte[] source = listing.source();
+      if (source == null) {
+        return -1;
+      }
+      var crc = new CRC32C();
+      crc.update(source);
+      return crc.getValue();
     }
 
     Age ageOf(Listing own) {
@@ -62,7 +75,9 @@ final class Leftovers {
       } else if (term != own.term() ? term < own.term() : seqNo < own.seqNo()) {
         return Age.NEWER;
       }
-      return !deleted && version < own.version() ? Age.CONTESTED : Age.NOT_NEWER;
+      boolean mayBeOlder =
+          version < own.version() || (version == own.version() && checksum != checksumOf(own));
+      return !deleted && mayBeOlder ? Age.CONTESTED : Age.NOT_NEWER;
     }
   }
 
@@ -155,10 +170,21 @@ final class Leftovers {
     Function<Listing, Written> there = own -> theirs.getOrDefault(own.id(), Written.NEVER);
     Predicate<Listing> ofAge = own -> there.apply(own).ageOf(own) == age;
     Predicate<Listing> deletes = own -> own.deleted() && !there.apply(own).deleted;
+    Predicate<Listing> edits =
+        own ->
+            !own.deleted()
+                && own.external()
+                && !there.apply(own).deleted
+                && own.version() == there.apply(own).version;
     write(
         piece,
         map,
-        all -> all.filter(ofAge.and(deletes.negate())),
+        all -> all.filter(ofAge.and(edits)),
+        (name, listings) -> SetAside.writeEdits(store, name + suffix, listings));
+    write(
+        piece,
+        map,
+        all -> all.filter(ofAge.and(deletes.or(edits).negate())),
         (name, listings) -> SetAside.write(store, name + suffix, listings));
     write(
         piece,

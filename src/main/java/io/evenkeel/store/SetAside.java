@@ -51,7 +51,7 @@ public final class SetAside {
     private String bulkLine() {
       String condition =
           tombstone.external()
-              ? "\"version_type\":\"external\",\"version\":" + tombstone.version()
+              ? unlessNewer(tombstone)
               : "\"if_primary_term\":" + term + ",\"if_seq_no\":" + seqNo;
       return "{\"delete\":{" + idOf(tombstone) + "," + condition + "}}\n";
     }
@@ -67,6 +67,25 @@ public final class SetAside {
             out.write(delete.bulkLine().getBytes(UTF_8));
           }
         });
+  }
+
+  /** And for listings at the cluster's own external version, which a load would pass over. */
+  public static Path writeEdits(RecordStore store, String name, Iterable<Listing> listings) {
+    return writeFile(
+        store,
+        name + "-edits.ndjson",
+        out -> {
+          for (Listing listing : listings) {
+            String action = "{\"index\":{" + idOf(listing) + "," + unlessNewer(listing) + "}}\n";
+            out.write(action.getBytes(UTF_8));
+            writeSource(listing, out);
+            out.write('\n');
+          }
+        });
+  }
+
+  private static String unlessNewer(Listing listing) {
+    return "\"version_type\":\"external_gte\",\"version\":" + listing.version();
   }
 
   private static Path writeFile(RecordStore store, String name, DurableFiles.Content content) {
@@ -98,9 +117,13 @@ public final class SetAside {
       return;
     }
     out.write(",\"_source\":".getBytes(UTF_8));
+    writeSource(listing, out);
+    out.write("}\n".getBytes(UTF_8));
+  }
+
+  private static void writeSource(Listing listing, OutputStream out) throws IOException {
     for (byte each : requireNonNull(listing.source())) {
       out.write(each == '\n' || each == '\r' ? ' ' : each);
     }
-    out.write("}\n".getBytes(UTF_8));
   }
 }

@@ -76,6 +76,34 @@ class ReturnedServerIT {
   }
 
   @Test
+  void soItDoesWithChangesAtAnEqualVersion() throws IOException {
+    try (TestCluster cluster = TestCluster.start(2, 1)) {
+      String path = "/jobs/_doc/ID?version=5&version_type=external_gte";
+      Runnable loadBackup =
+          () ->
+              List.of("deleted", "edited", "same")
+                  .forEach(id -> cluster.send("PUT", path.replace("ID", id), "{}").orThrow());
+      loadBackup.run();
+      cluster.send("DELETE", path.replace("ID", "deleted"), "").orThrow();
+      cluster.send("PUT", path.replace("ID", "edited"), "{\"n\":2}").orThrow();
+      replaceAllServers(cluster);
+      loadBackup.run();
+
+      cluster.local().start("server-0");
+
+      awaitWordOfFiles(cluster);
+      List<String> bulk = lines(cluster, ".*-contested-.*\\.ndjson");
+      assertThat(bulk).hasSize(3);
+      cluster
+          .client()
+          .send(Request.ndjson("/jobs/_bulk", String.join("\n", bulk) + "\n"))
+          .orThrow();
+      assertThat(cluster.send("GET", "/jobs/_doc/deleted", "").status()).isEqualTo(404);
+      assertThat(cluster.send("GET", "/jobs/_doc/edited", "").text()).contains("{\"n\":2}");
+    }
+  }
+
+  @Test
   void oneThatRanOnAfterItWasDeclaredLostNeedsNoRestart() throws IOException {
     try (TestCluster cluster = TestCluster.start(2, 1)) {
       cluster.send("PUT", "/jobs/_doc/a", "{}").orThrow();

@@ -60,11 +60,11 @@ final class FileSurvey implements Consumer<FileRow> {
       if (exportEnd == null || exportEnd.rows() != rows()) {
         throw new CommandException("This export is incomplete, so nothing was loaded.");
       }
-    } else if (firstUnreadable != null && unreadable > listings) {
+    } else if (firstUnreadable != null && unreadable > listings + deleted) {
       throw new CommandException(
           "Most rows cannot be read (line %d: %s); try --format, --separator or --skip-lines."
               .formatted(firstUnreadable.line(), firstUnreadable.reason()));
-    } else if (listings == 0) {
+    } else if (listings + deleted == 0) {
       throw new CommandException("The file has no listings.");
     }
   }

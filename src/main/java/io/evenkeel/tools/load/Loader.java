@@ -110,12 +110,9 @@ final class Loader implements Consumer<FileRow> {
   }
 
   private void delete(FileRow.Deleted row) {
-    if (versions == Versions.EXPORTED) {
-      sink.accept(
-          new BulkItem(row.line(), row.id(), guard(row.version()), row.version().number(), null));
-    } else {
-      tally.refuse(row.line(), "it is a delete, which only a whole export can have");
-    }
+    Guard guard =
+        row.version().external() || versions == Versions.EXTERNAL ? Guard.EXTERNAL : Guard.EXPORTED;
+    sink.accept(new BulkItem(row.line(), row.id(), guard, row.version().number(), null));
   }
 
   private Guard guard(FileRow.Version version) {

@@ -1,0 +1,80 @@
+package io.evenkeel.sim.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.map.Replica;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.testing.KnownBug;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A holder that was declared lost returns before its group has gone on. */
+class LostHolderReturnsTest {
+  private final Outages run = new Outages(1, 6, 1, 4).settle();
+  private final SimCluster cluster = run.cluster;
+  private final Operator operator = new Operator(cluster);
+
+  @Test
+  @KnownBug(value = "newest-disk-returns-to-a-rollback", failsAt = "the group's servers")
+  void itsNewestDiskEndsTheWaitAfterARollback() {
+    var disks = new ArrayList<>(run.backUp());
+    assertThat(run.writeStallMillis()).isLessThan(15_000);
+    run.runMillis(2_000);
+    int lost = cluster.map().group(0).holders().getFirst();
+    int place =
+        cluster.servers.stream()
+            .map(each -> each.address)
+            .toList()
+            .indexOf(cluster.map().server(lost).address());
+    disks.set(place, run.backUp().get(place));
+    cluster.servers.forEach(ServerProcess::cutPower);
+    apply(new Command.DeclareLost(lost));
+    run.restartOn(disks);
+    run.runMillis(30_000);
+
+    assertThat(cluster.map().groups())
+        .filteredOn(group -> group.holders().contains(lost))
+        .as("the group's servers")
+        .allMatch(group -> !cluster.map().serving(group).isEmpty());
+  }
+
+  @Test
+  @KnownBug(value = "return-races-an-empty-restart", failsAt = "the restart")
+  void aRestartThatWasProposedBeforeItReturnedIsRefused() {
+    assertThat(run.writeStallMillis()).isLessThan(15_000);
+    cluster.servers.forEach(ServerProcess::cutPower);
+    List<ServerInfo> holders =
+        cluster.map().group(0).holders().stream().map(cluster.map()::server).toList();
+    holders.forEach(holder -> apply(new Command.DeclareLost(holder.id())));
+    Replica empty = register(holders.getFirst());
+    Group group = cluster.map().group(0);
+    var restart = new Command.Recover(0, group.epoch(), empty, List.of(), null);
+    var _ = register(holders.getLast());
+
+    assertThat(outcomeOf(restart)).as("the restart").isNotInstanceOf(Outcome.Applied.class);
+  }
+
+  private Replica register(ServerInfo was) {
+    apply(
+        new Command.RegisterServer(
+            was.name(), was.address(), was.machine(), was.zone(), was.bootId() + 1));
+    return requireNonNull(cluster.map().serverNamed(was.name())).replica();
+  }
+
+  private void apply(Command command) {
+    assertThat(outcomeOf(command)).isInstanceOf(Outcome.Applied.class);
+  }
+
+  private Outcome outcomeOf(Command command) {
+    var outcomes = new ArrayList<Outcome>();
+    operator.order(command, outcomes::add);
+    cluster.await(operator::idle, Duration.ofSeconds(30), () -> "no outcome");
+    return outcomes.getLast();
+  }
+}
