@@ -9,11 +9,16 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | Partly fixed |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
-| [Nodes that are declared lost behind a complete partition lose changes](declared-lost-behind-a-complete-partition.md) | Open |
+| [Nodes that are declared lost behind a complete partition lose changes](declared-lost-behind-a-complete-partition.md) | Partly fixed |
+| [A deletion that was given up at a frozen router erased a later index](given-up-deletion-erases-the-new-index.md) | Partly fixed |
+| [A given-up write of a new id outlived a later delete by query](given-up-write-follows-delete-by-query.md) | Partly fixed |
+| [An index that old disks never had has no log once it is restored](index-younger-than-the-disks-loses-its-log.md) | Open |
 | [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | Open |
-| [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Open |
-| [A restored moment names a default pipeline that the backup lacks](moment-lacks-its-default-pipeline.md) | Open |
-| [A running router can fail to notice a rollback](running-router-is-no-witness.md) | Open |
+| [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Partly fixed |
+| [A lost server's newest disk does not end the wait after a rollback](newest-disk-returns-to-a-rollback.md) | Open |
+| [After a return to old disks, `latest` undoes shipped deletes and edits](old-disks-undo-shipped-deletes.md) | Open |
+| [A lost holder that returns as its group restarts empty sets nothing aside](return-races-an-empty-restart.md) | Open |
+| [An index whose deletion was undone by old disks restores without its later writes](undeleted-index-has-a-dead-log.md) | Open |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
 | [An export could not be restored once its mapping had been tightened](backup-drops-listings.md) | Fixed |
@@ -35,11 +40,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Deleting another index let an earlier release's deleted listings return from a stale disk](deleted-index-voids-the-proof.md) | Fixed |
 | [A repository that was registered early got no log](early-repository-never-logs.md) | Fixed |
 | [elasticdump's backup of a live index lacked untouched listings](elasticdump-stops-early.md) | Fixed |
+| [A returning server dropped changes at an equal version](equal-versions-hide-returning-edits.md) | Fixed |
 | [After `groups` was edited in `cluster.json`, exports lacked listings](export-trusts-settings-file.md) | Fixed |
 | [A damaged copy that could not be read counted as pooled](failed-pooling-counts-as-done.md) | Fixed |
 | [One bad bit in an index file made a delete by query remove a good listing](flipped-index-bit-deletes-listing.md) | Fixed |
 | [An old external version brought back a deleted listing, late or after a restore](forgotten-tombstones.md) | Fixed |
+| [A bulk in a frozen router's socket followed its alias, and revived deleted listings](frozen-router-follows-the-alias.md) | Fixed |
 | [A frozen router applied a pipelined write after its client had closed](frozen-router-pipeline-revives-deleted.md) | Fixed |
+| [A restore in place on a full repository ended the index's log](full-repository-ends-a-restored-log.md) | Fixed |
 | [A box with geohash corners missed listings inside it](geohash-box-corners.md) | Fixed |
 | [An index's deletion was carried out after its client had hung up](given-up-index-change-lands-late.md) | Fixed |
 | [A task started after its client had hung up](given-up-task-deletes-later-write.md) | Fixed |
@@ -65,6 +73,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`load` sent a bulk again over a later delete or edit](load-resends-over-a-delete.md) | Fixed |
 | [`load` took a damaged gzip member for the end of the file](load-stops-at-damaged-gzip.md) | Fixed |
 | [A deleted index's last writes could miss the log](log-outlasts-its-history.md) | Fixed |
+| [After a cluster was put back from old disks, its log skipped new writes](log-skips-writes-after-old-disks.md) | Fixed |
 | [A lost mount was taken for an empty repository](lost-mount-looks-empty.md) | Fixed |
 | [A reindex that was reported lost went on writing](lost-task-runs-on.md) | Fixed |
 | [The steps for a damaged group emptied the sound groups of the same server](manual-steps-empty-sound-groups.md) | Fixed |
@@ -72,8 +81,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Hibernate Search's mass indexer emptied the index](mass-indexer-empties-index.md) | Fixed |
 | [`max_docs` in the URL overrode the body's](max-docs-in-the-url-overrides-the-body.md) | Fixed |
 | [A merge of maps drops templates, pipelines and repositories](merge-drops-templates.md) | Fixed |
+| [A restored moment names a default pipeline that the backup lacks](moment-lacks-its-default-pipeline.md) | Fixed |
 | [The backup of an index with a `$oid` field did not restore](mongo-fields-backup-does-not-restore.md) | Fixed |
 | [A move from OpenSearch left out a shard that was away](move-drops-a-shard.md) | Fixed |
+| [The move from OpenSearch dropped listings that shared an id](move-merges-namesakes.md) | Fixed |
 | [A move from OpenSearch missed the last writes](move-misses-last-writes.md) | Fixed |
 | [A held-up bulk followed its alias, and undid later deletes and edits](moved-alias-revives-deleted.md) | Fixed |
 | [Moving from OpenSearch, or an export, changed listings](moving-changes-listings.md) | Fixed |
@@ -93,6 +104,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A power cut after a command's success left empty certificates, or no export](power-cut-after-success.md) | Fixed |
 | [Query strings and `multi_match` found other listings than OpenSearch's](query-string-differences.md) | Fixed |
 | [A reindex followed its destination alias after it had started](reindex-follows-a-moved-alias.md) | Fixed |
+| [A returning lost server dropped its deletes, and edits that a reloaded backup hid](reloaded-backup-hides-returning-edits.md) | Fixed |
 | [A group started again empty, though a server had its listings](replaced-member-not-asked.md) | Fixed |
 | [Parts of a request were dropped or garbled without a word](requests-read-in-part.md) | Fixed |
 | [A bad byte just after a rescue cost hundreds of listings](rescued-listings-sit-in-the-log.md) | Fixed |
@@ -103,10 +115,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [An index that was restored in place had no log](restored-index-is-not-logged.md) | Fixed |
 | [A server that was declared lost and returned threw away what only it had](returned-lost-server-loses-listings.md) | Fixed |
 | [A jump of a router's clock put rounds out of order](router-clock-breaks-the-log.md) | Fixed |
+| [A machine with a router voted twice on the time](routers-machine-votes-twice.md) | Fixed |
+| [A server that ran on after it was declared lost set nothing aside](running-holder-declared-lost.md) | Fixed |
+| [A running router could fail to notice a rollback](running-router-is-no-witness.md) | Fixed |
 | [Running servers followed the steps of a restored map, which was never merged](running-servers-follow-a-forked-map.md) | Fixed |
 | [`load` replaced another feed's listings](second-feed-overwrites.md) | Fixed |
 | [Two clusters made from the same settings took each other's disks](second-new-cluster.md) | Fixed |
 | [A second run of a server's name brought deleted listings back](second-run-of-a-name.md) | Fixed |
+| [Deleted ids that were set aside did not load](set-aside-tombstones-do-not-load.md) | Fixed |
 | [Another cluster's rounds hid where a log stood](shared-repository-ends-the-log.md) | Fixed |
 | [A network drop of under 2 s can bring deleted listings back](short-cut-revives-deleted.md) | Fixed |
 | [A router that was frozen for under half a second brought deleted listings back](short-freeze-revives-deleted.md) | Fixed |
@@ -117,7 +133,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A takeover whose reply was lost ended the log](takeover-drops-the-log.md) | Fixed |
 | [One bad bit on each of three servers took every listing away](three-bad-bytes.md) | Fixed |
 | [Over HTTPS, a write was applied after its client had closed](tls-close-revives-deleted.md) | Fixed |
+| [`DELETE /jobs%20` deleted `jobs`](trailing-space-deletes-an-index.md) | Fixed |
 | [A router that could not confirm its map denied indexes, and used the one that an alias had left](unconfirmed-map.md) | Fixed |
+| [An update that was held up in its read undid a later write](update-held-in-its-read-undoes-a-later-write.md) | Fixed |
 | [An upgrade with little spare disk called sound stores damaged](upgrade-calls-sound-stores-damaged.md) | Fixed |
 | [A normalizer removed a wildcard's stars, so a delete by query removed the wrong listing](wildcard-loses-its-stars.md) | Fixed |
 | [A write was applied after its client had hung up and deleted the listing](write-outlives-its-client.md) | Fixed |
@@ -127,12 +145,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | Open |
+| [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | Partly fixed |
+| [A few servers could confirm a router's old map](few-servers-confirm-an-old-map.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
-| [`latest` names a moment, and gives an index that had been replaced by then](latest-undoes-a-repair.md) | Open |
-| [A moment is only as true as the leaders' clocks](moments-go-by-the-leaders-clocks.md) | Open |
+| [A snapshot taken just after a return to old disks gets writes that were given up](fresh-snapshot-gets-given-up-writes.md) | Open |
+| [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
-| [`load` read a pair of ids as a decimal](pairs-of-ids-become-decimals.md) | Partly fixed |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
 | [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |
 | [A restore put an alias on an index and its replacement](alias-on-both-at-a-moment.md) | Fixed |
@@ -148,6 +166,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A collapsed page with inner hits came short under edits](collapse-page-short-under-edits.md) | Fixed |
 | [A collapsed page kept the gaps of an outage that had ended, and named no server](collapsed-page-keeps-an-outages-gaps.md) | Fixed |
 | [A completion context's `path` worked only for a plain keyword](completion-context-by-path.md) | Fixed |
+| [The pages of a `composite` facet looped, or skipped buckets](composite-pages-loop.md) | Fixed |
 | [A cursor by score ended early at a new field, if its query weighed no term](constant-score-cursor-outlives-a-new-field.md) | Fixed |
 | [A terms facet was no longer exact while a server was away](cover-cuts-terms-facet.md) | Fixed |
 | [Paging by a very large long skipped listings or never ended](cursor-near-the-largest-long.md) | Fixed |
@@ -174,21 +193,25 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A heading took the field that a later one spelled exactly](heading-takes-anothers-field.md) | Fixed |
 | [A delete by query that was held up counted earlier writes as conflicts](held-by-query-reports-false-conflicts.md) | Fixed |
 | [A hybrid search's `post_filter` narrowed its facets](hybrid-post-filter-narrows-facets.md) | Fixed |
+| [A range ignored `include_lower` after `gt`](include-lower-is-ignored.md) | Fixed |
 | [A collapsed search showed one version of a listing and counted another](inner-hits-disagree-with-facets.md) | Fixed |
 | [knn gave too few hits, and hybrid gave wrong scores and repeated listings](k11-preliminary-search-is-another-view.md) | Fixed |
-| [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Fixed |
 | [A collapsed page lacked the newest employer that its own facet counted](k14-collapsed-page-lacks-an-employer.md) | Fixed |
 | [Under edits, knn showed the farthest listing among the nearest](knn-keeps-a-listing-that-moved-away.md) | Fixed |
 | [A large page with facets named a healthy server under steady edits](large-page-outrun-by-edits.md) | Fixed |
+| [`latest` names a moment, and gives an index that had been replaced by then](latest-undoes-a-repair.md) | Fixed |
 | [`load` reported success although servers had not confirmed its refresh](load-ignores-its-refresh.md) | Fixed |
 | [`load` misread a few odd numbers](load-misreads-odd-numbers.md) | Fixed |
 | [`load` replaced a template's fields with its guesses](load-overrides-template.md) | Fixed |
 | [`load` emptied a template's filtered alias](load-overrides-the-template.md) | Fixed |
+| [`load` typed no field inside a nested object](load-skips-inner-types.md) | Fixed |
 | [Five ways in which `load` exited 0 with other data](load-small-cases.md) | Fixed |
 | [A sound copy rejoined a group that had given up listings, and differed from it](lost-holder-returns-and-differs.md) | Fixed |
 | [Listings that were mended or copied back stayed out of searches after a kill](mended-listings-stay-unsearchable.md) | Fixed |
 | [A function_score with min_score scored from within a filter](min-score-filter-scores.md) | Fixed |
+| [`min_score` cuts other random scores than the hits show](min-score-keeps-other-random-scores.md) | Fixed |
 | [A moment got later definitions than its own](moment-gets-a-much-later-definition.md) | Fixed |
+| [A moment was only as true as the leaders' clocks](moments-go-by-the-leaders-clocks.md) | Fixed |
 | [The steps for moving from OpenSearch dropped aliases and settings](move-drops-aliases-and-settings.md) | Fixed |
 | [An alias that moved during a bulk put one id's items out of order](moved-alias-reorders-a-bulk.md) | Fixed |
 | [Scores changed with no write while listings moved](moves-change-scores.md) | Fixed |
@@ -200,22 +223,28 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A partial answer passed for a complete one while a router waited for a spare](own-relay-left-shares-unnamed.md) | Fixed |
 | [Scrolls and search_after skipped or repeated unchanged listings](pages-lose-their-weights.md) | Fixed |
 | [Pages of two indexes skipped listings if unmapped_type was not the other's type](paging-with-another-unmapped-type.md) | Fixed |
+| [`load` read a pair of ids as a decimal](pairs-of-ids-become-decimals.md) | Fixed |
 | [A router that was paused through a restore of the map kept a map of its own for good](paused-router-forks-its-map.md) | Fixed |
 | [A paused router counted by an old filter, and refused a valid sort](paused-router-uses-old-definition.md) | Fixed |
 | [A radius that just missed the other pole matched it](radius-to-the-other-pole.md) | Fixed |
 | [A range facet from 1e19 counted the largest long](range-facet-beyond-the-longs.md) | Fixed |
 | [Combinations of search options gave wrong answers](ranking-combinations.md) | Fixed |
+| [The `term` suggester took rare words for misspellings](rare-words-are-corrected.md) | Fixed |
 | [`_redefine` built nothing for a filter that was listed in one string](redefine-skips-listed-filter.md) | Fixed |
+| [A redefinition succeeded, and stored listings still lacked fields](redefinition-leaves-fields-unindexed.md) | Fixed |
 | [A write's `refresh` covered only its own group](refresh-covers-one-group.md) | Fixed |
 | [A reindex copied listings that its query excluded](reindex-copies-what-its-query-excludes.md) | Fixed |
 | [A feed without ids was doubled after an upgrade](reload-after-upgrade-duplicates.md) | Fixed |
+| [A reload doubled a listing once its namesakes were deleted](reload-doubles-after-deletes.md) | Fixed |
 | [A lone member resigned to an older disk, and undid writes that gets had shown](resigning-drops-shown-writes.md) | Fixed |
 | [A restore put an alias on an index and on its replacement, or failed on its filter](restore-gives-wrong-aliases.md) | Fixed |
+| [A lost server that returned in an outage offered superseded listings as missing](return-in-an-outage-sets-aside-everything.md) | Fixed |
 | [A replaced server that returned put stale and deleted listings into scores](returned-server-skews-scores.md) | Fixed |
 | [A paused server gave a moment an old mapping and old aliases](returning-server-revives-an-old-definition.md) | Fixed |
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
 | [A scroll skipped or repeated listings when its sort field was mapped meanwhile](scroll-by-a-field-mapped-meanwhile.md) | Fixed |
+| [One page of a scroll shows a listing twice](scroll-page-shows-a-listing-twice.md) | Fixed |
 | [A search that met an index's deletion stalled, and failed if it then met a second](search-fails-at-alias-switch.md) | Fixed |
 | [A search showed a hit whose new field its query excludes](search-shows-excluded-listing.md) | Fixed |
 | [A second restart left acknowledged listings out of searches](second-restart-hides-listings.md) | Fixed |
@@ -228,7 +257,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
 | [A search that no server answered was a 200 with no hits](unanswered-search-is-a-200.md) | Fixed |
 | [`declare-lost` of a coordinator succeeded although no coordinator ran](unheard-declaration.md) | Fixed |
+| [An untouched match comes after a scroll's total](untouched-match-is-past-the-total.md) | Fixed |
 | [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Fixed |
+| [A word list's first line kept its byte order mark](word-list-keeps-its-mark.md) | Fixed |
 | [A write during a restore took the name of its alias](write-during-restore-takes-the-alias.md) | Fixed |
 
 ## Security
@@ -246,10 +277,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [Searches at the limits can still end a router with a small heap](hard-searches-end-a-small-router.md) | Open |
 | [Servers could not restart while another program kept their disk full](k24-full-disk-keeps-servers-down.md) | Partly fixed |
 | [A message of over 128 MiB was dropped by its sender](large-message-is-dropped.md) | Partly fixed |
-| [While one group is down, every write with a refresh takes 10 s](refresh-waits-for-a-dead-group.md) | Open |
 | [Reading absent ids ended a router during an upgrade](absent-ids-kill-a-router-in-an-upgrade.md) | Fixed |
 | [One alias request ended every server and router, at every start](alias-ends-the-cluster.md) | Fixed |
 | [A few dozen aliases ran the coordinators out of memory, for good](aliases-fill-the-coordinators.md) | Fixed |
@@ -272,9 +301,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A frozen bucket stopped another repository's log](frozen-bucket-stops-other-backups.md) | Fixed |
 | [A server that started on a full disk exited](full-disk.md) | Fixed |
 | [Full disks ended all searches, and health advised `declare-lost`](full-disks-end-searches.md) | Fixed |
+| [Searches at the limits ended a router with a small heap](hard-searches-end-a-small-router.md) | Fixed |
 | [One highlighted search ended a router](highlight-kills-router.md) | Fixed |
+| [A hung disk failed writes for as long as it lasted, while health was green](hung-disk-stays-green.md) | Fixed |
 | [A rebuild of many indexes with large listings ran a server out of heap](indexes-analyse-large-listings-at-once.md) | Fixed |
 | [Large examples for `more_like_this` ended a router](large-examples-kill-the-router.md) | Fixed |
+| [Redefinitions with a large `_meta` ended a small router](large-meta-ends-a-small-router.md) | Fixed |
 | [One search ran its router out of memory](large-plan-kills-router.md) | Fixed |
 | [Four large searches at once ended every server](large-plans-kill-servers.md) | Fixed |
 | [Many large updates at once stalled a router](large-updates-stall-router.md) | Fixed |
@@ -291,6 +323,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One bad bit in the header of map.log kept a coordinator from starting](map-log-header-damage.md) | Fixed |
 | [A bulk waited for silent coordinators once for each listing with a new field](new-field-bulk-hangs.md) | Fixed |
 | [One small listing in each of many n-gram indexes ended the servers at every start](ngram-indexes-kill-servers.md) | Fixed |
+| [Disks with no free inodes ended searches, while writes were taken](no-inodes-end-searches.md) | Fixed |
 | [A server does not start when the temporary folder is mounted noexec](noexec-temporary-folder.md) | Fixed |
 | [A definition from ed300521 ended the nodes after an upgrade](old-definition-stops-upgraded-cluster.md) | Fixed |
 | [Old definitions filled the heap](old-definitions-fill-heap.md) | Fixed |
@@ -304,6 +337,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A coordinator that had missed large changes could not catch up](raft-batch-strands-a-coordinator.md) | Fixed |
 | [The coordinators could hang in an election after all their disks were lost](readmitted-coordinator-ends-itself.md) | Fixed |
 | [After the loss of every coordinator, the new ones never took the map from running servers](refounding-ignores-running-servers.md) | Fixed |
+| [While one group was down, every write with a refresh took 10 s](refresh-waits-for-a-dead-group.md) | Fixed |
 | [Preliminary searches had no time limit in all](rescorers-outlast-every-limit.md) | Fixed |
 | [One bad byte on a disk that was over half full kept its server out for good](rescue-fills-the-disk.md) | Fixed |
 | [A node that restarted among those of the next release would never have joined](restarted-node-never-learns-the-level.md) | Fixed |
@@ -339,9 +373,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [A large cluster's first load crawls](first-load-crawls.md) | Partly fixed |
-| [A trending word was dropped from the steered list every minute](riser-is-dropped.md) | Partly fixed |
 | [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Partly fixed |
-| [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | No fix is possible |
+| [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | Partly fixed |
 | [The balance report counted too few listings just after a rebuild](balance-undercounts-after-a-loss.md) | Fixed |
 | [Health stopped naming a word while a server still had its higher cap](excused-word-loses-its-name-early.md) | Fixed |
 | [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Fixed |
@@ -352,6 +385,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A recount left out the words of nested fields](nested-words-uncounted.md) | Fixed |
 | [A listing whose id was once deleted skipped the two-choice rule](relisted-ids-skip-placement.md) | Fixed |
 | [A replaced root gave high caps to a server that had just started](replaced-root-gives-caps.md) | Fixed |
+| [A trending word was dropped from the steered list every minute](riser-is-dropped.md) | Fixed |
 | [Writes waited for seconds when servers joined a tiny index](tiny-index-growth-holds-writes.md) | Fixed |
 | [Edits crawl if their word can only just be levelled](uneven-edits-crawl.md) | Fixed |
 | [A word that a redefinition makes is above 1.3x just after the switch](unlevel-after-a-redefinition.md) | Fixed |
@@ -372,16 +406,15 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
-| [An empty readonly folder fails the status of all snapshots](empty-readonly-folder-fails-status.md) | Open |
+| [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Open |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Open |
-| [A moment during a restore in place is refused for the whole snapshot](moment-during-a-restore-is-refused.md) | Open |
+| [Cold small servers are slow](k21-cold-small-servers.md) | Open |
+| [Writes to one busy id get 429s on starved cores](k22-busy-id-on-small-cores.md) | Open |
+| [Smaller stalls](k26-smaller-stalls.md) | Open |
+| [A failure on starved cores stalled a write for 9.5 s](k37-failure-on-starved-cores.md) | Open |
 | [Moments among writes that no member has kept are refused](moments-among-scanned-writes.md) | Partly fixed |
-| [`distance_type: plane` measures the arc](plane-distance-is-an-arc.md) | Open |
-| [Bulks of updates with retries refuse one another](retried-updates-get-429.md) | Open |
-| [A scroll under a feed sticks at the page that reaches its total](scroll-last-page-is-too-large.md) | Open |
 | [A facet of 140 buckets was refused for having over 65,535](small-facet-refused.md) | Partly fixed |
-| [A split during a load made searches partial](split-makes-searches-partial.md) | Open |
-| [An idle cluster refused most of a bulk of uneven edits](uneven-edits-are-refused.md) | Partly fixed |
+| [Slow bulks get 429s when their alias moves and the old index is deleted](swap-refuses-new-listings.md) | Open |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
 | [`bench` used connections as the router closed them](bench-meets-closed-connections.md) | Fixed |
@@ -390,11 +423,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Fixed |
 | [A `_cleanup` or a delete failed a snapshot that was beginning](cleanup-fails-a-new-snapshot.md) | Fixed |
 | [A completion with sub-fields refused weighted inputs](completion-with-sub-fields-refuses-weights.md) | Fixed |
+| [A changed component broke the templates that use it](component-breaks-its-template.md) | Fixed |
+| [A router's wrong clock dated a new index](creation-time-is-not-outvoted.md) | Fixed |
+| [A cut link made a write's refresh name a healthy server](cut-link-fails-a-refresh.md) | Fixed |
 | [A server that was cut off said that it was ready](cut-off-server-is-ready.md) | Fixed |
+| [A damaged round failed the moments of a later snapshot](damaged-round-fails-a-later-snapshot.md) | Fixed |
 | [Deleting one index failed a whole snapshot](deleted-index-fails-the-whole-snapshot.md) | Fixed |
 | [A load just after an index's deletion gave one server too few listings](deleted-index-skews-the-next-load.md) | Fixed |
 | [Writes that outran the indexes made searches partial](deletes-make-searches-partial.md) | Fixed |
+| [A deleted index's log was never closed](deletion-races-the-last-round.md) | Fixed |
 | [A change to an index during a failover gave writes a 500](elasticdump-restore-drops-listings.md) | Fixed |
+| [An empty readonly folder fails the status of all snapshots](empty-readonly-folder-fails-status.md) | Fixed |
 | [An export through an alias failed when the alias moved](export-leaves-its-index.md) | Fixed |
 | [A facet of several indexes was refused if one lacked its field](facet-on-a-field-that-one-index-lacks.md) | Fixed |
 | [The second page was a 404 if only the first asked for facets](facets-end-paging.md) | Fixed |
@@ -407,10 +446,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One id that is written hundreds of times a second times out](hot-id-collapses.md) | Fixed |
 | [An idle router's write was refused for a request that had ended before it began](idle-router-gets-false-429.md) | Fixed |
 | [The official Java client threw on a finished redefinition's task](java-client-cannot-read-redefinition.md) | Fixed |
+| [Starved servers were evicted, and new ones marked down](k23-starved-servers-are-evicted.md) | Fixed |
+| [Drains and redefinitions gave up levelling, and went ahead above 1.3x](k34-levelling-is-given-up.md) | Fixed |
+| [Cut links made searches partial though every group could answer](k41-cuts-hide-a-member.md) | Fixed |
 | [Creating an index waited 30 s on full disks](k43-new-index-waits-on-a-full-disk.md) | Fixed |
 | [A router never told the keepers a mark again](keepers-not-told-again.md) | Fixed |
 | [Rewriting `snapshots.json` ended a restore](key-change-ends-a-restore.md) | Fixed |
 | [Many large pages at once came back short, and named healthy servers](large-pages-name-healthy-servers.md) | Fixed |
+| [A moment that a late log had yet to reach got a 400](late-log-refuses-for-good.md) | Fixed |
 | [Bulks got 429s for a later request that there had not been](later-request-falsely-seen.md) | Fixed |
 | [`latest` refused a snapshot that no round had followed](latest-refuses-a-fresh-snapshot.md) | Fixed |
 | [`load` refused the definition that it had created the index from](load-refuses-its-own-word-list.md) | Fixed |
@@ -419,12 +462,15 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A long Spring Data stream ended in a 413](long-stream-ends-in-413.md) | Fixed |
 | [The count of listings dropped by a lost server's share](lost-server-lowers-listing-count.md) | Fixed |
 | [An old router could not register a folder during an upgrade](mixed-cluster-refuses-a-new-folder.md) | Fixed |
+| [A moment during a restore in place is refused for the whole snapshot](moment-during-a-restore-is-refused.md) | Fixed |
 | [Many moments cannot be restored after faults](moments-refused-after-faults.md) | Fixed |
+| [Health was green with a named word at 1.63x](named-word-on-green.md) | Fixed |
 | [A nested facet or sort was refused if one of several indexes lacked the path](nested-facet-over-an-index-without-it.md) | Fixed |
 | [A new `log_interval` lost moments](new-interval-loses-moments.md) | Fixed |
 | [One accepted listing made every export of its index fail](one-listing-stops-exports.md) | Fixed |
 | [One bulk item made 63 indexes of one name](one-write-makes-64-indexes.md) | Fixed |
 | [Deletes during an outage left a word at 1.84x on green](outage-leaves-words-above-limit.md) | Fixed |
+| [An outage was taken for lag, and every search got a 429](outage-refuses-every-search.md) | Fixed |
 | [A server's overhead grew with servers](overhead-grows.md) | Fixed |
 | [A snapshot that another overtook had no moments](overlapping-snapshots-leave-a-gap.md) | Fixed |
 | [An overload's test judged the queue by one instant](overload-test-samples-one-instant.md) | Fixed |
@@ -433,6 +479,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A newly pinned word was above 1.3x on green](pin-is-green-above-limit.md) | Fixed |
 | [`pin --from` took a byte order mark for part of the first word](pin-list-with-a-byte-order-mark.md) | Fixed |
 | [The list of pins could not be pinned again, and `pin Nurse` pinned nothing](pins-not-restored.md) | Fixed |
+| [`distance_type: plane` measured the arc](plane-distance-is-an-arc.md) | Fixed |
 | [Preliminary searches added up to a false 413](preliminaries-are-charged-again.md) | Fixed |
 | [A date mapping with print_format was refused](print-format-refused.md) | Fixed |
 | [The Python client's `Document.init()` failed when its index existed](python-init-fails-on-existing-index.md) | Fixed |
@@ -443,25 +490,36 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A restarted router stayed yellow for good](restarted-router-stays-yellow.md) | Fixed |
 | [`load` gives up on a dead router while the one that is resting is well](resting-router-starves-load.md) | Fixed |
 | [A restored map lost the pins that were made after its backup](restored-map-loses-pins.md) | Fixed |
+| [Bulks of updates with retries refused one another](retried-updates-get-429.md) | Fixed |
 | [A returning server failed a redefinition for a listing that had been mended](returning-server-fails-a-redefinition.md) | Fixed |
+| [A rolling restart ends a scroll that has deferred listings](rolling-restart-ends-a-scroll.md) | Fixed |
 | [One cut link makes a router refuse a third of its writes](router-cut-from-a-leader.md) | Fixed |
 | [A router started with a key that is not its certificate's](router-starts-with-a-wrong-key.md) | Fixed |
 | [`PUT _mapping` refused an unchanged field in another spelling](same-mapping-refused.md) | Fixed |
+| [A scroll under a feed sticks at the page that reaches its total](scroll-last-page-is-too-large.md) | Fixed |
 | [A scroll's test compared the weights of two routers](scroll-test-compares-two-routers.md) | Fixed |
 | [Some searches failed above the peak, and not with a 429](searches-fail-above-the-peak.md) | Fixed |
+| [A failed write held back the same id in another index](setback-crosses-indexes.md) | Fixed |
 | [One client's timeout turned other clients' writes into 500s](shared-part-shares-a-500.md) | Fixed |
 | [A router dropped its requests on SIGTERM](sigterm-drops-requests.md) | Fixed |
 | [The placement simulator's leaders raced on one loop](simulated-leaders-share-a-loop.md) | Fixed |
 | [An overload of slow searches gave 503s and partial answers](slow-searches-overload-gives-503s.md) | Fixed |
 | [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |
+| [A split during a load made searches partial](split-makes-searches-partial.md) | Fixed |
 | [A round of splits filled disks that were just under 85%](splits-fill-low-disks.md) | Fixed |
+| [A change that was never sent blamed the coordinators](stale-change-blames-the-coordinators.md) | Fixed |
 | [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Fixed |
 | [A client that read slowly but steadily was cut off](steady-reader-is-cut-off.md) | Fixed |
 | [Some stored alias filters no longer parsed](stored-alias-filter-breaks.md) | Fixed |
 | [A stored template refused every new index after the upgrade](stored-template-refuses-writes.md) | Fixed |
+| [A change of synonyms was refused for an unrelated field](synonyms-are-refused-after-an-added-field.md) | Fixed |
 | [The systemd unit forbade folder repositories](systemd-unit-forbids-backups.md) | Fixed |
+| [The high-level client could not list tasks](task-list-is-refused.md) | Fixed |
 | [A later layer did not always replace a template's field or setting](template-layer-does-not-replace.md) | Fixed |
 | [A trending word stayed at 3x on a hollowed server](trending-word-piles-up.md) | Fixed |
 | [When two servers failed under a feed, a search with facets was a 503 and named none](unconfirmed-hits-refuse-the-search.md) | Fixed |
+| [An idle cluster refused most of a bulk of uneven edits](uneven-edits-are-refused.md) | Fixed |
+| [A write by query got new listings refused in other indexes](unrelated-query-refuses-new-listings.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |
 | [A write during a redefinition altered the new field](write-alters-a-redefined-field.md) | Fixed |
+| [A write passed the `dynamic: strict` that its index was changing to](write-passes-a-new-strictness.md) | Fixed |

@@ -19,6 +19,7 @@ class LostHolderReturnsTest {
   private final Outages run = new Outages(1, 6, 1, 4).settle();
   private final SimCluster cluster = run.cluster;
   private final Operator operator = new Operator(cluster);
+  private int boots;
 
   @Test
   @KnownBug(value = "newest-disk-returns-to-a-rollback", failsAt = "the group's servers")
@@ -51,6 +52,8 @@ class LostHolderReturnsTest {
     cluster.servers.forEach(ServerProcess::cutPower);
     List<ServerInfo> holders =
         cluster.map().group(0).holders().stream().map(cluster.map()::server).toList();
+    // Nobody is left to report them, so only new runs show that the old ones have ended.
+    holders.forEach(this::register);
     holders.forEach(holder -> apply(new Command.DeclareLost(holder.id())));
     Replica empty = register(holders.getFirst());
     Group group = cluster.map().group(0);
@@ -63,7 +66,7 @@ class LostHolderReturnsTest {
   private Replica register(ServerInfo was) {
     apply(
         new Command.RegisterServer(
-            was.name(), was.address(), was.machine(), was.zone(), was.bootId() + 1));
+            was.name(), was.address(), was.machine(), was.zone(), was.bootId() + ++boots));
     return requireNonNull(cluster.map().serverNamed(was.name())).replica();
   }
 
