@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
@@ -57,7 +58,8 @@ class LostHolderReturnsTest {
     holders.forEach(holder -> apply(new Command.DeclareLost(holder.id())));
     Replica empty = register(holders.getFirst());
     Group group = cluster.map().group(0);
-    var restart = new Command.Recover(0, group.epoch(), empty, List.of(), null);
+    var restart =
+        new Command.Recover(0, group.epoch(), empty, List.of(), new LogPosition(0, 0, 0, 0, 0));
     var _ = register(holders.getLast());
 
     assertThat(outcomeOf(restart)).as("the restart").isNotInstanceOf(Outcome.Applied.class);
