@@ -14,3 +14,5 @@ Kind: lost data
 **Test.** `ReturnedServerIT.soItDoesWithChangesAtAnEqualVersion`.
 
 **Cost.** A new edit at the same version is contested too, as is a source that differs only in spacing.
+
+**A first version** contested equal internal versions too, so a listing that a client had written anew was set aside. `ReturnedServerIT.itSetsAsideWhatOnlyItHasAndHealthSaysSo` caught that.

@@ -76,7 +76,8 @@ final class Leftovers {
         return Age.NEWER;
       }
       boolean mayBeOlder =
-          version < own.version() || (version == own.version() && checksum != checksumOf(own));
+          version < own.version()
+              || (own.external() && version == own.version() && checksum != checksumOf(own));
       return !deleted && mayBeOlder ? Age.CONTESTED : Age.NOT_NEWER;
     }
   }
