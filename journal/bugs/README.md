@@ -17,6 +17,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Partly fixed |
 | [A lost server's newest disk does not end the wait after a rollback](newest-disk-returns-to-a-rollback.md) | Open |
 | [After a return to old disks, `latest` undoes shipped deletes and edits](old-disks-undo-shipped-deletes.md) | Open |
+| [Health did not name the listings of a lost server that resumed](resumed-lost-server-is-silent.md) | Open |
 | [A lost holder that returns as its group restarts empty sets nothing aside](return-races-an-empty-restart.md) | Open |
 | [An index whose deletion was undone by old disks restores without its later writes](undeleted-index-has-a-dead-log.md) | Open |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |

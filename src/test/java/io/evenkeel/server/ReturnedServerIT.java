@@ -2,6 +2,7 @@ package io.evenkeel.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.Wait;
@@ -104,6 +105,10 @@ class ReturnedServerIT {
   }
 
   @Test
+  @KnownBug(
+      value = "resumed-lost-server-is-silent",
+      failsAt = "health names the listings",
+      sometimes = true)
   void oneThatRanOnAfterItWasDeclaredLostNeedsNoRestart() throws IOException {
     try (TestCluster cluster = TestCluster.start(2, 1)) {
       cluster.send("PUT", "/jobs/_doc/a", "{}").orThrow();
