@@ -5,7 +5,7 @@ Kind: lost data
 
 **Found by** a test of real processes, on a busy machine.
 
-**How it showed.** Paused servers were declared lost, replaced and resumed. In one run, health never said that the first had set its listing aside. Two earlier runs passed.
+**How it showed.** Paused servers were declared lost, replaced and resumed. In two of four runs, health never said that the first had set its listing aside.
 
 **Cause.** Not traced. It may be [the race at an empty restart](return-races-an-empty-restart.md).
 
