@@ -1,10 +1,13 @@
 package io.evenkeel.tools.local;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.evenkeel.tools.client.CommandException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -157,9 +160,12 @@ public record NodeFolder(Path dir) {
     stop(List.of(this));
   }
 
-  /** Freezes the process with SIGSTOP. */
+  /** Sends SIGSTOP and waits for the process to freeze, which it needs a core for. */
   public void pause() {
     signal("STOP");
+    if (!Wait.until(GRACE, () -> process().map(NodeFolder::isFrozen).orElse(true))) {
+      throw new CommandException(name() + " is still running after SIGSTOP.");
+    }
   }
 
   public void resume() {
@@ -173,6 +179,20 @@ public record NodeFolder(Path dir) {
 
   private boolean isThisNode(ProcessHandle process) {
     return process.info().commandLine().orElse("").contains(" " + dataArgument() + " ");
+  }
+
+  /** The first thread to stop has kept all the others from going on. */
+  private static boolean isFrozen(ProcessHandle process) {
+    try (var threads = Files.newDirectoryStream(Path.of("/proc/" + process.pid() + "/task"))) {
+      for (Path thread : threads) {
+        if (Files.readString(thread.resolve("status"), ISO_8859_1).contains("State:\tT")) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException | DirectoryIteratorException threadEnded) {
+      return false;
+    }
   }
 
   private void signal(String name) {
