@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -165,18 +166,24 @@ public final class AgreedClock implements InstantSource {
                 });
   }
 
-  /** One server for each machine: this node if it is one, then the next, and live ones first. */
+  /**
+   * One server for each machine: this node if it is one, and then the next. One that is down votes
+   * by its last reading, and only if nobody could be outvoted without it.
+   */
   private List<Address> panel() {
     var ring = new ArrayList<>(map.servers());
     ring.removeIf(server -> server.state() == ServerInfo.State.GONE);
     var machines = new HashSet<String>();
     int place = ring.stream().map(ServerInfo::address).toList().indexOf(calls.self());
     Collections.rotate(ring, place >= 0 ? -place : calls.self().toString().hashCode());
-    ring.sort(
-        Comparator.comparing(server -> !server.live() && !server.address().equals(calls.self())));
-    return ring.stream()
-        .filter(server -> machines.add(server.machine()))
-        .limit(PANEL)
+    Predicate<ServerInfo> isDown =
+        server -> !server.live() && !server.address().equals(calls.self());
+    ring.sort(Comparator.comparing(isDown::test));
+    List<ServerInfo> voters =
+        ring.stream().filter(server -> machines.add(server.machine())).toList();
+    long running = voters.stream().filter(isDown.negate()).count();
+    return voters.stream()
+        .limit(Math.clamp(running, FEWEST_TO_OUTVOTE + 1, PANEL))
         .map(ServerInfo::address)
         .toList();
   }

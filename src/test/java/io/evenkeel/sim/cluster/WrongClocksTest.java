@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +31,27 @@ class WrongClocksTest {
           IntStream.range(40, 80).forEach(run::add);
           assertThat(run.restoredUntil(moment)).as("writes before the moment").isEqualTo(39);
         });
+  }
+
+  @Test
+  void aMachineThatIsDownDoesNotShieldAWrongClock() {
+    new BackupScript(
+            _ -> new SimCluster.Shape(1, 4, 1, 16, 3, 1),
+            run -> {
+              var errors = run.cluster.whole.clockErrors;
+              ServerProcess dying = run.cluster.servers.getLast();
+              errors.put(dying.address, Duration.ofSeconds(5));
+              run.begin("1s");
+              dying.kill();
+              run.pass(10);
+              errors.put(run.cluster.servers.getFirst().address, errors.remove(dying.address));
+              IntStream.range(2, 40).forEach(run::add);
+              long moment = run.add(40) + 100;
+              dying.startIfDown();
+              run.pass(20);
+              assertThat(run.restoredUntil(moment)).as("writes before the moment").isEqualTo(40);
+            })
+        .run();
   }
 
   @ParameterizedTest
