@@ -26,13 +26,16 @@ public final class Expansions {
   private final List<AggPlan.Expand> unknown = new ArrayList<>(0);
   private final List<Known> used = new ArrayList<>(0);
 
-  /** Whether they stay as they were at a first page. */
+  /**
+   * Whether they stay as first found. A later page must not check them, and a few servers cannot.
+   */
   private final boolean fixed;
 
   Expansions(Schema schema, Circumstances circumstances) {
     this.schema = schema;
     known = circumstances.expansions();
-    fixed = circumstances.purpose() != Circumstances.Purpose.SEARCH;
+    fixed =
+        circumstances.purpose() != Circumstances.Purpose.SEARCH || circumstances.onSomeServers();
   }
 
   /** Null if the word stands for every term that fits, as it does until its terms are known. */
@@ -71,7 +74,7 @@ public final class Expansions {
 
   /** The search for those that are not known. As in OpenSearch, no alias's filter narrows it. */
   Preliminaries.@Nullable Wanted wanted() {
-    return unknown.isEmpty() ? null : new Preliminaries.Wanted(search(unknown), false, true, false);
+    return unknown.isEmpty() ? null : new Preliminaries.Wanted(search(unknown), false, true, true);
   }
 
   /** What that search found. */

@@ -25,8 +25,22 @@ class RareWordSuggestionsTest {
           add(run, "farrier");
           run.ok("POST", "/new/_refresh", "");
 
-          assertThat(offered(run, "farrier")).isEmpty();
-          assertThat(offered(run, "farier")).containsExactly("farmer 204", "farrier 1");
+          assertThat(offered(run, "", "farrier")).isEmpty();
+          assertThat(offered(run, "", "farier")).containsExactly("farmer 204", "farrier 1");
+        });
+  }
+
+  @Test
+  void aSearchOfOneServerIsOfferedTheWholeIndexsTerms() {
+    play(
+        run -> {
+          List.of("packer", "palker", "panker", "parker", "pasker").forEach(word -> add(run, word));
+          run.ok("POST", "/new/_refresh", "");
+
+          for (int server = 0; server < run.cluster.servers.size(); server++) {
+            assertThat(offered(run, "?preference=_only_nodes:server-" + server, "pawker"))
+                .containsExactly("packer 1", "palker 1", "panker 1", "parker 1", "pasker 1");
+          }
         });
   }
 
@@ -34,10 +48,10 @@ class RareWordSuggestionsTest {
     assertThat(run.send("POST", "/new/_doc", "{'title': '" + title + "'}").status()).isEqualTo(201);
   }
 
-  private static List<String> offered(BackupScript run, String word) {
+  private static List<String> offered(BackupScript run, String parameters, String word) {
     return run.ok(
             "POST",
-            "/new/_search",
+            "/new/_search" + parameters,
             "{'suggest': {'s': {'text': '%s', 'term': {'field': 'title'}}}}".formatted(word))
         .at("/suggest/s/0/options")
         .valueStream()
