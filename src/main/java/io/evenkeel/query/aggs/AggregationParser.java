@@ -29,6 +29,7 @@ public final class AggregationParser {
   private final BiFunction<Options, Node, Plan> hitLists;
   private final List<AggPlan> hidden = new ArrayList<>(0);
   private final @Nullable Node counted;
+  private final @Nullable ShownKeys shownKeys;
   private Node query;
   private int count;
   private int hitListCount;
@@ -50,6 +51,8 @@ public final class AggregationParser {
     this.context = context;
     this.query = query;
     this.hitLists = hitLists;
+    var known = context.circumstances().shownKeys();
+    shownKeys = known == null ? null : new ShownKeys(known);
   }
 
   /** Reads the aggregations among a search's options. */
@@ -58,11 +61,15 @@ public final class AggregationParser {
     if (all == null) {
       return Aggregations.NONE;
     }
-    exactValues =
-        context.circumstances().sparesBuckets() || termsLevels(all) > MOST_EXACT_LEVELS
-            ? 0
-            : exactValues;
-    return children(search, 0);
+    exactValues = shownKeys != null || termsLevels(all) > MOST_EXACT_LEVELS ? 0 : exactValues;
+    Aggregations outermost = children(search, 0);
+    // A scroll, or a search of several indexes, is run again as a whole instead.
+    if (shownKeys != null
+        && !context.isAmongOthers()
+        && context.circumstances().purpose() == Circumstances.Purpose.SEARCH) {
+      shownKeys.findFirst(context.preliminaries(), query, outermost.plans());
+    }
+    return outermost;
   }
 
   private static int termsLevels(JsonNode byName) {
@@ -82,9 +89,10 @@ public final class AggregationParser {
 
   /** What the servers are to run: the aggregations that were read, and then the hidden ones. */
   public List<AggPlan> plans(Aggregations shown) {
+    List<AggPlan> plans = shownKeys == null ? shown.plans() : shownKeys.putIn(shown.plans());
     return hidden.isEmpty()
-        ? shown.plans()
-        : Stream.concat(shown.plans().stream(), hidden.reversed().stream()).toList();
+        ? plans
+        : Stream.concat(plans.stream(), hidden.reversed().stream()).toList();
   }
 
   ParseContext context() {
@@ -124,19 +132,15 @@ public final class AggregationParser {
       query = outer;
       String type = options.soleRemaining("aggregation type");
       Aggregation aggregation = aggregation(type, options.require(type), subs);
-      if (aggregation instanceof TermsAggregation terms
-          && depth == 0
-          && context.circumstances().sparesBuckets()
-          && !context.isAmongOthers()
-          && context.circumstances().purpose() == Circumstances.Purpose.SEARCH) {
-        aggregation = terms.withKeysFoundFirst(context.preliminaries(), query);
+      if (shownKeys != null && aggregation instanceof TermsAggregation terms) {
+        aggregation = shownKeys.add(terms);
       }
       if (counted != null && depth == 0 && !type.equals("global")) {
         aggregation = new ScopedAggregation(counted, aggregation);
       }
       all.add(new Aggregations.Named(name, aggregation, meta));
     }
-    return new Aggregations(all);
+    return new Aggregations(all, shownKeys);
   }
 
   private Aggregation aggregation(String type, JsonNode body, Aggregations subs) {

@@ -7,6 +7,9 @@ import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.runtime.Lists;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The named aggregations of a search, or of each bucket of another aggregation. */
@@ -14,12 +17,14 @@ public final class Aggregations {
   /** {@code meta} is echoed in the result. */
   record Named(String name, Aggregation aggregation, @Nullable JsonNode meta) {}
 
-  public static final Aggregations NONE = new Aggregations(List.of());
+  public static final Aggregations NONE = new Aggregations(List.of(), null);
 
   private final List<Named> all;
+  private final @Nullable ShownKeys shownKeys;
 
-  Aggregations(List<Named> all) {
+  Aggregations(List<Named> all, @Nullable ShownKeys shownKeys) {
     this.all = all;
+    this.shownKeys = shownKeys;
   }
 
   public boolean isEmpty() {
@@ -37,6 +42,11 @@ public final class Aggregations {
 
   public List<AggPlan> plans() {
     return Lists.map(all, named -> named.aggregation().plan());
+  }
+
+  /** The {@link ShownKeys} to search again with, if the results lack some that they would show. */
+  public Optional<Map<Integer, Set<String>>> keysWanted(List<AggPartial> results) {
+    return shownKeys == null ? Optional.empty() : shownKeys.wanted(plans(), results);
   }
 
   /** Writes a field per aggregation. {@code results} is empty if no listing matched. */
@@ -61,8 +71,13 @@ public final class Aggregations {
   void writeBucket(
       long count, List<List<AggPartial>> subs, int bucket, Rendering rendering, JsonGenerator json)
       throws IOException {
+    writeBucket(count, subs.isEmpty() ? List.of() : subs.get(bucket), rendering, json);
+  }
+
+  void writeBucket(long count, List<AggPartial> within, Rendering rendering, JsonGenerator json)
+      throws IOException {
     rendering.countBucket();
     json.writeNumberField("doc_count", count);
-    write(subs.isEmpty() ? List.of() : subs.get(bucket), rendering, json);
+    write(within, rendering, json);
   }
 }

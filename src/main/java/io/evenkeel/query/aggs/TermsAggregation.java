@@ -3,11 +3,7 @@ package io.evenkeel.query.aggs;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.parse.ParseContext;
-import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.plan.AggPlan;
-import io.evenkeel.query.plan.Node;
-import io.evenkeel.query.plan.Nodes;
-import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.FacetValue;
@@ -46,6 +42,7 @@ final class TermsAggregation implements Aggregation {
   private final AggPlan.@Nullable Keys include;
   private final AggPlan.@Nullable Keys exclude;
   private final AggPlan.Terms plan;
+  private final AggPlan chosenPlan;
   private final boolean countsObjects;
   private final @Nullable MetricOrder byMetric;
 
@@ -80,6 +77,7 @@ final class TermsAggregation implements Aggregation {
     int usual = anyKey ? MAX_SIZE : Math.max(parser.exactValues(), size * 3 / 2 + 10);
     int limit = Math.max(size, options.integer("shard_size", usual, 1, 2 * MAX_SIZE));
     plan = new AggPlan.Terms(field.name(), field.isNumeric(), limit, order, subs.plans());
+    chosenPlan = chosen(plan);
     String missing = field.missing();
     alwaysShown =
         minCount == 0
@@ -145,7 +143,17 @@ final class TermsAggregation implements Aggregation {
 
   @Override
   public AggPlan plan() {
-    return chosen(plan);
+    return chosenPlan;
+  }
+
+  /** The plan with only the metrics that order the buckets, or null if that saves nothing. */
+  @Nullable AggPlan ranking() {
+    List<AggPlan> compared = byMetric == null ? plan.subs() : byMetric.onlyCompared(plan.subs());
+    return compared.equals(plan.subs()) ? null : chosenPlan.withSubs(compared);
+  }
+
+  AggPlan planFor(List<String> keys) {
+    return new AggPlan.ChosenTerms(plan, field.missing(), new AggPlan.Keys(keys, null), null);
   }
 
   @Override
@@ -160,20 +168,39 @@ final class TermsAggregation implements Aggregation {
   @Override
   public void write(@Nullable AggPartial result, Rendering rendering, JsonGenerator json)
       throws IOException {
-    AggPartial.Terms terms = termsOf(result);
-    terms = everyKey < 0 ? terms : withEmpty(terms, rendering.hidden(everyKey));
+    write(
+        result == null ? AggPartial.Terms.NONE : (AggPartial.Terms) result,
+        (terms, bucket) -> terms.subs().isEmpty() ? List.of() : terms.subs().get(bucket),
+        rendering,
+        json);
+  }
+
+  /** Gives the results of the sub-aggregations in one of the buckets. */
+  interface Contents {
+    List<AggPartial> of(AggPartial.Terms terms, int bucket);
+  }
+
+  void write(AggPartial.Terms found, Contents contents, Rendering rendering, JsonGenerator json)
+      throws IOException {
+    AggPartial.Terms terms = everyKey < 0 ? found : withEmpty(found, rendering.hidden(everyKey));
     List<Integer> shown = first(terms);
-    write(terms, shown, rest(terms, shown), rendering, json);
+    long inherited = rendering.lacking();
+    long bound = withInherited(errorBound(terms, shown), inherited);
+    json.writeNumberField("doc_count_error_upper_bound", bound);
+    rendering.lacking(bound);
+    json.writeNumberField("sum_other_doc_count", otherCount(terms, shown));
+    json.writeArrayFieldStart("buckets");
+    for (int bucket : shown) {
+      json.writeStartObject();
+      writeKey(terms.keys().get(bucket), json);
+      subs.writeBucket(terms.counts()[bucket], contents.of(terms, bucket), rendering, json);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    rendering.lacking(inherited);
   }
 
-  private static AggPartial.Terms termsOf(@Nullable AggPartial result) {
-    return result == null ? AggPartial.Terms.NONE : (AggPartial.Terms) result;
-  }
-
-  /** What is said of the buckets that are not shown. */
-  private record Rest(long count, long errorBound) {}
-
-  private Rest rest(AggPartial.Terms terms, List<Integer> shown) {
+  private long otherCount(AggPartial.Terms terms, List<Integer> shown) {
     long[] counts = terms.counts();
     long others = terms.otherCount();
     for (long count : counts) {
@@ -182,77 +209,7 @@ final class TermsAggregation implements Aggregation {
     for (int bucket : shown) {
       others -= counts[bucket];
     }
-    return new Rest(others, errorBound(terms, shown));
-  }
-
-  private void write(
-      AggPartial.Terms terms,
-      List<Integer> shown,
-      Rest rest,
-      Rendering rendering,
-      JsonGenerator json)
-      throws IOException {
-    long inherited = rendering.lacking();
-    long bound = withInherited(rest.errorBound, inherited);
-    json.writeNumberField("doc_count_error_upper_bound", bound);
-    rendering.lacking(bound);
-    json.writeNumberField("sum_other_doc_count", rest.count);
-    json.writeArrayFieldStart("buckets");
-    for (int bucket : shown) {
-      json.writeStartObject();
-      writeKey(terms.keys().get(bucket), json);
-      subs.writeBucket(terms.counts()[bucket], terms.subs(), bucket, rendering, json);
-      json.writeEndObject();
-    }
-    json.writeEndArray();
-    rendering.lacking(inherited);
-  }
-
-  /**
-   * In order of a metric, servers make a bucket for every key. So a preliminary search finds the
-   * keys to show, and only those get the other sub-aggregations.
-   */
-  Aggregation withKeysFoundFirst(Preliminaries preliminaries, Node query) {
-    if (byMetric == null || minCount == 0) {
-      return this;
-    }
-    var metrics =
-        new AggPlan.Terms(
-            plan.field(),
-            plan.numeric(),
-            plan.limit(),
-            plan.order(),
-            byMetric.onlyCompared(plan.subs()));
-    return preliminaries.run(
-        new Plan(
-            Nodes.unscored(query), null, List.of(), List.of(), 0, false, List.of(chosen(metrics))),
-        found -> {
-          AggPartial.Terms terms = termsOf(found.aggs().isEmpty() ? null : found.aggs().getFirst());
-          List<Integer> shown = first(terms);
-          return new OfKeys(
-              this, shown.stream().map(terms.keys()::get).toList(), rest(terms, shown));
-        });
-  }
-
-  private record OfKeys(TermsAggregation whole, List<String> keys, Rest rest)
-      implements Aggregation {
-    @Override
-    public String typeName() {
-      return whole.typeName();
-    }
-
-    @Override
-    public AggPlan plan() {
-      return new AggPlan.ChosenTerms(
-          whole.plan, whole.field.missing(), new AggPlan.Keys(keys, null), null);
-    }
-
-    @Override
-    public void write(@Nullable AggPartial result, Rendering rendering, JsonGenerator json)
-        throws IOException {
-      AggPartial.Terms terms = termsOf(result);
-      whole.write(terms, whole.first(terms), rest, rendering, json);
-    }
+    return others;
   }
 
   /** Adds an empty bucket for each of the index's first keys that no match has. */
@@ -279,7 +236,7 @@ final class TermsAggregation implements Aggregation {
   }
 
   /** The buckets to show, in order. There are usually many more, which are not worth sorting. */
-  private List<Integer> first(AggPartial.Terms terms) {
+  List<Integer> first(AggPartial.Terms terms) {
     long[] counts = terms.counts();
     long least = Math.max(minCount, leastShown(counts));
     List<Integer> first = new ArrayList<>();

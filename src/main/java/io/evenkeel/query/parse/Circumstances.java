@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.schema.json.StrictJson;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param expansions those of its words that are known
  * @param featureLevel the cluster's, which says what its servers can read in a plan
  * @param onSomeServers whether it searches the listings of only some servers
- * @param sparesBuckets whether an earlier try made too many buckets on a server
+ * @param shownKeys null unless an earlier try made too many buckets on a server, so that this one
+ *     makes fewer. Then the keys that each facet in order of a metric is known to show
  */
 public record Circumstances(
     @Nullable JsonNode filter,
@@ -27,7 +30,7 @@ public record Circumstances(
     Purpose purpose,
     int featureLevel,
     boolean onSomeServers,
-    boolean sparesBuckets) {
+    @Nullable Map<Integer, Set<String>> shownKeys) {
 
   /** What the matches are for. */
   public enum Purpose {
@@ -47,11 +50,11 @@ public record Circumstances(
           Purpose.SEARCH,
           FeatureLevel.NEWEST,
           false,
-          false);
+          null);
 
   public Circumstances withPurpose(Purpose other) {
     return new Circumstances(
-        filter, pipelines, findings, expansions, other, featureLevel, onSomeServers, sparesBuckets);
+        filter, pipelines, findings, expansions, other, featureLevel, onSomeServers, shownKeys);
   }
 
   public Circumstances withEarlier(Preliminaries.Finding finding) {
@@ -63,7 +66,7 @@ public record Circumstances(
         purpose,
         featureLevel,
         onSomeServers,
-        sparesBuckets);
+        shownKeys);
   }
 
   public Circumstances withExpansions(List<Expansions.Known> more) {
@@ -75,16 +78,16 @@ public record Circumstances(
         purpose,
         featureLevel,
         onSomeServers,
-        sparesBuckets);
+        shownKeys);
   }
 
   public Circumstances withSomeServers() {
     return new Circumstances(
-        filter, pipelines, findings, expansions, purpose, featureLevel, true, sparesBuckets);
+        filter, pipelines, findings, expansions, purpose, featureLevel, true, shownKeys);
   }
 
-  public Circumstances withFewerBuckets() {
+  public Circumstances withFewerBuckets(Map<Integer, Set<String>> keys) {
     return new Circumstances(
-        filter, pipelines, findings, expansions, purpose, featureLevel, onSomeServers, true);
+        filter, pipelines, findings, expansions, purpose, featureLevel, onSomeServers, keys);
   }
 }

@@ -28,6 +28,16 @@ public sealed interface AggPlan {
       case Terms a -> new Terms(a.field, a.numeric, a.limit * owners, a.order, subs);
       case ChosenTerms a ->
           new ChosenTerms((Terms) a.terms.forOwners(owners), a.missing, a.include, a.exclude);
+      default -> withSubs(subs);
+    };
+  }
+
+  /** The same with other sub-aggregations, if it takes any. */
+  default AggPlan withSubs(List<AggPlan> subs) {
+    return switch (this) {
+      case Terms a -> new Terms(a.field, a.numeric, a.limit, a.order, subs);
+      case ChosenTerms a ->
+          new ChosenTerms((Terms) a.terms.withSubs(subs), a.missing, a.include, a.exclude);
       case Histogram a -> new Histogram(a.field, a.rounding, a.keys, a.missing, subs);
       case Global _ -> new Global(subs);
       case Nested a -> new Nested(a.paths, subs);

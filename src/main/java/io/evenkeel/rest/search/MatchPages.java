@@ -215,17 +215,19 @@ record MatchPages(
         .run(
             used -> {
               CompletableFuture<SearchResult> found =
-                  Steps.withinTheBucketLimit(
-                      parse,
-                      each ->
-                          searcher.search(
-                              used.getFirst(),
-                              nowMillis,
-                              fixed,
-                              null,
-                              each,
-                              startNanos,
-                              Runnable::run));
+                  new BucketLimit<SearchResult>(
+                          parse,
+                          each ->
+                              searcher.search(
+                                  used.getFirst(),
+                                  nowMillis,
+                                  fixed,
+                                  null,
+                                  each,
+                                  startNanos,
+                                  Runnable::run),
+                          result -> result)
+                      .run();
               found
                   .exceptionally(_ -> null)
                   .join(); // So the next try is parsed on this thread too.

@@ -67,7 +67,9 @@ public record Searcher(
   CompletableFuture<SearchResponse> search(
       Params params, Function<SearchParser, SearchRequest> parse, Executor caller) {
     long startNanos = service.nowNanos();
-    return Steps.withinTheBucketLimit(parse, each -> search(params, each, startNanos, caller));
+    return new BucketLimit<SearchResponse>(
+            parse, each -> search(params, each, startNanos, caller), SearchResponse::result)
+        .run();
   }
 
   private CompletableFuture<SearchResponse> search(
@@ -239,7 +241,7 @@ public record Searcher(
                 Circumstances.Purpose.SEARCH,
                 coordination.map().featureLevel(),
                 false,
-                false));
+                null));
   }
 
   /** There is nothing to find, but a search that could never work is still refused. */

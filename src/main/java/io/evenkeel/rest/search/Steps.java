@@ -5,8 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.parse.Preliminaries;
-import io.evenkeel.query.plan.AggPlan;
-import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Platform;
@@ -94,26 +92,8 @@ final class Steps {
             });
   }
 
-  /**
-   * Runs a search. Servers make more buckets than are shown, to keep counts exact. If those pass
-   * the limit, it runs again with fewer.
-   */
-  static <T> CompletableFuture<T> withinTheBucketLimit(
-      Function<SearchParser, SearchRequest> parse,
-      Function<Function<SearchParser, SearchRequest>, CompletableFuture<T>> run) {
-    Function<SearchParser, SearchRequest> sparing =
-        parser -> parse.apply(parser.under(parser.circumstances().withFewerBuckets()));
-    return run.apply(parse)
-        .exceptionallyCompose(
-            failure ->
-                Futures.cause(failure) instanceof ApiException refusal
-                        && refusal.type().equals(AggPlan.TOO_MANY_BUCKETS)
-                    ? onAThreadOfItsOwn(() -> run.apply(sparing))
-                    : CompletableFuture.failedFuture(failure));
-  }
-
   /** Parsing with findings may take too long for a network thread. */
-  private static <T> CompletableFuture<T> onAThreadOfItsOwn(Supplier<CompletableFuture<T>> work) {
+  static <T> CompletableFuture<T> onAThreadOfItsOwn(Supplier<CompletableFuture<T>> work) {
     return CompletableFuture.supplyAsync(work, Platform.threads(Thread::startVirtualThread))
         .thenCompose(Function.identity());
   }
