@@ -14,8 +14,15 @@ Kind: wrong answer
 Copies cannot be evicted, so a server reads its machine's and control groups' free memory five times a second. When under a tenth is left, the smallest copies give way: each file is mapped, checked,
 and moved to its copy's address in one step. A damaged file never takes a copy's place. Copies come back when there is room.
 
-**What is left.** A base without room is as open to damage as before, and the server logs that. Refusing to serve it would stop servers that work today. Checking each page as it is read again needs
-`userfaultfd`, which containers usually forbid. Against faulty memory no fix is possible, since a page can change between any check and its use.
+**What is left.** A base without room is as open to damage as before, and the server logs that. Its pages must come from the disk again, and Linux hands them to a search with no step of ours in between. Each way round that fails:
+
+- Refusing to serve it would stop servers that work today.
+- Checking a page as Linux reads it needs `userfaultfd` or fs-verity, which a container or a file system often lacks.
+- Checking before or after a search proves nothing, since the page can be evicted and read again in between.
+- Mapping a nameless copy of the file would pass the open test, whose damage comes by the file's name. A faulty disk damages that copy just as well.
+
+Only a page cache of our own would do. Every reader of a base takes it for flat memory, so that means rewriting the kernel, with a lookup at each access. It has not been tried.
+Against faulty memory no fix is possible, since a page can change between any check and its use.
 
 **Test.** `DamagedIndexTest.aBaseThatHasJustBeenDamagedGivesNoWrongHit`. `CopyRoomTest` covers giving way, and shows what is left.
 

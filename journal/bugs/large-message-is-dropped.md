@@ -15,4 +15,7 @@ A frame of over 128 MiB and a third of the receiver's heap is skipped, with a wa
 
 **Limit.** Such a message is still not delivered, and a sender that retries needs a larger heap there. No request is known to make one: the definitions in a whole map have 8 Mi characters at most.
 
+**Why a limit must stay.** A message is delivered as objects in the heap, so no receiver can take every size. Reading the frame from a file would raise the limit from a third of the heap to less than all of it.
+Such a message could then end a busy node, where now it costs only itself. So each kind of message is bounded where it is made.
+
 **Test.** `NettyNetworkTest.aMessageLargerThanTheLimitOnWaitingBytesArrivesWhole` and `aFrameThatTheHeapCannotHoldCostsTheNextMessageNothing`. `aMessageOfOverAThirdOfTheHeapArrives` is the `@KnownBug`.
