@@ -46,9 +46,11 @@ class SmallFacetsTest {
     play(
         run -> {
           fill(run, "new", 1);
-          String grades = "'grades': {%s, 'aggs': {'least': {'min': {'field': 'pay'}}, %s}}";
+          String grades =
+              "'grades': {%s, 'aggs': {'least': {'min': {'field': 'pay'}}, %s}}"
+                  .formatted(outer, FIRMS);
 
-          assertThat(firmsShown(run, SEARCH, grades.formatted(outer, FIRMS)))
+          assertThat(firmsShown(run, SEARCH, grades))
               .containsExactly("f2998", "f2996", "f2994", "f2999", "f2997", "f2995");
         });
   }
