@@ -25,16 +25,19 @@ import org.junit.jupiter.api.Test;
 class MessageLayoutsTest {
   private static final List<Class<?>> TAGGED = tagged();
 
-  /** These pass between nodes as plain bytes. Some are not public. */
+  /** These pass between nodes as plain bytes, or in a roll call. Some are not public. */
   private static final List<Class<?>> PACKED =
       Stream.of(
               "net.Hello",
+              "placement.bank.Lapse",
               "query.plan.Plan",
               "query.result.AggPartial$Summary",
               "rest.search.ScrollId",
               "schema.AnalysedListing",
               "statistics.TermCounts",
-              "store.Entry")
+              "store.Entry",
+              "vitals.Stuck",
+              "vitals.Troubles")
           .<Class<?>>map(name -> Class.forName(Message.class.getModule(), "io.evenkeel." + name))
           .toList();
 

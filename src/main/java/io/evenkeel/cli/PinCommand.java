@@ -2,13 +2,13 @@ package io.evenkeel.cli;
 
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.TextFiles;
 import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClientOptions;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Terminal;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +39,7 @@ final class PinCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var all = new ArrayList<>(words);
     if (list != null) {
-      for (String line : Files.readString(list).replaceFirst("^\\uFEFF", "").lines().toList()) {
+      for (String line : TextFiles.read(list).lines().toList()) {
         if (!line.isBlank()) {
           all.add(read(line.strip()));
         }

@@ -1,6 +1,5 @@
 package io.evenkeel.schema;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -37,7 +36,7 @@ public final class Schema {
   private static final int FORMAT = 1;
 
   /** Wraps a listing's new fields when only the edition that is being built lacks any. */
-  private static final String FOR_NEXT = "next";
+  static final String FOR_NEXT = "next";
 
   /**
    * The edition of an unreadable definition. No readable one has it, so a release that can read the
@@ -63,12 +62,7 @@ public final class Schema {
    * @param analysis its {@link AnalysedListing}, packed
    * @param newFields mappings that the index must gain before the listing is written
    */
-  public record Checked(long[] words, byte[] analysis, @Nullable JsonNode newFields) {
-    private Checked(
-        byte[] source, AnalysedListing analysed, int space, @Nullable JsonNode newFields) {
-      this(analysed.words(space).hashes(), analysed.pack(source.length), newFields);
-    }
-  }
+  public record Checked(long[] words, byte[] analysis, @Nullable JsonNode newFields) {}
 
   /** A definition that this release cannot read. */
   private record Unreadable(String text, ApiException cause) {}
@@ -97,6 +91,10 @@ public final class Schema {
   private final String aliasesText;
 
   private volatile @Nullable ObjectNode aliasesTree;
+
+  Schema(ObjectNode tree) {
+    this(tree, null);
+  }
 
   private Schema(ObjectNode tree, @Nullable Unreadable unreadable) {
     this.unreadable = unreadable;
@@ -136,7 +134,7 @@ public final class Schema {
     resultWindow = IndexSettings.resultWindow(definition.path("settings"));
     edition = definition.path("edition").asInt();
     searchedSince = definition.path("since").asInt();
-    next = definition.has("next") ? new Schema(definition.get("next").deepCopy(), null) : null;
+    next = definition.has("next") ? new Schema(definition.get("next").deepCopy()) : null;
     flaws =
         next == null
             ? parser.flaws()
@@ -153,7 +151,7 @@ public final class Schema {
       ObjectNode tree = StrictJson.stored(text);
       // No other index may take its aliases' names or its word space.
       standIn.<ObjectNode>setAll(tree).retain("aliases", "word_space");
-      return new Schema(tree, null);
+      return new Schema(tree);
     } catch (RuntimeException e) {
       standIn.put("format", FORMAT).put("edition", UNREADABLE_EDITION);
       standIn.put("since", Integer.MAX_VALUE); // So that no analysis is taken or passed on.
@@ -355,7 +353,7 @@ public final class Schema {
     return grown;
   }
 
-  private ObjectNode mergedDynamic(JsonNode found, int mappingVersion) {
+  ObjectNode mergedDynamic(JsonNode found, int mappingVersion) {
     ObjectNode grown = found.has(FOR_NEXT) ? definition() : merged(found, mappingVersion);
     addToNext(
         grown,
@@ -432,6 +430,10 @@ public final class Schema {
         .map(each -> StrictJson.MAPPER.convertValue(each, Redefinition.class));
   }
 
+  Mapped.Branch root() {
+    return root;
+  }
+
   int mostNestedObjects() {
     return mostNestedObjects;
   }
@@ -472,31 +474,7 @@ public final class Schema {
 
   /** Checks a listing, and throws a 400 that names the cause if it cannot be indexed. */
   public Checked check(byte[] source) {
-    Checked checked = within(Budget.For.LISTING, () -> checkKnownFields(source));
-    checked = checked.newFields == null ? checkedForNext(checked, source) : checked;
-    JsonNode newFields = checked.newFields;
-    if (newFields == null) {
-      return checked;
-    }
-
-    // Checked under its new fields too, so that a bad listing never changes the mapping.
-    byte[] text = mergedDynamic(newFields, 0).without("aliases").toString().getBytes(UTF_8);
-    Schema grown = new Schema(StrictJson.object(text, MappingParser.ERROR), null);
-    checked =
-        new Checked(
-            source, grown.analyseStrictly(source, Integer.MAX_VALUE), wordSpace(), newFields);
-    return grown.checkedForNext(checked, source);
-  }
-
-  /** If it finds new fields, it gives nothing else. */
-  private Checked checkKnownFields(byte[] source) {
-    var values = new ValueCollector();
-    var unknown = new DynamicFields(detectsDates());
-    new ListingReader(this, Integer.MAX_VALUE, true, values, unknown)
-        .read(root, parseSource(source));
-    return unknown.inferred() == null
-        ? new Checked(source, values.finish(), wordSpace(), null)
-        : new Checked(new long[0], new byte[0], unknown.inferred());
+    return new ListingCheck(this, source).run();
   }
 
   /**
@@ -513,29 +491,6 @@ public final class Schema {
             ValueCollector::new,
             ListingReader.IGNORE);
     return new Checked(values.finish().words(wordSpace()).hashes(), new byte[0], null);
-  }
-
-  private Checked checkedForNext(Checked checked, byte[] source) {
-    if (next == null) {
-      return checked;
-    }
-    try {
-      var trial = new TrialReading(next, source, Integer.MAX_VALUE, true);
-      JsonNode unmapped = trial.unmapped();
-      return new Checked(
-          counted().size() == 1
-              ? checked.words
-              : both(checked.words, trial.analysed().words(next.wordSpace()).hashes()),
-          checked.analysis,
-          checked.newFields == null && unmapped != null
-              ? StrictJson.newObject().set(FOR_NEXT, unmapped)
-              : checked.newFields);
-    } catch (ApiException e) {
-      throw new ApiException(
-          e.status(),
-          e.type(),
-          "under the definition that the index is changing to, " + e.reason());
-    }
   }
 
   /**
@@ -588,7 +543,7 @@ public final class Schema {
         : both(own, counted().getLast().wordHashes(source, mappingVersion));
   }
 
-  private static long[] both(long[] first, long[] second) {
+  static long[] both(long[] first, long[] second) {
     return LongStream.concat(LongStream.of(first), LongStream.of(second)).toArray();
   }
 
@@ -644,13 +599,13 @@ public final class Schema {
   }
 
   /** It waits for the analyzers first, so as to hold no turn that other indexes' listings need. */
-  private <T> T within(Budget.For purpose, Supplier<T> work) {
+  <T> T within(Budget.For purpose, Supplier<T> work) {
     analyzers.awaitBuilt();
     return Budget.run(purpose, work);
   }
 
   /** It is called within the budget's work, so that whoever waits for a turn holds no tree. */
-  private static JsonNode parseSource(byte[] source) {
+  static JsonNode parseSource(byte[] source) {
     Budget.current().holdTree(source.length);
     return StrictJson.object(source, MappingParser.ERROR);
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.TextFiles;
 import io.evenkeel.schema.Mapped;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -75,7 +76,7 @@ record WordLists(Path folder) {
       Path file = given.toRealPath();
       if (file.startsWith(folder.toRealPath()) && Files.isRegularFile(file)) {
         if (Files.size(file) <= roomBytes) {
-          return Files.readString(file).replaceFirst("^\\uFEFF", "");
+          return TextFiles.read(file);
         }
         problem = "takes the request's word lists past " + Limits.JSON_BODY_BYTES + " bytes";
       }

@@ -2,9 +2,9 @@ package io.evenkeel.tools.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenkeel.runtime.TextFiles;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
@@ -54,7 +54,7 @@ public record Endpoint(List<URI> urls, @Nullable String credentials, @Nullable P
 
   private static String read(Path file) {
     try {
-      String line = Files.readString(file).strip();
+      String line = TextFiles.read(file).strip();
       if (!line.contains(":") || line.contains("\n")) {
         throw new CommandException(file + " must hold one line, user:password.");
       }
