@@ -5,7 +5,7 @@ So nothing that is written meanwhile may take the place of an untouched listing,
 
 ## The design
 
-1. A scroll starts at a **checkpoint**: each group's next sequence number. It is the least that the group's leased members have applied, and they reply once that is searchable.
+1. A scroll starts at a **checkpoint**: each group's next sequence number. It is the least that the group's leased members have applied, and they reply once that is searchable. One that has yet to apply what a recovery left it does not count.
    So it has every acknowledged write, and the first page counts all that it has. It needs no leader, so a cluster that refuses writes can still be read out.
 2. The search index notes the sequence number that created each listing. Servers leave out those that follow the checkpoint, so a feed of new listings makes no scroll longer.
 3. Nobody can tell whether an edited listing matched at the start, or where it stood. It is shown in its place while the total has room for it and for all untouched matches past the cursor.

@@ -12,7 +12,7 @@ public record AwaitCheckpoint(long indexId, String index)
   /**
    * The reply.
    *
-   * @param groups those for which it held leases, and so had every acknowledged write
+   * @param groups those for which it held leases, and had applied every acknowledged write
    */
   @Since(Checkpoint.LEVEL)
   public record Reached(long mapVersion, List<Applied> groups) {}

@@ -51,7 +51,9 @@ public final class Refreshes {
     var groups = new ArrayList<AwaitCheckpoint.Applied>();
     for (Member member : members.values()) {
       Standing standing = member.standing();
-      if (standing != null && standing.leased(host.now())) {
+      if (standing != null
+          && standing.leased(host.now())
+          && member.log().applied() >= member.releases().debt().due()) {
         long next = member.log().state().marks().nextSeqNo(ask.indexId());
         groups.add(new AwaitCheckpoint.Applied(member.id, member.depth(), next));
       }
