@@ -29,11 +29,15 @@ record FilterPath(List<Step> kept, List<Step> dropped) {
     var dropped = new ArrayList<Step>();
     for (String expression : expressions) {
       boolean drops = expression.startsWith("-");
-      String[] names = expression.substring(drops ? 1 : 0).split("\\.", -1);
+      String[] names = expression.substring(drops ? 1 : 0).split("(?<!\\\\)\\.", -1);
       for (int i = 0; i < names.length; i++) {
         (drops ? dropped : kept)
             .add(
-                new Step(new Glob(names[i]), names[i].equals("**"), i == 0, i == names.length - 1));
+                new Step(
+                    new Glob(names[i].replace("\\.", ".")),
+                    names[i].equals("**"),
+                    i == 0,
+                    i == names.length - 1));
       }
     }
     if (kept.size() + dropped.size() > MAX_STEPS) {

@@ -71,7 +71,7 @@ public final class NamedBodies {
                 .body(Limits.JSON_BODY_BYTES),
             Route.blocking("get" + noun, Role.READ, this::get)
                 .on("GET", kind.path(), one)
-                .params("local"),
+                .params("local", "flat_settings"),
             Route.blocking("delete" + noun, Role.ADMIN, this::delete)
                 .on("DELETE", one)
                 .params("timeout"))
@@ -112,6 +112,7 @@ public final class NamedBodies {
   }
 
   private RestResponse get(RestRequest request) {
+    request.params().choice("flat_settings", "false");
     Map<String, ObjectNode> found = matching(request);
     return RestResponse.json(
         found.isEmpty() && request.params().has("name") ? 404 : 200, kind.shown(found));

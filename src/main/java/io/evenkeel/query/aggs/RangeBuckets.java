@@ -72,7 +72,7 @@ final class RangeBuckets {
     if (given.isEmpty() || given.size() > MAX_RANGES) {
       throw options.error("needs from 1 to " + MAX_RANGES + " [ranges]");
     }
-    List<Range> ranges = new ArrayList<>(Lists.map(given, this::range));
+    List<Range> ranges = new ArrayList<>(Lists.map(given, each -> range(type, each)));
     ranges.sort(BY_BOUNDS);
     boolean keyed = options.flag("keyed", false);
     return new FixedBuckets(
@@ -91,23 +91,24 @@ final class RangeBuckets {
             ranges.stream().map(range -> range.filter(field.name(), missing)).toList(), subs);
   }
 
-  private Range range(JsonNode json) {
+  private Range range(String type, JsonNode json) {
     Options options = ParseContext.options(json, "ranges");
     var range =
         new Range(
             options.optionalText("key"),
-            bound(options, "from", lowest),
-            bound(options, "to", Double.POSITIVE_INFINITY));
+            bound(type, options, "from", lowest),
+            bound(type, options, "to", Double.POSITIVE_INFINITY));
     options.finish();
     return range;
   }
 
-  private double bound(Options options, String key, double open) {
+  /** Only {@code date_range} reads a JSON number by the field's format. */
+  private double bound(String type, Options options, String key, double open) {
     JsonNode value = options.get(key);
     if (value == null) {
       return open;
     }
-    if (dates == null) {
+    if (dates == null || (value.isNumber() && type.equals("range"))) {
       return options.number(key, open);
     }
     return (double)
@@ -123,11 +124,16 @@ final class RangeBuckets {
     return new AggPlan.Range(firstFrom(range.from()), end == Long.MAX_VALUE ? end : end - 1);
   }
 
-  /** The first stored number that is not below the bound. */
+  /** The first stored number that is not below the bound, when both are doubles. */
   private long firstFrom(double bound) {
-    return kind.floating() && Double.isFinite(bound)
-        ? NumericUtils.doubleToSortableLong(kind == NumberKind.FLOAT ? (float) bound : bound)
-        : (long) Math.ceil(bound);
+    if (kind.floating() && Double.isFinite(bound)) {
+      return NumericUtils.doubleToSortableLong(kind == NumberKind.FLOAT ? (float) bound : bound);
+    }
+    long first = (long) Math.ceil(bound);
+    while (first > Long.MIN_VALUE && (double) (first - 1) >= bound) {
+      first--; // Past 2^53, up to 512 numbers round up to the bound.
+    }
+    return first;
   }
 
   private FixedBuckets.Label label(Range range, boolean keyed) {

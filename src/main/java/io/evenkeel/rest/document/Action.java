@@ -2,6 +2,7 @@ package io.evenkeel.rest.document;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Params;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.rest.Bytes;
@@ -11,6 +12,7 @@ import io.evenkeel.runtime.ApiException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param body the listing or the update, not yet checked; empty for a delete
  * @param retries how often an update may start again after another write came between
  * @param lenient the listing is stored even if it does not fit the mapping, and adds no field to it
+ * @param options fields of an update's body that came in its URL or action line instead
  */
 record Action(
     Type type,
@@ -27,13 +30,33 @@ record Action(
     Condition condition,
     Bytes body,
     int retries,
-    boolean lenient) {
+    boolean lenient,
+    Map<String, JsonNode> options) {
   Action(Type type, String index, String id, Condition condition, Bytes body, int retries) {
-    this(type, index, id, condition, body, retries, false);
+    this(type, index, id, condition, body, retries, false, Map.of());
   }
 
   Action leniently() {
-    return new Action(type, index, id, condition, body, retries, true);
+    return new Action(type, index, id, condition, body, retries, true, options);
+  }
+
+  /** The same with one option, unless that is null. */
+  Action withOption(String name, @Nullable JsonNode value) {
+    return value == null
+        ? this
+        : new Action(type, index, id, condition, body, retries, lenient, Map.of(name, value));
+  }
+
+  /** The same under the condition that its body states, if any. */
+  Action under(Condition stated) {
+    if (stated instanceof Condition.None || stated.equals(condition)) {
+      return this;
+    }
+    if (!(condition instanceof Condition.None)) {
+      throw Invalid.request("the update has one condition in its body, and another outside it");
+    }
+    checkFits(type, stated, retries);
+    return new Action(type, index, id, stated, body, retries, lenient, options);
   }
 
   enum Type {
@@ -56,6 +79,9 @@ record Action(
 
   static final Bytes NO_BODY = Bytes.of(new byte[0]);
 
+  /** The version that the high-level Java client sends with a create. */
+  private static final String IF_ABSENT = "-4";
+
   private static final int MAX_RETRIES = 1000;
   private static final int GENERATED_ID_BYTES = 15;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -68,7 +94,7 @@ record Action(
     if (index == null) {
       throw Invalid.request("index is missing");
     }
-    Condition condition = condition(params);
+    Condition condition = condition(type, params);
     int retries = params.count("retry_on_conflict", 0, MAX_RETRIES);
     if (id == null && (type == Type.UPDATE || type == Type.DELETE)) {
       throw Invalid.request("id is missing");
@@ -100,7 +126,7 @@ record Action(
     return params.choice("version_type", "internal", "external", "external_gt", "external_gte");
   }
 
-  private static Condition condition(Params params) {
+  static Condition condition(Type type, Params params) {
     boolean exported = "exported".equals(params.get("version_type"));
     String versionType = exported ? "exported" : versionType(params);
     boolean external = !versionType.equals("internal");
@@ -119,7 +145,8 @@ record Action(
           ? new Condition.Exported(version)
           : new Condition.External(version, versionType.equals("external_gte"));
     }
-    if (params.has("version")) {
+    if (params.has("version")
+        && !(type == Type.CREATE && IF_ABSENT.equals(params.get("version")))) {
       throw Invalid.request(
           "internal versioning can not be used for optimistic concurrency control. Please use `if_seq_no` and `if_primary_term` instead");
     }

@@ -31,6 +31,7 @@ final class BulkParser {
           "version_type",
           "retry_on_conflict",
           "require_alias",
+          "pipeline",
           "op_type");
 
   /**
@@ -67,8 +68,10 @@ final class BulkParser {
   private static Action action(Bytes line, BodyLines lines, @Nullable String defaultIndex) {
     int number = lines.number();
     Map.Entry<String, JsonNode> entry = onlyField(line, number);
+    JsonNode shown = null;
     if (entry.getValue() instanceof ObjectNode fields) {
       fields.properties().removeIf(field -> field.getValue().isNull());
+      shown = entry.getKey().equals("update") ? fields.remove("_source") : null;
     }
     Invalid.refuseUnknownFields("Action/metadata line [" + number + "]", entry.getValue(), FIELDS);
     Params params = Json.scalars(entry.getValue());
@@ -76,6 +79,7 @@ final class BulkParser {
       throw malformed(number, "expected a simple value for each field");
     }
     params.choice("require_alias", "false");
+    params.choice("pipeline", "_none");
 
     Action.Type type = type(entry.getKey(), params, number);
     if (type != Action.Type.DELETE && !lines.hasNext()) {
@@ -83,11 +87,12 @@ final class BulkParser {
     }
     Bytes body = type == Action.Type.DELETE ? Action.NO_BODY : lines.next();
     return Action.of(
-        type,
-        params.has("_index") ? params.get("_index") : defaultIndex,
-        params.get("_id"),
-        params,
-        body);
+            type,
+            params.has("_index") ? params.get("_index") : defaultIndex,
+            params.get("_id"),
+            params,
+            body)
+        .withOption("_source", shown);
   }
 
   private static Map.Entry<String, JsonNode> onlyField(Bytes line, int number) {

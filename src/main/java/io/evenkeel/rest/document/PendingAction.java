@@ -3,6 +3,7 @@ package io.evenkeel.rest.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Errors;
 import io.evenkeel.http.Json;
 import io.evenkeel.query.render.SourceFilter;
@@ -32,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class PendingAction {
   private static final String NOOP = "noop";
 
-  private final Action action;
   private final @Nullable SourceFilter shownByDefault;
+  private Action action;
   private @Nullable SourceFilter shown;
   private boolean upserts;
   private boolean refusedByMapping;
@@ -80,7 +81,9 @@ final class PendingAction {
         Budget.For.LISTING,
         () -> {
           Budget.current().holdTree((long) action.body().length() + listingBytes);
-          use.accept(Update.parse(action.body().json(), shownByDefault));
+          ObjectNode body = action.body().json();
+          action.options().forEach(body::putIfAbsent);
+          use.accept(Update.parse(body, shownByDefault));
           return true;
         });
   }
@@ -88,6 +91,8 @@ final class PendingAction {
   private void checkUpdate(Update update) {
     upserts = update.upsert() != null;
     shown = update.shown();
+    action = action.under(update.condition());
+    condition = action.condition();
     if (upserts && condition instanceof Condition.IfSeqNo) {
       throw Invalid.request("compare and write operations can not be used with upsert");
     }

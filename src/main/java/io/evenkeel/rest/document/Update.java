@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.replication.Condition;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.runtime.ApiException;
 import java.io.ByteArrayOutputStream;
@@ -27,9 +28,18 @@ record Update(
     ObjectNode changes,
     @Nullable ObjectNode upsert,
     boolean detectsNoop,
-    @Nullable SourceFilter shown) {
+    @Nullable SourceFilter shown,
+    Condition condition) {
   private static final Set<String> FIELDS =
-      Set.of("doc", "upsert", "doc_as_upsert", "detect_noop", "_source");
+      Set.of(
+          "doc",
+          "upsert",
+          "doc_as_upsert",
+          "detect_noop",
+          "_source",
+          "scripted_upsert",
+          "if_seq_no",
+          "if_primary_term");
 
   static Update parse(ObjectNode body, @Nullable SourceFilter shownByDefault) {
     Invalid.refuseUnknownFields("[UpdateRequest]", body, FIELDS);
@@ -38,11 +48,13 @@ record Update(
       throw Invalid.request("script or doc is missing");
     }
     var flags = Json.scalars(body);
+    flags.choice("scripted_upsert", "false");
     return new Update(
         changes,
         flags.flag("doc_as_upsert", false) ? changes : object(body, "upsert"),
         flags.flag("detect_noop", true),
-        body.has("_source") ? SourceFilter.parse(body.get("_source")) : shownByDefault);
+        body.has("_source") ? SourceFilter.parse(body.get("_source")) : shownByDefault,
+        Action.condition(Action.Type.UPDATE, flags));
   }
 
   private static @Nullable ObjectNode object(ObjectNode body, String field) {

@@ -1,5 +1,6 @@
 package io.evenkeel.rest.document;
 
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 
 /** The endpoints that write listings by id. */
 public final class WriteEndpoints {
+  private static final String AS_UPSERT = "doc_as_upsert";
   private static final List<String> COMMON =
       List.of("refresh", "timeout", "wait_for_active_shards", "require_alias", "pipeline");
   private static final List<String> CONDITIONS =
@@ -54,7 +56,7 @@ public final class WriteEndpoints {
             .body(Limits.LISTING_BYTES),
         route("update", request -> single(Action.Type.UPDATE, request))
             .on("POST", "/{index}/_update/{id}")
-            .params("retry_on_conflict")
+            .params("retry_on_conflict", AS_UPSERT)
             .params(CONDITIONS)
             .params(SourceFilter.PARAMETERS)
             .body(Limits.LISTING_BYTES),
@@ -79,9 +81,10 @@ public final class WriteEndpoints {
   private RestResponse single(Action.Type type, RestRequest request) {
     Params params = request.params();
     Bytes body = type == Action.Type.DELETE ? Action.NO_BODY : Bytes.of(request.requiredBody());
-    return write(
-            List.of(Action.of(type, params.get("index"), params.get("id"), params, body)), request)
-        .single();
+    Action action =
+        Action.of(type, params.get("index"), params.get("id"), params, body)
+            .withOption(AS_UPSERT, params.flag(AS_UPSERT, false) ? BooleanNode.TRUE : null);
+    return write(List.of(action), request).single();
   }
 
   private RestResponse bulk(RestRequest request) {

@@ -67,6 +67,7 @@ record ByQueryRequest(
           "search_timeout",
           "stats",
           "pipeline",
+          "routing",
           "refresh",
           "timeout",
           "wait_for_active_shards",
@@ -85,6 +86,7 @@ record ByQueryRequest(
     if (body.path("max_docs").isNull()) {
       throw Invalid.request("[max_docs] is null");
     }
+    request.params().choice("routing", ""); // Any other would mean only some of the matches.
     Params inBody = Json.scalars(body);
     refuseTwoLimits(inBody, request.params());
     var values = new HashMap<>(inBody.values());
