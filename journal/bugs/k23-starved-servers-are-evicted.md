@@ -16,4 +16,4 @@ At first only that peer got the patience, for 20 s. In the fault simulator, a se
 
 **Test.** Two cases of `FailoverTest` and one of `CutOffLeaderTest` fail without the fix. In one more run of that growth, with the first version, nobody was evicted or marked down.
 
-**Cost.** A server that stutters and then freezes holds writes up for as much as 8 s, where it was 2.6 s. If it leads their group, they [can get a 503 after 4 s](k37-failure-on-starved-cores.md). One that stutters and takes no entries does so for 14 s. A stall of over 7.5 s still evicts.
+**Cost.** A server that stutters and then freezes holds writes up for as much as 8 s, where it was 2.6 s. If it leads their group, they [got a 503 after 4 s, until a later fix](k37-failure-on-starved-cores.md). One that stutters and takes no entries does so for 14 s. A stall of over 7.5 s still evicts.

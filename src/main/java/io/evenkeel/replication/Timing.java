@@ -113,6 +113,9 @@ public final class Timing {
   /** How long a router retries a write that no leader has admitted. */
   public static final long REFUSAL = 4 * SECOND;
 
+  /** The same, if its leader is silent and the rest of the group could go on without it. */
+  public static final long FAILOVER = REFUSAL + MOST_PATIENCE;
+
   /** How long a router waits for writes to become searchable. */
   public static final Duration REFRESH_DEADLINE = Duration.ofSeconds(10);
 
@@ -148,6 +151,7 @@ public final class Timing {
         PAIR_LEASE + MOST_PATIENCE <= LEASE + EXTENSION,
         "a fence that outwaits extended leases outwaits a pair's too");
     require(promise(LEASE) + SECOND < REFUSAL, "a failover refuses no write");
+    require(FAILOVER < WRITE_DEADLINE, "nor does a patient one");
     require(2 * QUIET_TICK.toNanos() < OWN_STALL, "a quiet server does not seem to have stalled");
     require(OWN_STALL + 2 * HEARTBEAT < SILENCE, "a stall that goes unnoticed evicts nobody");
     require(2 * REASSURANCE < RESEND, "a write that waits for an index is not sent again");

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.runtime.Message;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -260,13 +260,27 @@ class FailoverTest {
     assertThat(Rig.written(rig.await(write)).copies()).isEqualTo(2);
   }
 
-  @Test
-  @KnownBug(value = "k37-failure-on-starved-cores", failsAt = "the write's status")
-  void aWriteOutlastsThePatienceForALeaderThatStuttersAndThenFreezes() {
-    stutter(rig.leader(), 4);
-    rig.server(rig.leader()).node().pause();
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void writesOutlastThePatienceForAServerThatStuttersAndThenFreezes(int server) {
+    stutter(server, 4);
+    rig.server(server).node().pause();
+    var writes = new ArrayList<CompletableFuture<WriteResult>>();
+    for (int i = 0; i < 20; i++) {
+      writes.add(rig.send(rig.op("id" + i, "one")));
+      rig.run(0.5);
+    }
 
-    assertThat(status(rig.write(rig.op("a", "one")))).as("the write's status").isEqualTo(200);
+    assertThat(writes).extracting(write -> status(rig.await(write))).containsOnly(200);
+  }
+
+  @Test
+  void aWriteDoesNotWaitOutThatPatienceIfTooFewAreLeftToTakeIt() {
+    List.of(rig.leader(), rig.follower(0)).forEach(server -> rig.server(server).node().pause());
+    var write = rig.send(rig.op("a", "one"));
+    rig.run(4.5);
+
+    assertThat(write).isCompletedWithValueMatching(result -> status(result) == 503);
   }
 
   private void stutter(int server, int times) {

@@ -71,6 +71,7 @@ final class PendingPart {
   private long lastAttempt = -1;
   private long sentEpoch;
   private int redatings;
+  private long longestLeaderlessNanos = Timing.REFUSAL;
 
   /** When it is given up if its leader is still busy. */
   private OptionalLong shedAtNanos = OptionalLong.empty();
@@ -194,6 +195,11 @@ final class PendingPart {
     return awaitsCall ? 0 : Math.min(unheardFor(nowNanos), nowNanos - busyNanos);
   }
 
+  /** Notes that its group can replace a silent leader, once its patience with that one ends. */
+  void expectFailover() {
+    longestLeaderlessNanos = Timing.FAILOVER;
+  }
+
   /** Returns the pause before the next attempt. */
   long declined(long attempt, Obstacle why, long nowNanos) {
     declines.merge(why, 1, Integer::sum);
@@ -275,7 +281,7 @@ final class PendingPart {
 
     return (refusal != null && open.isEmpty())
         || isShed()
-        || (hopeless && !isBusy() && leaderlessFor(nowNanos) > Timing.REFUSAL)
+        || (hopeless && !isBusy() && leaderlessFor(nowNanos) > longestLeaderlessNanos)
         || unheardFor(nowNanos) > Timing.WRITE_DEADLINE
         || nowNanos - startedNanos > Timing.LONGEST_WRITE;
   }

@@ -36,6 +36,11 @@ final class ServerClocks {
         == null;
   }
 
+  boolean heardWithin(int server, long ageNanos) {
+    Reading reading = readings.get(server);
+    return reading != null && clock.nowNanos() - reading.receivedNanos <= ageNanos;
+  }
+
   void forget(IntPredicate server) {
     readings.keySet().removeIf(server::test);
   }

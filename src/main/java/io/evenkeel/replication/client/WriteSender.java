@@ -499,6 +499,13 @@ final class WriteSender {
           ask(detours.through(map.server(member), map.server(group.leader())));
         }
       }
+      List<Integer> answering =
+          group.inSyncServers().stream()
+              .filter(id -> clocks.heardWithin(id, Timing.SECOND))
+              .toList();
+      if (map.machinesOf(answering) >= 2) {
+        pending.expectFailover();
+      }
     }
   }
 }
