@@ -50,7 +50,9 @@ final class MemberPlan {
   /** The fullest that a server may be to get a group for the sake of zones or evenness. */
   private final Level levelToImprove;
 
-  private final boolean hasRoomToSplit;
+  /** How many of the round's splits can be made before it has to wait. */
+  private final int possibleSplits;
+
   private final int groupSize;
   private final RandomGenerator random;
   private final MemberChooser chooser;
@@ -72,7 +74,7 @@ final class MemberPlan {
                 .anyMatch(each -> each.state() == State.UP && disk.apply(each.id()) == Level.AMPLE)
             ? Level.AMPLE
             : Level.LOW;
-    hasRoomToSplit = SplitPlan.allHaveRoom(map, disk);
+    possibleSplits = SplitPlan.possibleSplits(map, disk);
     this.groupSize = groupSize;
     this.random = random;
     chooser = new MemberChooser(map, random);
@@ -247,7 +249,7 @@ final class MemberPlan {
 
   private void attempt(Group group, int leaver, IntPredicate worthwhile) {
     // Its halves can then go to different servers, which gives each server more partners.
-    boolean splitsFirst = hasRoomToSplit && map.splitsBefore(group.id()) < Integer.MAX_VALUE;
+    boolean splitsFirst = map.splitsBefore(group.id()) < possibleSplits;
     if (mayChange(group, leaver) && !hasAbsentMember(group) && !splitsFirst) {
       searchesLeft--;
       replace(group, leaver, ELECTIVE_LIMIT, levelToImprove, worthwhile);

@@ -33,7 +33,19 @@ final class SplitPlan {
     return 3 * founders * map.groups().size() < 2 * up * theirGroups;
   }
 
-  static boolean allHaveRoom(ClusterMap map, IntFunction<Level> disk) {
+  /** Groups split in order, so one that takes no writes holds up all that come after it. */
+  static int possibleSplits(ClusterMap map, IntFunction<Level> disk) {
+    if (!map.isSplitting() || !allHaveRoom(map, disk)) {
+      return 0;
+    }
+    return map.groups().stream()
+        .filter(group -> map.machinesOf(map.serving(group)) < 2)
+        .mapToInt(group -> map.splitsBefore(group.id()))
+        .min()
+        .orElse(Integer.MAX_VALUE);
+  }
+
+  private static boolean allHaveRoom(ClusterMap map, IntFunction<Level> disk) {
     return map.servers().stream()
         .allMatch(server -> !server.live() || disk.apply(server.id()) == Level.AMPLE);
   }

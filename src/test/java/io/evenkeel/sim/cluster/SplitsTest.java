@@ -7,7 +7,6 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.store.MemoryDisk;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -153,7 +152,6 @@ class SplitsTest {
   }
 
   @Test
-  @KnownBug(value = "k26-smaller-stalls", failsAt = "the members of sound groups")
   void aNewServerGetsGroupsWhileARoundWaitsForOneThatIsDown() {
     Outages wide = new Outages(1, 9, 1, 24).settle();
     SimCluster nine = wide.cluster;
