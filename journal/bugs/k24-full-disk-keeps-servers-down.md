@@ -18,3 +18,23 @@ Kind: crash or hang
 **Limit.** It is still a race. A program that takes every freed block at once can win it, and must then be stopped. Nothing is lost.
 
 **Test.** `FullStoreTest.whatAnotherProgramTakesOfTheRoomForOpeningIsReplaced`. `itOpensBesideAProgramThatTakesEveryFreedBlockAtOnce` is expected to fail.
+
+## Why the case showed again
+
+It holds on idle cores, and showed at the first run on two busy ones. There were two causes.
+
+- On busy cores, 11 of 20 tries lost the race. The pauses between tries double, so a server had only five in 45 s, and all three servers must open.
+- A store that had opened could lose its first append, and then only read. Room was allocated to the log only if under 128 KiB was free, and only once.
+
+A try whose loan was taken is now repeated at once, until half of the reserves are spent. A short log keeps less room free, so a try costs less.
+On a nearly full disk, each append is allocated before it is written, with up to eight draws. That holds for the coordinators' log too.
+
+| Beside the case's program, on two busy cores | Before | After |
+|---|---|---|
+| Opens with a log of 0.3 MB | 9 of 20 | 20 of 20 |
+
+`FullStoreTest.anOpeningWhoseRoomWasTakenIsRepeatedOnHalfOfTheReserves` and `theLastFreeRoomIsKeptForAnAppendThatCountsOnIt` show the two changes.
+
+**Left.** With a log of 8 MB, no open of 8 succeeded before, and none of 6 with the repeats: each megabyte of the flush is another race.
+Having the lender allocate 2 to 8 MiB ahead of each new table won 10 of 30, and was dropped. A try still lost 6 to 22 MiB of the reserves.
+Opening without the flush is left to try. The checks for lost logs rely on that flush.

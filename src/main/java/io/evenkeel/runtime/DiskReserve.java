@@ -28,6 +28,7 @@ public final class DiskReserve {
   private static final long MARGIN_BYTES = 128 << 10;
 
   private static final int MOST_OF_DISK_ONE_IN = 32;
+  private static final int MOST_DRAWS = 8;
   private static final int O_WRONLY = 1;
   private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final Logger LOG = LoggerFactory.getLogger(DiskReserve.class);
@@ -79,10 +80,16 @@ public final class DiskReserve {
    */
   public synchronized void drawToAppend(Path log, long bytes) {
     long end = log.toFile().length();
-    if (!DiskSpace.of(folder).has(bytes + MARGIN_BYTES) && !allocate(log, end, bytes, true)) {
+    for (int i = 0; i < MOST_DRAWS && !hasRoomToAppend(log, end, bytes); i++) {
       draw(bytes);
       var _ = allocate(log, end, bytes + MARGIN_BYTES * 3 / 4, true);
     }
+  }
+
+  /** A little free room is not to be relied on: another program can take it before the write. */
+  private boolean hasRoomToAppend(Path log, long end, long bytes) {
+    DiskSpace space = DiskSpace.of(folder);
+    return space.has(bytes + wantedBytes) || allocate(log, end, bytes, true);
   }
 
   /** Gives back up to that much whatever is free, and returns what takes it again. */

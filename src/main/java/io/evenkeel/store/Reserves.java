@@ -9,12 +9,17 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.rocksdb.RocksDBException;
 
 /**
  * A store's two reserves of disk. A running server can spend all of the first. The second is only
  * for starting, so that a server which has spent the first can still be restarted. Thread-safe.
  */
 final class Reserves {
+  interface Opening<T> {
+    T open() throws IOException, RocksDBException;
+  }
+
   private static final String FOR_STARTS = "START-RESERVE";
   private static final List<String> NAMES = List.of(DiskReserve.NAME, FOR_STARTS);
 
@@ -52,15 +57,38 @@ final class Reserves {
   }
 
   /**
-   * Frees that much, and returns what takes it back. Opening deletes the logs that it has flushed,
-   * so it ends with about as much room as it began with.
+   * Another program can take the room between a loan and RocksDB's write. A try that is lost so is
+   * repeated at once, until half of the reserves are spent.
    */
-  Runnable lendToOpen(long bytes) {
+  <T> T openDespiteOthers(Opening<T> opening) throws IOException, RocksDBException {
+    long keptBytes = heldBytes() / 2;
+    while (true) {
+      long before = heldBytes();
+      try {
+        return opening.open();
+      } catch (RocksDBException e) {
+        boolean taken = before - heldBytes() >= LARGEST_WRITE_BYTES / 2;
+        if (RocksFolder.isDamage(e) || !taken || heldBytes() <= keptBytes) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
+   * Frees the room to open a store with logs of that size, and returns what takes it back. Opening
+   * deletes the logs that it has flushed, so it ends with about as much room as it began with.
+   */
+  Runnable lendToOpen(long logBytes) {
+    long bytes = logBytes + RocksFolder.SMALL_FILES_BYTES;
+    long nextWriteBytes = Math.min(logBytes, LARGEST_WRITE_BYTES);
     Runnable repayWrites = forWrites.lend(lacking(bytes));
     Runnable repayStarts = forStarts.lend(lacking(bytes));
     long keptBytes = heldBytes() / 2;
     ScheduledExecutorService lender = Executors.newSingleThreadScheduledExecutor();
-    var _ = lender.scheduleWithFixedDelay(() -> makeUp(keptBytes), 0, 500, TimeUnit.MICROSECONDS);
+    var _ =
+        lender.scheduleWithFixedDelay(
+            () -> makeUp(nextWriteBytes, keptBytes), 0, 100, TimeUnit.MICROSECONDS);
     return () -> {
       lender.close();
       repayStarts.run();
@@ -69,10 +97,10 @@ final class Reserves {
   }
 
   /** Replaces what another program has taken of the loan. */
-  private void makeUp(long keptBytes) {
+  private void makeUp(long bytes, long keptBytes) {
     if (heldBytes() > keptBytes) {
-      forWrites.draw(LARGEST_WRITE_BYTES);
-      forStarts.draw(LARGEST_WRITE_BYTES);
+      forWrites.draw(bytes);
+      forStarts.draw(bytes);
     }
   }
 

@@ -53,14 +53,14 @@ public final class RocksDisk implements Disk {
 
   private RocksDisk(RocksFolder folder) throws IOException, RocksDBException {
     this.folder = folder;
-    long bytesToOpen = folder.bytesToOpen();
+    long logBytes = folder.logBytes();
     mark = new SyncMark(folder.path());
     settings = new RocksSettings(mark.read().isPresent());
     var reserves = new Reserves(folder.path());
     Runnable repay = () -> {};
     try {
       folder.check(settings, mark);
-      repay = reserves.lendToOpen(bytesToOpen);
+      repay = reserves.lendToOpen(logBytes);
       String path = folder.path().toString();
       db = RocksDB.open(settings.database(), path, settings.tables(), tables.handles());
     } catch (IOException | RocksDBException e) {
@@ -94,7 +94,7 @@ public final class RocksDisk implements Disk {
       RocksSettings.loadLibrary(path);
       DurableFiles.createFolder(path);
       try {
-        return new RocksDisk(folder);
+        return new Reserves(path).openDespiteOthers(() -> new RocksDisk(folder));
       } catch (RocksDBException e) {
         if (!RocksFolder.isDamage(e)) {
           throw e;

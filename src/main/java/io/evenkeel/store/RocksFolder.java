@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /** Tells whether the store in a folder is damaged, and moves one that is out of the way. */
 public record RocksFolder(Path path) {
+  static final long SMALL_FILES_BYTES = 1 << 20;
   private static final Comparator<Path> BY_NUMBER =
       Comparator.comparingInt((Path each) -> each.toString().length())
           .thenComparing(Comparator.naturalOrder());
@@ -278,7 +279,11 @@ public record RocksFolder(Path path) {
 
   /** Opening writes what the logs hold to tables, and makes a few small files anew. */
   long bytesToOpen() throws IOException {
-    return (1 << 20) + logs().mapToLong(file -> file.toFile().length()).sum();
+    return SMALL_FILES_BYTES + logBytes();
+  }
+
+  long logBytes() throws IOException {
+    return logs().mapToLong(file -> file.toFile().length()).sum();
   }
 
   /** The write-ahead log that is being written, unless the folder cannot be read. */

@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.rescue.Rescue;
+import io.evenkeel.runtime.DiskReserve;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.testing.KnownBug;
 import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /** A real store on a disk that has less room than a compaction or an opening takes. */
 class FullStoreTest {
@@ -130,6 +135,59 @@ class FullStoreTest {
       } finally {
         repay.run();
       }
+    }
+  }
+
+  @Test
+  void anOpeningWhoseRoomWasTakenIsRepeatedOnHalfOfTheReserves(@TempDir Path dir) throws Exception {
+    passesOnASmallDisk(LostTries.class, dir);
+  }
+
+  static final class LostTries {
+    private LostTries() {}
+
+    public static void main(String[] args) throws Exception {
+      Path dir = Path.of(args[0]);
+      new Reserves(dir).fill();
+      leave(0, dir);
+
+      assertThat(triesToOpen(3, dir)).isEqualTo(4);
+      assertThatThrownBy(() -> triesToOpen(100, dir)).isInstanceOf(RocksDBException.class);
+      assertThat(Files.size(dir.resolve("START-RESERVE"))).isGreaterThan(8 << 20);
+    }
+
+    private static int triesToOpen(int lost, Path dir) throws Exception {
+      var reserves = new Reserves(dir);
+      var tries = new AtomicInteger();
+      return reserves.openDespiteOthers(
+          () -> {
+            if (tries.incrementAndGet() > lost) {
+              return tries.get();
+            }
+            String name = reserves.forWrites.heldBytes() > 0 ? DiskReserve.NAME : "START-RESERVE";
+            var _ = new DiskReserve(dir, name, 0).lend(1280 << 10);
+            leave(0, dir);
+            throw new RocksDBException(new Status(Status.Code.IOError, Status.SubCode.NoSpace, ""));
+          });
+    }
+  }
+
+  @Test
+  void theLastFreeRoomIsKeptForAnAppendThatCountsOnIt(@TempDir Path dir) throws Exception {
+    passesOnASmallDisk(LastRoom.class, dir);
+  }
+
+  static final class LastRoom {
+    private LastRoom() {}
+
+    public static void main(String[] args) throws IOException {
+      Path dir = Path.of(args[0]);
+      Path log = Files.createFile(dir.resolve("log"));
+      leave(1 << 20, dir);
+      new Reserves(dir).forWrites.drawToAppend(log, 5_000);
+      leave(0, dir);
+
+      assertThat(Files.write(log, new byte[5_000], StandardOpenOption.APPEND)).hasSize(5_000);
     }
   }
 
