@@ -22,4 +22,5 @@ In the runs before and after that fix, 33 servers did not all start within the c
 
 **Left to try.** Have fewer servers of one machine fill at once. Lowering the compiler's priority would give a founder about a third more: Linux divides the cores by process here, and the optimizing compiler took a quarter of a founder's part.
 
-No test reproduces the stall, since it takes real processes that are short of CPU.
+**Test.** `TrailingIndexesTest.anEditWaitsNoLongerForOneStarvedIndexThanForAFailedServer` is expected to fail. It has the wait that the logs showed: one member's index makes almost no progress, and an edit waits for it.
+It does not starve real processes. Letting the other members cover for that index would pass it, but would not help when all three founders are starved.

@@ -15,4 +15,7 @@ We suspected the greedy search. But on 400 random words in that layout, it level
 
 **Test.** `OrdersTest`, `BalanceIT`, `ReadinessTest` and `SwapSearchTest`.
 
+With this fix, `BalanceIT` changed from green to yellow, and gained a wait of up to 2 minutes for the word to be in `problems`. The wait is gone.
+As before, it judges the first reply after the writes: that one must name the word, be yellow, and have no problem that is about anything else.
+
 **Cost.** Health stays yellow until writes spread such a word or make it rare, so other waits for green time out.

@@ -3,6 +3,7 @@ package io.evenkeel.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
+import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -11,6 +12,18 @@ class TrailingIndexesTest {
   private static final List<Integer> SERVERS = List.of(0, 1, 2);
 
   private final Rig rig = new Rig();
+
+  @Test
+  @KnownBug(value = "k20-growth-stalls-writes", failsAt = "the edit, after 8 s")
+  void anEditWaitsNoLongerForOneStarvedIndexThanForAFailedServer() {
+    rig.put("a", "one");
+    rig.server(rig.follower(0)).index().crawl();
+    var edit = rig.send(rig.op("a", "two"));
+    rig.run(8);
+
+    assertThat(edit).as("the edit, after 8 s").isDone();
+    Rig.written(edit.join());
+  }
 
   @Test
   void aSplitOwesSearchesNoWriteThatIsUnacknowledged() {

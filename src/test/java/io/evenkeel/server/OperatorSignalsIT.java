@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.net.FreeAddresses;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.NodeFolder;
@@ -90,15 +91,34 @@ class OperatorSignalsIT {
     try (TestCluster cluster = TestCluster.start(2, 1)) {
       cluster.send("PUT", "/jobs", "{\"settings\": {\"max_result_window\": 50}}").orThrow();
       load(cluster, 40);
-      NodeFolder router = cluster.local().node("router-0");
-      router.stop();
-      Files.writeString(router.jvmOptions(), "-Devenkeel.rehearsalMillis=100\n");
-      cluster.local().start(router.name());
 
-      assertThat(Wait.until(LONG, () -> health(cluster).path("status").asText().equals("green")))
-          .as(() -> health(cluster).toString())
-          .isTrue();
+      assertThat(logOfAColdRouterUntilGreen(cluster)).contains("Rehearsed");
     }
+  }
+
+  @Test
+  @KnownBug(value = "k21-cold-small-servers", failsAt = "the log at the first green")
+  void smallServersAreWarmedUpToo() throws IOException {
+    try (TestCluster cluster = TestCluster.start(2, 1)) {
+      cluster.send("PUT", "/jobs", "{}").orThrow();
+      load(cluster, 4);
+
+      assertThat(logOfAColdRouterUntilGreen(cluster))
+          .as("the log at the first green")
+          .contains("Rehearsed");
+    }
+  }
+
+  private static String logOfAColdRouterUntilGreen(TestCluster cluster) throws IOException {
+    NodeFolder router = cluster.local().node("router-0");
+    router.stop();
+    Files.writeString(router.jvmOptions(), "-Devenkeel.rehearsalMillis=100\n");
+    cluster.local().start(router.name());
+
+    assertThat(Wait.until(LONG, () -> health(cluster).path("status").asText().equals("green")))
+        .as(() -> health(cluster).toString())
+        .isTrue();
+    return Files.readString(router.log());
   }
 
   private static void load(TestCluster cluster, int thousands) {

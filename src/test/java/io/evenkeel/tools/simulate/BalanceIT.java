@@ -83,8 +83,8 @@ class BalanceIT {
       writes.writeAll(ofOneGroup, "cornered");
       JsonNode health = cluster.get("/_cluster/health");
       assertThat(health.path("unlevelable_words").toString()).contains("cornered");
-      await(() -> cluster.get("/_cluster/health").path("problems").toString().contains("cornered"));
-      assertThat(cluster.get("/_cluster/health").path("status").asText()).isEqualTo("yellow");
+      assertThat(health.path("status").asText()).as("%s", health).isEqualTo("yellow");
+      assertThat(health.path("problems")).allMatch(each -> each.asText().contains("cornered"));
       assertThat(cluster.balance().path("waited").asLong()).isPositive();
 
       writes.deleteAll(ofOneGroup);
