@@ -35,6 +35,9 @@ On a nearly full disk, each append is allocated before it is written, with up to
 
 `FullStoreTest.anOpeningWhoseRoomWasTakenIsRepeatedOnHalfOfTheReserves` and `theLastFreeRoomIsKeptForAnAppendThatCountsOnIt` show the two changes.
 
+On four crowded cores the case then held in two runs of three, and all nine stores opened with no pause. In the third, the starved servers were still comparing their logs after 45 s.
+On two crowded cores it missed that time even with the other program stopped.
+
 **Left.** With a log of 8 MB, no open of 8 succeeded before, and none of 6 with the repeats: each megabyte of the flush is another race.
 Having the lender allocate 2 to 8 MiB ahead of each new table won 10 of 30, and was dropped. A try still lost 6 to 22 MiB of the reserves.
 Opening without the flush is left to try. The checks for lost logs rely on that flush.
