@@ -9,6 +9,7 @@ import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.RocksBytes;
 import io.evenkeel.store.RocksFolder;
 import io.evenkeel.store.RocksLogFile;
+import io.evenkeel.store.RowSeal;
 import io.evenkeel.wire.MalformedException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -41,7 +42,7 @@ final class RocksScraps {
   private final Consumer<Disk.Row> rows;
   private final Steps steps;
 
-  /** That of one log's next step. In a fragment it is too low, but still in order. */
+  /** That of one log's next step. After damage it is too low, but still in order. */
   private long sequence;
 
   private RocksScraps(Consumer<Disk.Row> rows, Steps steps) {
@@ -55,7 +56,8 @@ final class RocksScraps {
       try (Arena arena = Arena.ofConfined()) {
         if (name.endsWith(".log")) {
           var log = new RocksScraps(rows, steps);
-          RocksLogFile.soundWrites(contents(file, arena), log::readBatch, log::readFragment);
+          RocksLogFile.soundWrites(
+              contents(file, arena), log::readBatch, log::readFragment, log::readDamage);
         } else if (name.endsWith(".sst")) {
           TableFile.soundRows(contents(file, arena), rows, steps);
         } else if (name.endsWith(".blob")) {
@@ -95,6 +97,15 @@ final class RocksScraps {
         .ifPresent(at -> readSteps(fragment.position(at)));
   }
 
+  private void readDamage(ByteBuffer damage) {
+    RowSeal.soundRows(
+        damage,
+        row -> {
+          steps.step(row.key(), sequence++, true);
+          rows.accept(row);
+        });
+  }
+
   private static boolean isAListingsRow(ByteBuffer bytes) {
     try {
       byte[] key = RocksBytes.take(bytes, RocksBytes.length(bytes));
@@ -108,7 +119,7 @@ final class RocksScraps {
 
   private void readSteps(ByteBuffer batch) {
     try {
-      for (; batch.hasRemaining(); sequence++) {
+      while (batch.hasRemaining()) {
         int tag = batch.get();
         if (tag == 4 || tag == 5 || tag == 14) {
           var _ = RocksBytes.length(batch);
@@ -122,6 +133,7 @@ final class RocksScraps {
         } else if (tag == 14 || tag == 15) {
           var _ = RocksBytes.take(batch, RocksBytes.length(batch));
         }
+        sequence += tag == RowSeal.LOG_DATA ? 0 : 1;
       }
     } catch (BufferUnderflowException _) {
       // The rest of the batch was in a bad record.

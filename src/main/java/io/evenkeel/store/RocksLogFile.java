@@ -81,14 +81,19 @@ public record RocksLogFile(Path path) {
    *
    * @param writes takes the runs that start where their writes do
    * @param fragments takes those that follow a bad piece
+   * @param damage takes each stretch of a block that is in no sound record
    */
   public static void soundWrites(
-      ByteBuffer file, Consumer<ByteBuffer> writes, Consumer<ByteBuffer> fragments) {
+      ByteBuffer file,
+      Consumer<ByteBuffer> writes,
+      Consumer<ByteBuffer> fragments,
+      Consumer<ByteBuffer> damage) {
     var pieces = new ByteArrayOutputStream();
     Consumer<ByteBuffer> taker = fragments;
     for (int start = 0; start < file.limit(); start += BLOCK_BYTES) {
       ByteBuffer block =
           file.slice(start, Math.min(BLOCK_BYTES, file.limit() - start)).order(LITTLE_ENDIAN);
+      int soundUpTo = 0;
       for (int at = 0; at + HEAD_BYTES <= block.limit(); ) {
         if (!hasOurType(block, at) || !isSound(block, at)) {
           handOver(pieces, taker);
@@ -96,6 +101,7 @@ public record RocksLogFile(Path path) {
           at++;
           continue;
         }
+        damage.accept(block.slice(soundUpTo, at - soundUpTo));
         int type = Byte.toUnsignedInt(block.get(at + TYPE_AT));
         if (type == WHOLE || type == FIRST) {
           handOver(pieces, taker);
@@ -106,7 +112,9 @@ public record RocksLogFile(Path path) {
           pieces.writeBytes(RocksBytes.take(block.slice(at + HEAD_BYTES, length), length));
         }
         at = endOf(block, at);
+        soundUpTo = at;
       }
+      damage.accept(block.slice(soundUpTo, block.limit() - soundUpTo));
     }
     handOver(pieces, taker);
   }

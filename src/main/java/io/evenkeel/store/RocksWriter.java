@@ -162,7 +162,12 @@ final class RocksWriter implements AutoCloseable {
 
   private void add(Disk.Step step) throws RocksDBException {
     switch (step) {
-      case Disk.Step.Put(var table, var key, var value) -> batch.put(tables.of(table), key, value);
+      case Disk.Step.Put(var table, var key, var value) -> {
+        batch.put(tables.of(table), key, value);
+        if (table == Disk.Table.RECORDS && Keys.isOfKind(key, Keys.LISTING)) {
+          batch.putLogData(RowSeal.of(key, value));
+        }
+      }
       case Disk.Step.Delete(var table, var key) -> batch.delete(tables.of(table), key);
       case Disk.Step.DeleteRange(var table, var from, var to) ->
           batch.deleteRange(tables.of(table), from, to);

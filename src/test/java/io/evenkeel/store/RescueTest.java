@@ -10,7 +10,6 @@ import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapMerger;
 import io.evenkeel.rescue.DamagedStore;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
@@ -122,7 +122,6 @@ class RescueTest extends FilledStore {
   }
 
   @Test
-  @KnownBug(value = "k8-rare-losses", failsAt = "the listings after the bad byte")
   void aBadByteInTheWriteAheadLogCostsOneListing() throws IOException {
     List<String> ids = List.of("new-1", "new-2", "new-3");
     try (RecordStore store = open()) {
@@ -140,6 +139,27 @@ class RescueTest extends FilledStore {
       found.addAll(liveSpares(store));
       assertThat(found).contains("before");
       assertThat(found).as("the listings after the bad byte").contains("new-3");
+    }
+  }
+
+  @Test
+  void scatteredDamageInTheWriteAheadLogGivesNoAlteredListing() throws IOException {
+    List<Listing> written =
+        IntStream.range(1_000, 3_000).mapToObj(i -> listing("new-" + i, 1, LISTINGS)).toList();
+    try (RecordStore store = open()) {
+      RecordStore.writeNow(
+          store.disk(),
+          written.stream().flatMap(each -> GroupRepair.rowsOf(0, each).stream()).toList());
+    }
+    byte[] log = Files.readAllBytes(file(".log"));
+    new Random(1).ints(300, 0, log.length).forEach(at -> log[at] ^= 1);
+    Files.write(file(".log"), log);
+
+    try (RecordStore store = open()) {
+      Function<Listing, ByteBuffer> row = each -> ByteBuffer.wrap(RecordStore.LISTING.encode(each));
+      assertThat(spares(store, 0).stream().filter(each -> !IDS.contains(each.id())).map(row))
+          .hasSizeGreaterThan(1_690)
+          .isSubsetOf(written.stream().map(row).toList());
     }
   }
 
