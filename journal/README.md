@@ -44,6 +44,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Checking the promises from outside](verification.md)
 - [What checks each promise](what-checks-what.md)
 - [Noticing that all of a group's disks went back in time](noticing-rollbacks.md)
+- [A returning server keeps a checkpoint](returning-servers-keep-a-checkpoint.md)
 
 ## Searches
 

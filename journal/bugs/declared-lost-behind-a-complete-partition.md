@@ -9,10 +9,11 @@ Kind: lost data
 
 **Cause.** No probe crosses a complete partition. A merge took the registry and the pins whole from one side, and reported success whatever it did.
 
-**Fix.** Each entry and pin has the date of its last change, as have the last 256 removals. A merge that conflicts is rejected, and health is red once two have led for 3 s. The server [sets its writes aside](running-holder-declared-lost.md).
+**Fix.** Each entry and pin has the date of its last change, as have the last 256 removals, and the last 256 changes of aliases and settings. A merge that conflicts is rejected, and health is red once two have led for 3 s. The server [sets its writes aside](running-holder-declared-lost.md).
 
-**What is left.** Where both sides changed one entry, or one index's aliases or settings, one wins. So does one side's log of a group that both wrote to, and only servers that were declared lost set the other's aside. A side that removed over 256 entries can undo the other's new ones.
+**What is left.** Where both sides changed the same entry, alias or setting, one wins. No merge can keep both, and a side cannot tell dead nodes from those behind a complete partition, so only refusing every `declare-lost` of a majority would prevent it.
+One side's log of a group that both wrote to wins too, and only servers that were declared lost set the other's aside. A side that made over 256 such changes can undo the other's.
 
-**Test.** `DeclaredLostTest`, `ForkedMapsTest` and `RivalLeadersTest`. `ForkedMapsTest.bothSidesAliasesAreKept` is expected to fail.
+**Test.** `DeclaredLostTest`, `ForkedMapsTest` and `RivalLeadersTest`. `ForkedMapsTest.manyRemovalsOnOneSideUndoNothingOfTheOther` is expected to fail.
 
-**Cost.** Some 20 bytes of the map for each entry and pin, from level 16.
+**Cost.** Some 20 bytes of the map for each entry, pin and dated change, from level 16. Coordinators parse each definition that changes.

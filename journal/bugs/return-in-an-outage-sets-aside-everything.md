@@ -9,8 +9,8 @@ Kind: wrong answer
 
 **Cause.** No answer was taken for an empty group.
 
-**Fix.** It asks again until the group answers.
+**Fix.** It [keeps its copies](../returning-servers-keep-a-checkpoint.md), and asks again until the group answers.
 
-**Test.** `ReturnedServerIT.oneThatReturnsInAnOutageWaitsToCompare`.
+**Test.** `ReturnedServerIT.oneThatReturnsInAnOutageComparesAfterIt`.
 
-**Cost.** It joins no group meanwhile, and logs why.
+**Cost.** Disk, until then.

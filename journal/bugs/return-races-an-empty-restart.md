@@ -1,16 +1,16 @@
 # A lost holder that returns as its group restarts empty sets nothing aside
 
-Status: open
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of servers that return after `declare-lost`.
 
 **How it showed.** All holders were declared lost, and one registered while an empty restart was proposed but not yet applied. 76 of 300 listings were gone, and health was green. A silent router makes that window 1 s long.
 
-**Cause.** As read in the code: `Leftovers` takes a group that has yet to go on to be waiting for this copy. `GroupRules.recover` does not check that the proposer knew of every server.
+**Cause.** `Leftovers` took a group that had yet to go on to be waiting for this copy. But the restart had been decided without it.
 
-**Fix.** None was tried. `Recover` could carry the number of servers in its proposer's map, and be refused if the holders are lost and there are now more.
+**Fix.** From level 16 a lost holder's return raises the epoch of each of its groups that is down, which outdates the proposal. At any level, the server [keeps each copy until it has compared it](../returning-servers-keep-a-checkpoint.md).
 
-**Test.** `LostHolderReturnsTest.aRestartThatWasProposedBeforeItReturnedIsRefused`, expected to fail.
+**Test.** `LostHolderReturnsTest.aRestartThatWasProposedBeforeItReturnedIsRefused`, and `LeftoversTest.soIsOneOfAGroupThatHasYetToGoOn`.
 
-**Cost.** None.
+**Cost.** The group's servers compare their logs once more.

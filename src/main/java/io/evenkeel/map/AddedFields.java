@@ -9,9 +9,8 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.List;
 
 /**
- * Joins the fields that two forks of a map have added to one definition. That is all that this
- * package reads of one. Its {@code added} gives the mapping version that brought each field, and
- * only a new edition takes a field away.
+ * Joins the fields that two forks of a map have added to one definition. Its {@code added} gives
+ * the mapping version that brought each field, and only a new edition takes a field away.
  */
 final class AddedFields {
   private static final JsonMapper JSON =
@@ -69,7 +68,7 @@ final class AddedFields {
     }
   }
 
-  private static JsonNode read(String definition) {
+  static JsonNode read(String definition) {
     try {
       return JSON.readTree(definition);
     } catch (JsonProcessingException _) {

@@ -35,6 +35,7 @@ public final class Bypass {
           Probe.Hearing,
           Probe.AskSuccessor,
           Probe.AskCommits,
+          Probe.AskCopies,
           Probe.Compare,
           Probe.Fetch,
           CoordinatorCalls.Submit,

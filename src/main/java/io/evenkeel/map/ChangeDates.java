@@ -44,6 +44,7 @@ record ChangeDates(SortedMap<String, String> items, SortedMap<Long, Long> dates,
     var items = new TreeMap<>(map.registry());
     String[] numbers = Objects.requireNonNullElse(items.remove(ENTRY), "0").split(" ", -1);
     items.remove(ClusterMap.LEVEL_ENTRY);
+    items.remove(DefinitionDates.ENTRY);
     map.pinnedWords().forEach(word -> items.put(PINS + word, ""));
     var dates = new TreeMap<Long, Long>();
     for (int i = 1; i < numbers.length; i += 2) {

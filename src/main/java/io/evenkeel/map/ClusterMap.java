@@ -1,5 +1,7 @@
 package io.evenkeel.map;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.wire.Since;
 import java.util.ArrayList;
@@ -32,6 +34,8 @@ public record ClusterMap(
     @Since(9) Growth growth) {
 
   static final String LEVEL_ENTRY = "feature-level";
+
+  private static final int RETURNED_HOLDERS_LEVEL = 16;
 
   /** The map of a cluster in which nothing has happened, and of a node that has heard nothing. */
   public static final ClusterMap EMPTY =
@@ -231,6 +235,18 @@ public record ClusterMap(
   /** The group's holders that are not gone. */
   public List<Integer> holdersLeft(Group group) {
     return group.holders().stream().filter(this::isPresent).toList();
+  }
+
+  /**
+   * The servers that have registered under the names of the group's lost holders, and so may have
+   * their disks. The group can restart from their logs, but does not wait for them.
+   */
+  public List<Integer> returnedHolders(Group group) {
+    return group.holders().stream()
+        .filter(holder -> !isPresent(holder) && featureLevel() >= RETURNED_HOLDERS_LEVEL)
+        .map(holder -> requireNonNull(serverNamed(server(holder).name())).id())
+        .filter(this::isPresent)
+        .toList();
   }
 
   /**

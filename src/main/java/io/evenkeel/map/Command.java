@@ -56,7 +56,8 @@ public sealed interface Command {
 
   /**
    * Starts a group again from one server's log, as a {@link ChangeGroup} that recovers to a set of
-   * that replica alone. When every holder is gone, any server may be the one.
+   * that replica alone. When every holder is gone, any server may be the one. A lost holder that
+   * has returned always may.
    *
    * @param owners the servers that the log's listings name. A log that is behind names some that
    *     the group has dropped, and they become owners again in the same version

@@ -41,6 +41,12 @@ final class Draft {
     return base.version() + 1;
   }
 
+  /** Whether that run's server has started again, or is gone. */
+  boolean hasEnded(Replica run) {
+    ServerInfo server = server(run.server());
+    return server.state() == ServerInfo.State.GONE || server.bootId() != run.bootId();
+  }
+
   int serverCount() {
     return Math.max(base.servers().size(), servers.isEmpty() ? 0 : servers.lastKey() + 1);
   }
@@ -93,7 +99,9 @@ final class Draft {
   void dateChanges() {
     ClusterMap next = whole();
     if (next.featureLevel() >= ChangeDates.FROM_LEVEL) {
-      registry = ChangeDates.after(base, next).registry(next.featureLevel());
+      registry =
+          DefinitionDates.after(base, next)
+              .addedTo(ChangeDates.after(base, next).registry(next.featureLevel()));
     }
   }
 
@@ -120,6 +128,7 @@ final class Draft {
   private boolean hasRoom(Command.SetEntry command, Map<String, String> next) {
     var counted = new TreeMap<>(next);
     counted.remove(ChangeDates.ENTRY);
+    counted.remove(DefinitionDates.ENTRY);
     counted.keySet().removeIf(key -> key.startsWith(Hold.KEYS));
     if (base.featureLevel() >= JOBS_APART_LEVEL) {
       boolean job = command.key().startsWith(JOBS);

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One range of the id hash and the servers that hold it.
  *
- * @param epoch rises by one with each change of leader or in-sync set, and with nothing else. A
- *     restart skips those that a lost map is known to have used
+ * @param epoch rises by one with each change of leader or in-sync set, and when a lost holder
+ *     returns to a group that is down. A restart skips those that a lost map is known to have used
  * @param leader a server of the in-sync set
  * @param members the servers that should hold the group. One that is in sync or an owner but no
  *     longer a member is leaving: its share is moved away, and then it is dropped from both

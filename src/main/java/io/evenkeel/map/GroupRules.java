@@ -67,15 +67,19 @@ final class GroupRules {
     boolean holdersLost =
         group.holders().stream().allMatch(id -> draft.server(id).state() == ServerInfo.State.GONE);
     boolean mayLackWrites = holdersLost || draft.indexes.isEmpty();
+    boolean admitted =
+        holdersLost
+            || (!group.holders().contains(best.server())
+                && draft.whole().returnedHolders(group).contains(best.server()));
     // A late proposal from a run that has ended says nothing about the disks of today.
-    checkEntering(group, best, holdersLost);
+    checkEntering(group, best, admitted);
     if (!mayLackWrites && command.end() != null) {
       commits.checkRestart(command.end());
     }
     change(
         withMoreOwners(group, command.owners()).withEpoch(commits.lastEpoch(group)),
         new Command.ChangeGroup(group.id(), group.epoch(), best.server(), List.of(best), true),
-        holdersLost);
+        admitted);
     commits.restarted(command, mayLackWrites, draft);
   }
 
@@ -106,7 +110,7 @@ final class GroupRules {
     if (Collections.disjoint(group.inSync(), command.inSync())) {
       unless(command.recovery(), INVALID, "the new in-sync set must keep a replica of the last");
       unless(
-          group.inSync().stream().allMatch(this::isFenced),
+          group.inSync().stream().allMatch(draft::hasEnded),
           CONFLICT,
           "a replica of the last in-sync set may still be running");
     }
@@ -145,11 +149,6 @@ final class GroupRules {
             || group.holders().contains(server.id()),
         CONFLICT,
         server.name() + " is neither a member nor a holder");
-  }
-
-  private boolean isFenced(Replica replica) {
-    ServerInfo server = draft.server(replica.server());
-    return server.state() == ServerInfo.State.GONE || server.bootId() != replica.bootId();
   }
 
   void publish(Command.PublishGeneration command) {

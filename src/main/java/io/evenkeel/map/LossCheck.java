@@ -19,22 +19,25 @@ public record LossCheck(
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int SERVERS_ASKED = 32;
 
-  /** Below this feature level only coordinators pass calls on, and none says if it has a store. */
+  /** Below this feature level only coordinators pass calls on, and no node says what it stores. */
   private static final int LEVEL = 16;
 
   /**
-   * Whether the server answers. One that is up, and whose group is down all the same, does not
-   * count: it has come back without its copy.
+   * Whether the server answers. One that is up, and whose groups are down all the same, counts only
+   * if it has a sound copy of one of them, since they may be waiting for the copies that it has
+   * lost.
    */
   public CompletableFuture<Boolean> findsServer(ServerInfo server) {
-    List<Group> groups = map.groupsOf(server.id());
-    boolean lacksCopy =
-        server.live()
-            && groups.stream()
-                .anyMatch(
-                    group -> group.holders().contains(server.id()) && map.serving(group).isEmpty());
-    if (lacksCopy || server.state() == ServerInfo.State.GONE) {
+    if (server.state() == ServerInfo.State.GONE) {
       return completedFuture(false);
+    }
+    List<Integer> down =
+        map.groupsOf(server.id()).stream()
+            .filter(group -> group.holders().contains(server.id()) && map.serving(group).isEmpty())
+            .map(Group::id)
+            .toList();
+    if (server.live() && !down.isEmpty()) {
+      return affirms(server.address(), new Probe.AskCopies(down));
     }
     // The reply has a name, and another server may have taken over the address.
     return bypass
@@ -45,11 +48,14 @@ public record LossCheck(
 
   /** Whether the coordinator answers, and has a store. */
   public CompletableFuture<Boolean> findsCoordinator(int index) {
-    Address address = coordinators.get(index);
+    return affirms(coordinators.get(index), new CoordinatorCalls.AskStore());
+  }
+
+  private CompletableFuture<Boolean> affirms(Address node, Bypass.Passable<Boolean> question) {
     return map.featureLevel() < LEVEL
         ? completedFuture(false)
         : bypass
-            .callThrough(waysTo(address), address, new CoordinatorCalls.AskStore(), TIMEOUT)
+            .callThrough(waysTo(node), node, question, TIMEOUT)
             .thenApply(replies -> replies.contains(true));
   }
 

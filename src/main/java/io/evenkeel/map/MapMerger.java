@@ -23,6 +23,18 @@ public final class MapMerger {
   private record Essentials(
       Lineage lineage, List<String> servers, List<Long> epochs, List<IndexInfo> indexes) {}
 
+  /** An index as one of the two maps has it. */
+  private record Fork(ClusterMap map, IndexInfo index) {
+    String joinedWith(Fork other) {
+      if (!ChangeDates.areIn(map) && !ChangeDates.areIn(other.map)) {
+        return index.definition();
+      }
+      String joined =
+          DefinitionDates.of(map).join(index, other.index, DefinitionDates.of(other.map));
+      return AddedFields.join(joined, other.index.definition());
+    }
+  }
+
   private static final String OTHER_CLUSTER =
       "is that of another cluster, which --new-cluster made from the same settings";
   private static final Codec<Essentials> ESSENTIALS = Codec.of(Essentials.class);
@@ -63,7 +75,7 @@ public final class MapMerger {
         && map.groups().size() >= known.groups().size()
         && splitUpTo(map.groups().size(), known).stream()
             .allMatch(each -> map.group(each.id()).epoch() >= each.epoch())
-        && known.indexes().stream().allMatch(each -> covers(map, each))
+        && known.indexes().stream().allMatch(each -> covers(map, known, each))
         && map.indexes().stream().noneMatch(known.lineage()::deletes);
   }
 
@@ -72,10 +84,11 @@ public final class MapMerger {
         || (ChangeDates.areIn(map) && ChangeDates.of(map).covers(ChangeDates.of(known)));
   }
 
-  private static boolean covers(ClusterMap map, IndexInfo known) {
-    IndexInfo listed = map.index(known.id());
-    return map.lineage().deletes(known)
-        || (listed != null && definition(listed, known, ChangeDates.areIn(map)).equals(listed));
+  private static boolean covers(ClusterMap map, ClusterMap known, IndexInfo index) {
+    IndexInfo listed = map.index(index.id());
+    return map.lineage().deletes(index)
+        || (listed != null
+            && definition(new Fork(map, listed), new Fork(known, index)).equals(listed));
   }
 
   /** Why the two cannot be joined, as the end of a sentence about the coordinators' map. */
@@ -157,7 +170,9 @@ public final class MapMerger {
         dated ? items.pinnedWords() : pinned.pinnedWords(),
         lineage,
         dated
-            ? items.registry(Math.max(later.featureLevel(), earlier.featureLevel()))
+            ? DefinitionDates.of(later)
+                .mergedWith(DefinitionDates.of(earlier))
+                .addedTo(items.registry(Math.max(later.featureLevel(), earlier.featureLevel())))
             : (earlier.featureLevel() > later.featureLevel() ? earlier : later).registry(),
         (map.growth().wanted() > found.growth().wanted() ? map : found).growth());
   }
@@ -211,11 +226,13 @@ public final class MapMerger {
   }
 
   private static List<IndexInfo> indexes(ClusterMap map, ClusterMap found, Lineage lineage) {
-    boolean joinsFields = ChangeDates.areIn(map) || ChangeDates.areIn(found);
     var byId = new TreeMap<Long, IndexInfo>();
     Stream.concat(map.indexes().stream(), found.indexes().stream())
         .filter(index -> !lineage.deletes(index))
-        .forEach(index -> byId.merge(index.id(), index, (a, b) -> definition(a, b, joinsFields)));
+        .forEach(
+            index ->
+                byId.merge(
+                    index.id(), index, (a, b) -> definition(new Fork(map, a), new Fork(found, b))));
     // A write may have created a missing index again. The first of that name keeps it.
     var byAge = new ArrayList<>(byId.values());
     byAge.sort(Comparator.comparingLong(IndexInfo::createdMillis));
@@ -229,16 +246,13 @@ public final class MapMerger {
   }
 
   /** Of two definitions with one number, the server's is the one that listings were written to. */
-  private static IndexInfo definition(IndexInfo listed, IndexInfo found, boolean joinsFields) {
-    if (listed.equals(found)) {
-      return listed;
+  private static IndexInfo definition(Fork listed, Fork found) {
+    if (listed.index.equals(found.index)) {
+      return listed.index;
     }
-    boolean keepsListed = listed.mappingVersion() > found.mappingVersion();
-    IndexInfo kept = keepsListed ? listed : found;
-    String other = (keepsListed ? found : listed).definition();
-    String joined = joinsFields ? AddedFields.join(kept.definition(), other) : kept.definition();
-    return joined.equals(kept.definition()) && listed.mappingVersion() != found.mappingVersion()
-        ? kept
-        : kept.definedAs(joined);
+    int lead = listed.index.mappingVersion() - found.index.mappingVersion();
+    IndexInfo kept = (lead > 0 ? listed : found).index;
+    String joined = lead > 0 ? listed.joinedWith(found) : found.joinedWith(listed);
+    return joined.equals(kept.definition()) && lead != 0 ? kept : kept.definedAs(joined);
   }
 }

@@ -109,7 +109,10 @@ public final class MapState {
         .forEachOrdered(i -> rejections[i] = attempt(draft, batch.get(i)));
     draft.settleHolds();
     MapDelta delta = draft.delta();
-    if (delta != null && (delta.registry() != null || delta.pinnedWords() != null)) {
+    if (delta != null
+        && (delta.registry() != null
+            || delta.pinnedWords() != null
+            || !delta.indexes().isEmpty())) {
       draft.dateChanges();
       delta = draft.delta();
     }

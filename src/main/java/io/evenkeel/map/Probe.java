@@ -61,6 +61,10 @@ public record Probe() implements Bypass.Passable<Probe.Reply> {
     public static final Duration TIMEOUT = Duration.ofSeconds(2);
   }
 
+  /** Asks a server whether it has a sound copy of any of those groups. */
+  @Since(16)
+  public record AskCopies(List<Integer> groups) implements Bypass.Passable<Boolean> {}
+
   /** Tells a coordinator that the sender knows a map which the coordinators' may not cover. */
   public record Offer() implements Message {}
 

@@ -46,6 +46,22 @@ final class ServerRules {
             command.bootId(),
             liveState(id),
             filling));
+    if (known != null && known.id() != id) {
+      outdateRestarts(known.id(), id);
+    }
+  }
+
+  /**
+   * A restart that was proposed before a lost holder returned has not taken its log into account.
+   */
+  private void outdateRestarts(int lost, int returned) {
+    ClusterMap map = draft.whole();
+    for (Group group : map.groupsOf(lost)) {
+      if (map.returnedHolders(group).contains(returned)
+          && group.inSync().stream().allMatch(draft::hasEnded)) {
+        draft.put(group.withEpoch(group.epoch() + 1));
+      }
+    }
   }
 
   private @Nullable ServerInfo newestNamed(String name) {

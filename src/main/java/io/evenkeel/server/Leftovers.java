@@ -6,23 +6,20 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.ScanPage;
-import io.evenkeel.runtime.Calls;
 import io.evenkeel.store.Edit;
+import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.SetAside;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -39,7 +36,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Leftovers {
   private static final Logger LOG = LoggerFactory.getLogger(Leftovers.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int PAGE_LISTINGS = 1_000;
 
   /** How a version here compares with the cluster's. */
@@ -85,19 +81,26 @@ final class Leftovers {
   /** One index's listings of a copy here that now belong to one group. */
   private record Piece(int own, int heir, long indexId) {}
 
+  /** Asks a server for a page, and gives null if it does not answer. */
+  interface Servers {
+    @Nullable ScanPage scan(ServerInfo server, ScanGroup request);
+  }
+
   private final RecordStore store;
   private final ClusterMap kept;
   private final @Nullable ServerInfo formerSelf;
-  private final Calls calls;
-  private final Set<Piece> compared = new HashSet<>();
-  private final Set<Integer> awaited = new HashSet<>();
+  private final Servers servers;
+
+  /** The server that has shown what it has of each piece. That proves nothing once it is gone. */
+  private final Map<Piece, Integer> witnesses = new HashMap<>();
+
   private boolean foundAny;
 
-  /** Takes the map that the store was written under, and this server's name. */
-  Leftovers(RecordStore store, ClusterMap kept, String name, Calls calls) {
+  /** Takes this server's name. The store must still have the map that it was written under. */
+  Leftovers(RecordStore store, String name, Servers servers) {
     this.store = store;
-    this.kept = kept;
-    this.calls = calls;
+    this.servers = servers;
+    kept = new KeptMap(store).read(name);
     formerSelf = kept.serverNamed(name);
   }
 
@@ -105,10 +108,7 @@ final class Leftovers {
     return foundAny;
   }
 
-  /**
-   * Compares what it can, and says whether the copies may now be replaced. A group that has yet to
-   * go on waits for this copy, and one that has kept a holder may need this server to.
-   */
+  /** Compares what it can, and says whether that was all. */
   boolean compare(ClusterMap map) {
     boolean done = true;
     for (int own : kept.laidOut() ? store.groups() : List.<Integer>of()) {
@@ -116,22 +116,13 @@ final class Leftovers {
       boolean allLost = map.holdersLeft(before).isEmpty();
       if (allLost || (wasLostHolder(before, map) && !store.isFlawed(own))) {
         for (IndexInfo index : map.indexes()) {
-          for (Group heir : heirsThatWentOn(own, index.id(), map)) {
-            if (!compare(new Piece(own, heir.id(), index.id()), map) && allLost) {
-              done = false;
-              noteAwaited(heir);
-            }
+          for (int heir : heirsOf(own, index.id(), map)) {
+            done &= compare(new Piece(own, heir, index.id()), map);
           }
         }
       }
     }
     return done;
-  }
-
-  private void noteAwaited(Group group) {
-    if (awaited.add(group.id())) {
-      LOG.warn("This server waits for group {} to answer, to compare their listings", group.id());
-    }
   }
 
   private boolean wasLostHolder(Group before, ClusterMap map) {
@@ -140,30 +131,32 @@ final class Leftovers {
         && !map.holdersLeft(before).contains(formerSelf.id());
   }
 
-  private List<Group> heirsThatWentOn(int own, long indexId, ClusterMap map) {
+  /** None if the copy has no listing of that index. */
+  private List<Integer> heirsOf(int own, long indexId, ClusterMap map) {
+    boolean noneLogged = unapplied(own, indexId).isEmpty();
     try (RecordReader.Scan scan = store.scan(own, indexId)) {
-      return scan.depth() == RecordReader.Scan.NOT_HELD
-              || (scan.next() == null && unapplied(own, indexId).isEmpty())
+      return scan.depth() == RecordReader.Scan.NOT_HELD || (noneLogged && scan.next() == null)
           ? List.of()
-          : map.ranges().heirsOf(own, scan.depth()).stream()
-              .map(map::group)
-              .filter(heir -> !map.holdersLeft(heir).isEmpty() || !map.serving(heir).isEmpty())
-              .toList();
+          : map.ranges().heirsOf(own, scan.depth());
     }
   }
 
   /** Returns false if the group does not answer. */
   private boolean compare(Piece piece, ClusterMap map) {
-    if (!compared.contains(piece)) {
-      versionsOf(piece, map)
-          .ifPresent(
-              theirs -> {
-                setAside(piece, map, theirs, Age.NEWER, "");
-                setAside(piece, map, theirs, Age.CONTESTED, "-contested");
-                compared.add(piece);
-              });
+    Integer witness = witnesses.get(piece);
+    if (witness != null && map.server(witness).state() != ServerInfo.State.GONE) {
+      return true;
     }
-    return compared.contains(piece);
+    for (int server : map.serving(map.group(piece.heir))) {
+      Optional<Map<String, Written>> theirs = versionsOf(piece, map, map.server(server));
+      if (theirs.isPresent()) {
+        setAside(piece, map, theirs.get(), Age.NEWER, "");
+        setAside(piece, map, theirs.get(), Age.CONTESTED, "-contested");
+        witnesses.put(piece, server);
+        return true;
+      }
+    }
+    return false;
   }
 
   private void setAside(
@@ -203,9 +196,9 @@ final class Leftovers {
       ClusterMap map,
       Function<Stream<Listing>, Stream<T>> choice,
       BiFunction<String, Iterable<T>, Path> file) {
+    Map<String, Listing> logged = unapplied(piece.own, piece.indexId);
     try (RecordReader.Scan scan =
         store.scanFrom(piece.own, piece.indexId, map.ranges().firstHash(piece.heir))) {
-      Map<String, Listing> logged = unapplied(piece.own, piece.indexId);
       Predicate<Listing> inHeir = listing -> map.ranges().groupOf(listing.hash()) == piece.heir;
       Stream<Listing> all =
           Stream.concat(
@@ -224,7 +217,10 @@ final class Leftovers {
     }
   }
 
-  /** By id. After a power cut, acknowledged writes may be only in the log. */
+  /**
+   * By id. After a power cut, acknowledged writes may be only in the log. It is read before a scan
+   * opens, so that no entry is applied unseen in between.
+   */
   private Map<String, Listing> unapplied(int group, long indexId) {
     var listings = new LinkedHashMap<String, Listing>();
     store.readUnapplied(
@@ -240,26 +236,19 @@ final class Leftovers {
   }
 
   /** By id. */
-  private Optional<Map<String, Written>> versionsOf(Piece piece, ClusterMap map) {
+  private Optional<Map<String, Written>> versionsOf(
+      Piece piece, ClusterMap map, ServerInfo server) {
     Map<String, Written> versions = new HashMap<>();
     long last = map.ranges().lastHash(piece.heir);
     for (Long from = map.ranges().firstHash(piece.heir); from != null; ) {
-      Optional<ScanPage> page =
-          page(new ScanGroup(piece.heir, piece.indexId, from, last, PAGE_LISTINGS), map);
-      if (page.isEmpty()) {
+      ScanPage page =
+          servers.scan(server, new ScanGroup(piece.heir, piece.indexId, from, last, PAGE_LISTINGS));
+      if (page == null) {
         return Optional.empty();
       }
-      page.get().listings().forEach(each -> versions.put(each.id(), Written.of(each)));
-      from = page.get().next();
+      page.listings().forEach(each -> versions.put(each.id(), Written.of(each)));
+      from = page.next();
     }
     return Optional.of(versions);
-  }
-
-  private Optional<ScanPage> page(ScanGroup request, ClusterMap map) {
-    return map.serving(map.group(request.group())).stream()
-        .map(server -> calls.call(map.server(server).address(), request, TIMEOUT))
-        .map(reply -> reply.exceptionally(_ -> null).join())
-        .filter(Objects::nonNull)
-        .findFirst();
   }
 }

@@ -13,7 +13,9 @@ import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.net.NettyNetwork;
+import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.ReplicationParts;
+import io.evenkeel.replication.ScanPage;
 import io.evenkeel.replication.server.Replication;
 import io.evenkeel.rescue.Rescue;
 import io.evenkeel.runtime.Calls;
@@ -52,6 +54,7 @@ import org.slf4j.LoggerFactory;
 public final class ServerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
   private static final Duration COMPARISON_PAUSE = Duration.ofSeconds(1);
+  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(5);
 
   private final ClusterConfig cluster;
   private final NodeConfig node;
@@ -161,16 +164,30 @@ public final class ServerNode implements AutoCloseable {
   }
 
   private void compareAndJoin(Replica self) {
-    try {
-      var leftovers = new Leftovers(store, kept, node.name(), calls);
-      while (!closed && !leftovers.compare(maps.current())) {
+    try (var old = new OldCopies(node.data(), cluster.clusterId(), node.name(), this::scan)) {
+      old.compareOrKeep(store, maps.current());
+      join(self);
+      watchForLoss(self);
+      while (!closed && !old.compareKept(maps.current())) {
         Platform.parkNanos(COMPARISON_PAUSE.toNanos());
       }
     } catch (StoreException e) {
       fail(e);
-      return;
     }
-    join(self);
+  }
+
+  /** The call's own timeout ends with this run's loop, and the next run needs its checkpoints. */
+  private @Nullable ScanPage scan(ServerInfo server, ScanGroup request) {
+    return closed
+        ? null
+        : calls
+            .call(server.address(), request, SCAN_TIMEOUT)
+            .orTimeout(SCAN_TIMEOUT.toSeconds() + 1, TimeUnit.SECONDS)
+            .exceptionally(_ -> null)
+            .join();
+  }
+
+  private void watchForLoss(Replica self) {
     var gone = new AtomicBoolean();
     maps.subscribe(
         Runnable::run,
@@ -184,8 +201,7 @@ public final class ServerNode implements AutoCloseable {
   /** Nobody asks a server that is gone, so health could not tell of what it has set aside. */
   private void rejoinIfNeeded() {
     try {
-      var leftovers =
-          new Leftovers(store, new KeptMap(store).read(node.name()), node.name(), calls);
+      var leftovers = new Leftovers(store, node.name(), this::scan);
       while (!closed && !leftovers.foundAny()) {
         var _ = leftovers.compare(maps.current());
         Platform.parkNanos(COMPARISON_PAUSE.toNanos());

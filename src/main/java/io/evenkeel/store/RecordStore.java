@@ -282,6 +282,11 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return durable;
   }
 
+  /** Makes a durable copy of a real store in a new folder, which shares its files. It blocks. */
+  public void checkpoint(Path folder) {
+    ((RocksDisk) disk).checkpoint(folder);
+  }
+
   public DiskSpace.Level space() {
     return disk.space();
   }

@@ -16,7 +16,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -237,6 +239,22 @@ public final class RocksDisk implements Disk {
     } catch (RocksDBException e) {
       throw failed(e);
     }
+  }
+
+  void checkpoint(Path target) {
+    var _ =
+        whileOpen(
+            () -> {
+              try (Checkpoint checkpoint = Checkpoint.create(db)) {
+                room.makeFor(folder.bytesToOpen());
+                checkpoint.createCheckpoint(target.toString());
+                IOUtils.fsync(
+                    requireNonNull(target.toAbsolutePath().getParent()), /* isDir= */ true);
+                return target;
+              } catch (IOException | RocksDBException e) {
+                throw failed(e); // A failed read would count as a sign of damage.
+              }
+            });
   }
 
   /** Does now what is otherwise done every few seconds. */

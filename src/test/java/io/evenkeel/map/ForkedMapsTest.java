@@ -51,8 +51,7 @@ class ForkedMapsTest {
 
   @Test
   void aMappingThatBothChangedLosesNoField() {
-    ClusterMap base =
-        after(START, new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 1, 1));
+    ClusterMap base = withAnIndex();
     ClusterMap lost = grow(base, "job.pay");
     byte[] listing = "{\"job\": {\"pay\": \"high\"}}".getBytes(UTF_8);
 
@@ -66,8 +65,7 @@ class ForkedMapsTest {
   @Test
   @KnownBug(value = "k8-rare-losses", failsAt = "the other side's words")
   void aFieldThatTheyGaveDifferentTypesLosesNoValue() {
-    ClusterMap base =
-        after(START, new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 1, 1));
+    ClusterMap base = withAnIndex();
     byte[] listing = "{\"pay\": \"high\"}".getBytes(UTF_8);
 
     ClusterMap merged = MapMerger.merge(grow(base, "pay"), grow(grow(base, "pay", "long"), "zip"));
@@ -114,16 +112,63 @@ class ForkedMapsTest {
   }
 
   @Test
-  @KnownBug(value = "declared-lost-behind-a-complete-partition", failsAt = "the merged aliases")
+  @KnownBug(value = "declared-lost-behind-a-complete-partition", failsAt = "the merged entries")
+  void manyRemovalsOnOneSideUndoNothingOfTheOther() {
+    ClusterMap busy = START;
+    for (int i = 0; i < 300; i++) {
+      busy = set(set(busy, "job-" + i, "running"), "job-" + i, null);
+    }
+
+    ClusterMap merged = MapMerger.merge(busy, set(START, "template", "1"));
+
+    assertThat(merged.registry()).as("the merged entries").containsKey("template");
+  }
+
+  @Test
   void bothSidesAliasesAreKept() {
-    ClusterMap base =
-        after(START, new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 1, 1));
+    ClusterMap base = withAnIndex();
 
     ClusterMap merged = MapMerger.merge(alias(base, "near"), alias(base, "far"));
 
     assertThat(Schema.parse(merged.indexes().getFirst().definition()).aliasNames())
         .as("the merged aliases")
         .contains("near", "far");
+  }
+
+  @Test
+  void aRemovedAliasStaysRemovedAndEachSidesSettingsHold() {
+    ClusterMap base = alias(withAnIndex(), "old");
+    ClusterMap one = configure(alias(base, "new"), "{\"max_result_window\": 7}");
+    ClusterMap other =
+        configure(grow(grow(base, "zip"), "pay"), "{\"search.default_pipeline\": \"clean\"}");
+
+    for (ClusterMap merged : merges(one, other)) {
+      String definition = merged.indexes().getFirst().definition();
+      assertThat(Schema.parse(definition).aliasNames()).containsExactly("new");
+      assertThat(definition).contains("max_result_window", "clean", "zip");
+    }
+  }
+
+  @Test
+  void aMapCoversAllItsAncestorsThoughItForgetsOldChangesOfAliases() {
+    var random = new Random(1);
+    var maps = new ArrayList<>(List.of(withAnIndex()));
+    for (int i = 0; i < 1_000; i++) {
+      maps.add(alias(maps.getLast(), "alias-" + random.nextInt(500)));
+    }
+
+    assertThat(maps).allMatch(each -> MapMerger.covers(maps.getLast(), each));
+    assertThat(maps.getLast().registry().toString().length()).isLessThan(8_000);
+  }
+
+  private static ClusterMap withAnIndex() {
+    return after(START, new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 1, 1));
+  }
+
+  private static ClusterMap configure(ClusterMap map, String settings) {
+    IndexInfo index = map.indexes().getFirst();
+    String changed = Schema.parse(index.definition()).withSettings(StrictJson.stored(settings));
+    return after(map, new Command.UpdateIndex(index.id(), index.mappingVersion(), changed));
   }
 
   private static ClusterMap alias(ClusterMap map, String name) {

@@ -2,7 +2,6 @@ package io.evenkeel.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.Wait;
@@ -105,10 +104,6 @@ class ReturnedServerIT {
   }
 
   @Test
-  @KnownBug(
-      value = "resumed-lost-server-is-silent",
-      failsAt = "health names the listings",
-      sometimes = true)
   void oneThatRanOnAfterItWasDeclaredLostNeedsNoRestart() throws IOException {
     try (TestCluster cluster = TestCluster.start(2, 1)) {
       cluster.send("PUT", "/jobs/_doc/a", "{}").orThrow();
@@ -124,7 +119,7 @@ class ReturnedServerIT {
   }
 
   @Test
-  void oneThatReturnsInAnOutageWaitsToCompare() throws IOException {
+  void oneThatReturnsInAnOutageComparesAfterIt() throws IOException {
     try (TestCluster cluster = TestCluster.start(2, 1)) {
       List.of("a", "b").forEach(id -> cluster.send("PUT", "/jobs/_doc/" + id, "{}").orThrow());
       replaceAllServers(cluster);

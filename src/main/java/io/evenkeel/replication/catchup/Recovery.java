@@ -87,7 +87,7 @@ public final class Recovery {
     Group group = member.group();
     if (host.ended(host.self)
         || !group.inSync().stream().allMatch(host::ended)
-        || !(group.involves(host.self.server()) || holdersAreLost(group))) {
+        || !(group.involves(host.self.server()) || mayEnter(group, host.self.server()))) {
       if (!host.map.serving(group).isEmpty()) {
         unpooled.clear(group);
       } else if (member.log().flaw() != Flaw.NONE && !host.ended(host.self)) {
@@ -144,7 +144,8 @@ public final class Recovery {
     receive(report);
     if (host.now() - reportedNanos >= (toAll ? REPORT_LIFE / 3 : Timing.HEARTBEAT)) {
       reportedNanos = host.now();
-      Stream.concat(host.map.awaitedBy(group).stream(), group.members().stream())
+      Stream.of(host.map.awaitedBy(group), group.members(), host.map.returnedHolders(group))
+          .flatMap(List::stream)
           .distinct()
           .filter(server -> server != host.self.server())
           .forEach(server -> host.send(server, report));
@@ -177,7 +178,8 @@ public final class Recovery {
   private boolean mayEnter(Group group, int server) {
     return group.members().contains(server)
         || group.holders().contains(server)
-        || holdersAreLost(group);
+        || holdersAreLost(group)
+        || host.map.returnedHolders(group).contains(server);
   }
 
   private Stream<LogReport> candidates(Group group) {

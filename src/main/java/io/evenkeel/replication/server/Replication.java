@@ -42,6 +42,7 @@ import io.evenkeel.replication.reads.Refreshes;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.store.EntryHistory;
 import io.evenkeel.store.Excerpt;
+import io.evenkeel.store.Flaw;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.GroupState;
 import io.evenkeel.store.StoreException;
@@ -110,6 +111,12 @@ public final class Replication implements ShareGuard, Mover {
             Probe.Hearing.class,
             loop,
             _ -> CompletableFuture.completedFuture(host.neighbours.heard()));
+    parts
+        .calls()
+        .serve(
+            Probe.AskCopies.class,
+            loop,
+            ask -> completedFuture(ask.groups().stream().anyMatch(this::hasSoundCopy)));
     new Scrub(host, members).start();
     parts.index().onProgress(host.indexWaits::stepped);
     loop.execute(this::tick);
@@ -121,6 +128,11 @@ public final class Replication implements ShareGuard, Mover {
    */
   public CompletableFuture<StoreException> failure() {
     return failure;
+  }
+
+  private boolean hasSoundCopy(int group) {
+    Member member = members.get(group);
+    return member != null && member.log().flaw() == Flaw.NONE && member.log().last().position() > 0;
   }
 
   /** Whether that group's other members have lately confirmed that this run is in sync. */

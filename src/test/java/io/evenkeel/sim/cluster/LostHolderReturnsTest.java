@@ -9,7 +9,7 @@ import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
-import io.evenkeel.testing.KnownBug;
+import io.evenkeel.store.MemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,17 +23,12 @@ class LostHolderReturnsTest {
   private int boots;
 
   @Test
-  @KnownBug(value = "newest-disk-returns-to-a-rollback", failsAt = "the group's servers")
   void itsNewestDiskEndsTheWaitAfterARollback() {
     var disks = new ArrayList<>(run.backUp());
     assertThat(run.writeStallMillis()).isLessThan(15_000);
     run.runMillis(2_000);
     int lost = cluster.map().group(0).holders().getFirst();
-    int place =
-        cluster.servers.stream()
-            .map(each -> each.address)
-            .toList()
-            .indexOf(cluster.map().server(lost).address());
+    int place = placeOf(lost);
     disks.set(place, run.backUp().get(place));
     cluster.servers.forEach(ServerProcess::cutPower);
     apply(new Command.DeclareLost(lost));
@@ -44,10 +39,10 @@ class LostHolderReturnsTest {
         .filteredOn(group -> group.holders().contains(lost))
         .as("the group's servers")
         .allMatch(group -> !cluster.map().serving(group).isEmpty());
+    assertThat(cluster.map().serving(cluster.map().group(0))).hasSizeGreaterThanOrEqualTo(3);
   }
 
   @Test
-  @KnownBug(value = "return-races-an-empty-restart", failsAt = "the restart")
   void aRestartThatWasProposedBeforeItReturnedIsRefused() {
     assertThat(run.writeStallMillis()).isLessThan(15_000);
     cluster.servers.forEach(ServerProcess::cutPower);
@@ -63,6 +58,36 @@ class LostHolderReturnsTest {
     var _ = register(holders.getLast());
 
     assertThat(outcomeOf(restart)).as("the restart").isNotInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void aHolderThatWaitsForTheOthersPassesForLostOnlyWithoutItsCopy() {
+    assertThat(run.writeStallMillis()).isLessThan(15_000);
+    int holder = cluster.map().group(0).holders().getFirst();
+    ServerProcess server = cluster.servers.get(placeOf(holder));
+    cluster.servers.forEach(ServerProcess::cutPower);
+    server.start();
+    assertThat(isFoundLater(holder)).as("found with its copy").isTrue();
+
+    server.cutPower();
+    server.disk = new MemoryDisk();
+    server.start();
+    assertThat(isFoundLater(holder)).as("found on an empty disk").isFalse();
+  }
+
+  private boolean isFoundLater(int server) {
+    run.runMillis(30_000);
+    assertThat(cluster.map().serving(cluster.map().group(0))).isEmpty();
+    var found = operator.lossCheck().findsServer(cluster.map().server(server));
+    cluster.await(found::isDone, Duration.ofSeconds(30), () -> "no answer");
+    return found.join();
+  }
+
+  private int placeOf(int server) {
+    return cluster.servers.stream()
+        .map(each -> each.address)
+        .toList()
+        .indexOf(cluster.map().server(server).address());
   }
 
   private Replica register(ServerInfo was) {

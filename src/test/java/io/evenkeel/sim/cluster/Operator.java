@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.LossCheck;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.RemoteCoordinators;
@@ -49,6 +50,10 @@ final class Operator {
     } else {
       then.accept(outcome);
     }
+  }
+
+  LossCheck lossCheck() {
+    return new LossCheck(coordinators.bypass(), maps.current(), List.of(), List.of());
   }
 
   void drain(ServerProcess server, int id) {

@@ -1,0 +1,101 @@
+package io.evenkeel.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.store.KeptMap;
+import io.evenkeel.store.RecordStore;
+import io.evenkeel.store.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a server join before it has compared all its {@link Leftovers}, since a group that does not
+ * answer may be waiting for it. Joining can replace any copy, so the comparison goes on from a
+ * checkpoint of the store, in this run or a later one. It blocks, and is for one thread.
+ */
+final class OldCopies implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(OldCopies.class);
+  private static final String PREFIX = "uncompared-";
+
+  private record Checkpoint(RecordStore store, Leftovers leftovers) {}
+
+  private final Path data;
+  private final String clusterId;
+  private final String name;
+  private final Leftovers.Servers servers;
+  private final Map<Path, Checkpoint> open = new HashMap<>();
+
+  /** Takes the server's data folder and its name. */
+  OldCopies(Path data, String clusterId, String name, Leftovers.Servers servers) {
+    this.data = data;
+    this.clusterId = clusterId;
+    this.name = name;
+    this.servers = servers;
+  }
+
+  /** Returns once the store's copies may be replaced. */
+  void compareOrKeep(RecordStore store, ClusterMap map) {
+    if (!new Leftovers(store, name, servers).compare(map)) {
+      Path folder = data.resolve(PREFIX + new KeptMap(store).read(name).version());
+      if (Files.notExists(folder)) {
+        store.checkpoint(folder);
+      }
+      LOG.warn("This server keeps its old copies in {} until their groups answer", folder);
+    }
+  }
+
+  /** Compares what it can, and says whether no checkpoint is left. */
+  boolean compareKept(ClusterMap map) {
+    try {
+      for (Path folder : folders()) {
+        if (open.computeIfAbsent(folder, this::open).leftovers.compare(map)) {
+          delete(folder);
+        }
+      }
+      return open.isEmpty();
+    } catch (IOException | StoreException e) {
+      LOG.warn("This server cannot compare its old copies yet: {}", e.toString());
+      close();
+      return false;
+    }
+  }
+
+  private List<Path> folders() throws IOException {
+    try (Stream<Path> all = Files.list(data)) {
+      return all.filter(each -> each.getFileName().toString().matches(PREFIX + "\\d+")).toList();
+    }
+  }
+
+  private Checkpoint open(Path folder) {
+    RecordStore store = RecordStore.open(folder, clusterId, _ -> {});
+    try {
+      return new Checkpoint(store, new Leftovers(store, name, servers));
+    } catch (StoreException e) {
+      store.close();
+      throw e;
+    }
+  }
+
+  /** It is renamed first, so that a crash leaves no part of it to be opened. */
+  private void delete(Path folder) throws IOException {
+    requireNonNull(open.remove(folder)).store.close();
+    Path spent = data.resolve(PREFIX + "spent");
+    IOUtils.rm(spent);
+    IOUtils.rm(Files.move(folder, spent));
+  }
+
+  @Override
+  public void close() {
+    open.values().forEach(each -> each.store.close());
+    open.clear();
+  }
+}
