@@ -134,7 +134,11 @@ final class PendingRead {
     return done.isDone() ? null : unasked.remove();
   }
 
-  /** Takes back an id that a reply had no room for. */
+  boolean hasUnasked() {
+    return !unasked.isEmpty();
+  }
+
+  /** Takes back an id that has no answer yet, to ask for it after the others. */
   void askAgain(Lookup lookup) {
     settle(lookup);
     lookup.tries = 0;

@@ -385,7 +385,7 @@ final class ReadSender {
     watchSlowReads(map, now);
     for (Lookup lookup : postponed) {
       if (lookup.open() && now >= lookup.dueNanos) {
-        route(map, lookup);
+        retry(map, lookup);
       }
     }
     postponed.removeIf(lookup -> !lookup.open() || now >= lookup.dueNanos);
@@ -456,7 +456,17 @@ final class ReadSender {
     if (free || lateness.budget().allows((double) (now - message.atNanos) / allowanceNanos())) {
       lateness.budget().spend(free ? 0 : WEIGHT);
       message.retried = true;
-      waiting.forEach(lookup -> route(map, lookup));
+      waiting.forEach(lookup -> retry(map, lookup));
+    }
+  }
+
+  /** An id that no member has answered for must not keep the rest of its read from being asked. */
+  private void retry(ClusterMap map, Lookup lookup) {
+    if (lookup.tries >= map.groupOf(lookup.hash).inSync().size() && lookup.read.hasUnasked()) {
+      lookup.read.askAgain(lookup);
+      ask(map, lookup.read);
+    } else {
+      route(map, lookup);
     }
   }
 
