@@ -10,6 +10,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Surrogates;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,6 +31,11 @@ public final class NamedBodies {
     /** The answer that shows some of them. */
     default ObjectNode shown(Map<String, ObjectNode> found) {
       return Json.object().setAll(found);
+    }
+
+    /** A body with dotted names for its settings, if it has any. */
+    default ObjectNode withFlatSettings(ObjectNode body) {
+      return body;
     }
 
     /** Throws a 400 if a client's body would break others. A restore replaces those too. */
@@ -112,8 +118,10 @@ public final class NamedBodies {
   }
 
   private RestResponse get(RestRequest request) {
-    request.params().choice("flat_settings", "false");
-    Map<String, ObjectNode> found = matching(request);
+    var found = new LinkedHashMap<>(matching(request));
+    if (request.params().flag("flat_settings", false)) {
+      found.replaceAll((_, body) -> kind.withFlatSettings(body));
+    }
     return RestResponse.json(
         found.isEmpty() && request.params().has("name") ? 404 : 200, kind.shown(found));
   }

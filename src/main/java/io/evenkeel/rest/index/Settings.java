@@ -30,7 +30,7 @@ final class Settings {
   }
 
   /** One field per setting, with a dotted name. */
-  private static ObjectNode flatten(JsonNode settings) {
+  static ObjectNode flatten(JsonNode settings) {
     ObjectNode flat = Json.object();
     settings.forEachEntry(
         (name, value) -> {

@@ -165,7 +165,7 @@ public final class Templates {
     return answer;
   }
 
-  private final class Composable implements NamedBodies.Kind {
+  private final class Composable implements TemplateKind {
     @Override
     public String path() {
       return "/_index_template";
@@ -202,7 +202,7 @@ public final class Templates {
     }
   }
 
-  private final class Component implements NamedBodies.Kind {
+  private final class Component implements TemplateKind {
     @Override
     public String path() {
       return "/_component_template";
@@ -261,7 +261,19 @@ public final class Templates {
     }
   }
 
-  private static final class Legacy implements NamedBodies.Kind {
+  private interface TemplateKind extends NamedBodies.Kind {
+    @Override
+    default ObjectNode withFlatSettings(ObjectNode body) {
+      ObjectNode copy = body.deepCopy();
+      ObjectNode layer = copy.get("template") instanceof ObjectNode inner ? inner : copy;
+      if (layer.has("settings")) {
+        layer.set("settings", Settings.flatten(layer.get("settings")));
+      }
+      return copy;
+    }
+  }
+
+  private static final class Legacy implements TemplateKind {
     @Override
     public String path() {
       return "/_template";

@@ -86,7 +86,9 @@ record ByQueryRequest(
     if (body.path("max_docs").isNull()) {
       throw Invalid.request("[max_docs] is null");
     }
-    request.params().choice("routing", ""); // Any other would mean only some of the matches.
+    if (kind != Kind.UPDATE && request.params().has("routing")) {
+      throw Invalid.request("[routing] is not supported, since it would not limit what is written");
+    }
     Params inBody = Json.scalars(body);
     refuseTwoLimits(inBody, request.params());
     var values = new HashMap<>(inBody.values());

@@ -63,17 +63,31 @@ class ClientsSpellingsTest {
   }
 
   @Test
-  void aParameterMayBeSentWithItsDefault() {
+  void onlyAnUpdateByQueryMayIgnoreRouting() {
     play(
         run -> {
           run.send("PUT", "/new/_doc/1?refresh", "{}");
 
-          assertThat(run.ok("POST", "/new/_update_by_query?routing=", "").path("updated").asInt())
+          assertThat(
+                  run.ok("POST", "/new/_update_by_query?routing=null", "").path("updated").asInt())
               .isOne();
           assertThat(run.send("POST", "/new/_delete_by_query?q=*&routing=a", "").status())
               .isEqualTo(400);
-          assertThat(run.send("GET", "/_template?flat_settings=false", "").status()).isEqualTo(200);
-          assertThat(run.send("GET", "/_template?flat_settings=true", "").status()).isEqualTo(400);
+        });
+  }
+
+  @Test
+  void aTemplatesSettingsMayBeFlat() {
+    play(
+        run -> {
+          run.ok(
+              "PUT",
+              "/_template/t",
+              "{'index_patterns': 't-*', 'settings': {'max_result_window': 5}}");
+
+          assertThat(run.ok("GET", "/_template/t?flat_settings=true", "").at("/t/settings"))
+              .hasToString("{\"index.max_result_window\":\"5\"}");
+          assertThat(run.ok("GET", "/_template/t", "").at("/t/settings/index")).hasSize(1);
         });
   }
 }
