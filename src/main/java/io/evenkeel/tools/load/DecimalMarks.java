@@ -59,6 +59,12 @@ record DecimalMarks(FileSurvey survey, List<String> numbers, List<String> stated
   }
 
   private void requireNoList(String path) {
+    Optional<Example> codes = field(path).marks().possibleCodes();
+    if (codes.isPresent() && !stated.contains(path) && !field(path).isNamedLikeMoney()) {
+      throw new CommandException(
+          "%1$s could be a number or a list; pass --type %2$s=keyword to keep it as it is, or else --type %2$s=long."
+              .formatted(codes.get(), path));
+    }
     Optional<Example> pair = field(path).marks().possibleList();
     if (pair.isPresent()
         && !surelyHasDecimalCommas(path)

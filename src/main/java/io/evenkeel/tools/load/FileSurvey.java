@@ -117,6 +117,19 @@ final class FileSurvey implements Consumer<FileRow> {
     return columns.separator() == ';';
   }
 
+  /** Throws if the guess would pass over a table's {@code _id} column. */
+  Ids guessIds() {
+    Ids ids = Ids.guessed(fields().keySet());
+    int own = columns.headings().indexOf(Ids.OWN);
+    if (own >= 0
+        && has(columns.fields().get(own))
+        && !columns.fields().get(own).equals(ids.guessedField())) {
+      throw new CommandException(
+          "The table has an _id column and another of ids; pass --id-field _id, or the other's name.");
+    }
+    return ids;
+  }
+
   /** Finds a field by its heading in a table, by its name, or by another spelling of that. */
   String requireField(String option, String name) {
     int column = columns.headings().indexOf(name);

@@ -113,7 +113,9 @@ final class Ids {
     }
     if (field == null || (choice == Choice.GUESSED && row.id() != null)) {
       String own = text(row.id());
-      return own == null ? null : new Id(own, false);
+      return own == null || (row.stored() == null && Values.isPlaceholder(own.strip()))
+          ? null
+          : new Id(own, false);
     }
     String id = text(find(row.fields(), field));
     if (id == null || Values.isPlaceholder(id.strip())) {

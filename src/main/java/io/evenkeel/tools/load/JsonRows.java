@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Reads JSON Lines and JSON arrays. */
 final class JsonRows {
@@ -210,7 +211,7 @@ final class JsonRows {
       return new FileRow.Unreadable(line, "not a JSON object");
     }
     JsonNode action = fields.size() == 1 ? fields.elements().next() : fields.missingNode();
-    if ((fields.has("index") || fields.has("create") || fields.has("delete"))
+    if (Stream.of("index", "create", "update", "delete").anyMatch(fields::has)
         && action.isObject()
         && (action.isEmpty() || action.has("_id") || action.has("_index"))) {
       throw new CommandException(

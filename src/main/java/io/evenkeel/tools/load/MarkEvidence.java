@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class MarkEvidence {
   private static final Pattern PAIR = Pattern.compile("[1-9]\\d*,[1-9]\\d*");
 
+  private static final Pattern CODES = Pattern.compile("\\d{3}(,\\d{3})*");
+
   private final BitSet digitsAfterComma = new BitSet();
   private long points;
   private long commas;
@@ -20,11 +22,15 @@ final class MarkEvidence {
   private boolean pairEndsInZero;
   private @Nullable Example firstEither;
   private @Nullable Example firstComma;
+  private @Nullable Example firstPoint;
+  private boolean allCodes = true;
 
   /** Takes a value as each mark reads it. */
   void add(@Nullable BigDecimal byPoint, @Nullable BigDecimal byComma, Example value) {
+    allCodes =
+        allCodes && ((byPoint == null && byComma == null) || CODES.matcher(value.text()).matches());
     if (byComma == null) {
-      points += byPoint == null ? 0 : 1;
+      firstPoint = byPoint != null && points++ == 0 ? value : firstPoint;
     } else if (byPoint == null) {
       firstComma = commas++ == 0 ? value : firstComma;
       if (PAIR.matcher(value.text()).matches()) {
@@ -50,6 +56,11 @@ final class MarkEvidence {
   /** The first value with a decimal comma, if each could be two whole numbers, as 4,10 could. */
   Optional<Example> possibleList() {
     return Optional.ofNullable(pairs == commas ? firstComma : null);
+  }
+
+  /** The first value such as 101,102,103, if every value could be a list of three-digit codes. */
+  Optional<Example> possibleCodes() {
+    return Optional.ofNullable(allCodes ? firstPoint : null);
   }
 
   /** Whether they are spelled so that two could be one decimal, as 4,10 and 4,1 are. */

@@ -21,8 +21,8 @@ import java.util.Map;
  * its id, and chooses the one that it is to replace.
  */
 final class Namesakes {
-  /** How many of the listings that share an id a row is compared with. */
-  private static final int CANDIDATES = 16;
+  /** How many of the listings that share an id a row may be compared with. */
+  private static final int MOST_CANDIDATES = 4096;
 
   private final boolean sameFeed;
   private final TakenIds slots = new TakenIds();
@@ -78,38 +78,45 @@ final class Namesakes {
     }
 
     private void match(BulkItem item) {
-      List<String> free = candidates(item.id());
-      String id = choose(item, free);
-      if (!taken.take(id).equals(free.getFirst())) {
+      String inTurn = taken.free(item.id(), 1).getFirst();
+      String id = taken.take(choose(item));
+      if (!id.equals(inTurn)) {
         outOfTurn.put(seen, id);
       }
       seen++;
     }
 
-    /** The free ids up to one that was never written, since deletes leave gaps among them. */
-    private List<String> candidates(String wanted) {
+    /**
+     * An equal listing's id if there is one. It looks through the free ids up to one that was never
+     * written, since deletes leave gaps among them.
+     */
+    private String choose(BulkItem item) {
+      JsonNode listing = JsonRows.parse(requireNonNull(item.source()));
       for (int count = 2; ; count *= 2) {
-        List<String> free = taken.free(wanted, count);
+        List<String> free = taken.free(item.id(), count);
         fetch(free);
         List<Stored> old = free.stream().map(id -> requireNonNull(stored.get(id))).toList();
-        if (old.getLast().version() == 0
-            || old.stream().filter(Stored::found).count() >= CANDIDATES) {
-          return free;
+        int equal = old.stream().map(Stored::source).toList().indexOf(listing);
+        if (equal >= 0) {
+          return free.get(equal);
+        }
+        if (old.getLast().version() == 0) {
+          return closest(item, listing, free);
+        }
+        if (old.stream().filter(Stored::found).count() >= MOST_CANDIDATES) {
+          throw new CommandException(
+              "The index has %d or more listings under the %s %s on line %d, too many to compare; pass --id-field or --content-ids."
+                  .formatted(MOST_CANDIDATES, Quote.of(idField), Quote.of(item.id()), item.line()));
         }
       }
     }
 
-    /** An equal listing's id, or else in the same feed the closest one's, or else a vacant id. */
-    private String choose(BulkItem item, List<String> free) {
-      JsonNode listing = JsonRows.parse(requireNonNull(item.source()));
+    /** In the same feed the id of the listing with the most equal fields, or else a vacant one. */
+    private String closest(BulkItem item, JsonNode listing, List<String> free) {
       String best = free.getFirst();
       long most = 0;
       for (String id : free) {
-        Stored old = requireNonNull(stored.get(id));
-        if (listing.equals(old.source())) {
-          return id;
-        }
-        long equal = sameFeed ? equalFields(listing, old.source()) : 0;
+        long equal = sameFeed ? equalFields(listing, requireNonNull(stored.get(id)).source()) : 0;
         if (equal > most) {
           best = id;
           most = equal;

@@ -326,6 +326,49 @@ class FeedsIT {
         .hasMessageContaining("is not one JSON object");
   }
 
+  @Test
+  void aRowFindsItsListingPastManyNamesakesThatTheFileLacks() throws Exception {
+    load(towns(1, 40, "Nurse"));
+
+    load(towns(21, 40, "Nurse"));
+    load(towns(31, 40, "Night nurse"), "--same-feed");
+
+    assertThat(ids()).hasSize(40);
+    assertThat(source("7")).contains("\"Town 1\"");
+    assertThat(source("7~31")).contains("Town 31", "Night nurse");
+  }
+
+  @Test
+  void aRowWithTooManyNamesakesToCompareReplacesNone() throws Exception {
+    load(towns(1, 4_100, "Nurse"));
+
+    assertThatThrownBy(() -> load(towns(4_100, 4_100, "Cook"), "--same-feed"))
+        .hasMessageContaining("too many to compare");
+
+    assertThat(source("7")).contains("Nurse");
+  }
+
+  private static String towns(int first, int last, String title) {
+    return IntStream.rangeClosed(first, last)
+        .mapToObj(n -> "7," + title + ",Town " + n + "\n")
+        .collect(Collectors.joining("", "job_id,title,city\n", ""));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'_id':'nan','n':1}/{'_id':'nan','n':2}/{'_id':'a','n':3} | not loaded: 2;",
+        "{'update':{'_id':'1'}}/{'doc':{'title':'Cook'}} | is a _bulk action",
+        "_id,id,title/a,1,Cook | --id-field _id",
+        "title,areas/Cook,'101,102,103'/Nurse,205 | could be a number or a list"
+      })
+  void aFileThatWouldLoadAsOtherListingsIsReported(String lines, String report) {
+    assertThatThrownBy(() -> load(lines.replace('\'', '"').replace('/', '\n')))
+        .hasMessageContaining(report);
+  }
+
   private void load(String text, String... options) throws Exception {
     Path file = Files.writeString(folder.resolve("feed"), text);
     Stream<Object> usual = Stream.of(file, "--url=" + cluster.url(), "--index=jobs");
