@@ -36,6 +36,7 @@ class MessageLayoutsTest {
               "schema.AnalysedListing",
               "statistics.TermCounts",
               "store.Entry",
+              "vitals.Joiner",
               "vitals.Stuck",
               "vitals.Troubles")
           .<Class<?>>map(name -> Class.forName(Message.class.getModule(), "io.evenkeel." + name))

@@ -5,12 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorClient;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.runtime.SharedCall;
 import io.evenkeel.tree.RollCall;
+import io.evenkeel.vitals.Joiner;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -19,8 +21,8 @@ import java.util.function.Supplier;
 /**
  * Confirms that a router's map has every change that was acknowledged so far. The coordinators can
  * say so. So can the running servers, which have a change before it is acknowledged, but only all
- * of them together: some may be cut off with the router. They must also span the groups, since
- * those that an old map takes to be down may be the ones that know better. Thread-safe.
+ * of them together: some may be cut off with the router. Those that the map takes to be down must
+ * also have been unable to acknowledge one by themselves. Thread-safe.
  */
 final class CatchUp {
   /** How long the coordinators have before the servers are asked too. */
@@ -103,12 +105,26 @@ final class CatchUp {
         .thenCompose(
             roll ->
                 reaches(roll.mapVersion())
-                    .thenApply(
-                        reached ->
-                            reached
-                                && !roll.present().isEmpty()
-                                && roll.absent(maps.current()).isEmpty()
-                                && maps.current().isSpannedBy(roll.present()::contains)));
+                    .thenApply(reached -> reached && confirms(roll, maps.current())));
+  }
+
+  /**
+   * A change is acknowledged only once an in-sync member of every group has it. So it is enough
+   * that one group can have no such member but those that answered. Spanning the others guards
+   * against an operator who has declared just that group's servers lost.
+   */
+  private static boolean confirms(RollCall roll, ClusterMap map) {
+    return roll.absent(map).isEmpty()
+        && roll.troubles(Joiner.class).stream()
+            .map(Joiner::server)
+            .allMatch(roll.present()::contains)
+        && map.groups().stream().anyMatch(group -> isWhollyHeard(group, roll, map))
+        && map.isSpannedBy(roll.present()::contains);
+  }
+
+  /** A member must still serve it, since one that has restarted has forgotten its joiner. */
+  private static boolean isWhollyHeard(Group group, RollCall roll, ClusterMap map) {
+    return !map.serving(group).isEmpty() && roll.present().containsAll(map.awaitedBy(group));
   }
 
   private static CompletableFuture<Boolean> within(Duration time, CompletableFuture<Boolean> yes) {

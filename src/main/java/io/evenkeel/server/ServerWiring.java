@@ -34,6 +34,7 @@ import io.evenkeel.tree.RollCalls;
 import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.vitals.DiskReport;
+import io.evenkeel.vitals.Joiner;
 import io.evenkeel.vitals.Logbook;
 import io.evenkeel.vitals.Resources;
 import io.evenkeel.vitals.Stuck;
@@ -165,9 +166,15 @@ public final class ServerWiring implements AutoCloseable {
     var all = new ArrayList<>(troubles.get().told());
     placement.lapse().ifPresent(all::add);
     int level = host.maps.current().featureLevel();
+    int ofAnyLevel = all.size();
     if (replication.isStuck() && level >= Stuck.LEVEL) {
-      host.network.level().raise(level); // The map can come before any frame of its level.
       all.add(new Stuck(self));
+    }
+    if (level >= Joiner.LEVEL) {
+      replication.joiners().forEach(server -> all.add(new Joiner(server)));
+    }
+    if (all.size() > ofAnyLevel) {
+      host.network.level().raise(level); // The map can come before any frame of its level.
     }
     return all;
   }

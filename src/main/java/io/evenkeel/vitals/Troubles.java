@@ -13,6 +13,7 @@ public record Troubles(Unsearchable unsearchable, List<DiskReport> disks) {
   public static void expect() {
     Codec.accept(Troubles.class);
     Codec.accept(Stuck.class);
+    Codec.accept(Joiner.class);
   }
 
   /** Those of all the servers that answered. */

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.FirstAssignment;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Outcome;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.tree.RollCall;
+import io.evenkeel.vitals.Joiner;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -43,7 +45,6 @@ class CatchUpTest {
   }
 
   @Test
-  @KnownBug(value = "few-servers-confirm-an-old-map", failsAt = "whether an old map is confirmed")
   void norDoTwoThatAreCutOffWithTheRouterWhileTheThirdReturns() {
     maps.apply(new Command.MarkServer(maps.current().server(2).replica(), false));
     ClusterMap old = maps.current();
@@ -62,12 +63,34 @@ class CatchUpTest {
   }
 
   @Test
+  void twoConfirmItOnceTheThirdIsEvicted() {
+    evictTheThird();
+
+    assertThat(latest(new RollCall(Set.of(0, 1), version)).join()).isSameAs(maps.current());
+  }
+
+  @Test
+  void butNotWhileItMayHaveRejoined() {
+    evictTheThird();
+
+    assertThatThrownBy(latest(new RollCall(Set.of(0, 1), version, List.of(new Joiner(2))))::join)
+        .hasMessageContaining("may lack a change");
+  }
+
+  @Test
   void aNewerMapThatTheyNameMustArrive() {
     assertThatThrownBy(latest(new RollCall(Set.of(0, 1, 2), version + 1))::join)
         .hasMessageContaining("may lack a change");
 
     maps.apply(new Command.CreateIndex("jobs", "{}", 0, 1));
     assertThat(latest(new RollCall(Set.of(0, 1, 2), version + 1)).join().indexes()).hasSize(1);
+  }
+
+  private void evictTheThird() {
+    Group group = maps.current().group(0);
+    var others = group.inSync().stream().filter(replica -> replica.server() != 2).toList();
+    maps.apply(new Command.MarkServer(maps.current().server(2).replica(), false));
+    maps.apply(new Command.ChangeGroup(0, group.epoch(), 0, others, false));
   }
 
   private CompletableFuture<ClusterMap> latest(RollCall roll) {

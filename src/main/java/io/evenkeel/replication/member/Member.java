@@ -36,7 +36,7 @@ public final class Member implements GroupLog.Observer {
   private Witnesses witnesses;
   private Clearance clearance;
   private Trailing trailing;
-  private @Nullable Pledge pledge;
+  private volatile @Nullable Pledge pledge;
   // As in Standing.
   private long reign;
   private long doubtful = Long.MAX_VALUE;

@@ -51,6 +51,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -145,6 +146,16 @@ public final class Replication implements ShareGuard, Mover {
   /** Whether this server's disk or search index has stopped, so that no write gets past it. */
   public boolean isStuck() {
     return host.neighbours.isStuck();
+  }
+
+  /** The servers that are pledged to a group here. Any thread may call it. */
+  public List<Integer> joiners() {
+    return members.values().stream()
+        .map(Member::pledge)
+        .filter(Objects::nonNull)
+        .map(pledge -> pledge.joiner().server())
+        .distinct()
+        .toList();
   }
 
   /** How far each group has committed in which this run is in sync. */
