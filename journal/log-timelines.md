@@ -1,20 +1,33 @@
-# Timelines in the shipped log
+# Branches of the shipped log
 
-This is a design. It is not built.
-
-A whole cluster that is put back from old disks uses map versions, index numbers, epochs and sequence numbers again. Its repository then holds two histories, and the log reads them as one. Four bugs come of that:
-
-- [An undone deletion still ends the log](bugs/undeleted-index-has-a-dead-log.md).
-- [Old listings overwrite shipped deletes and edits](bugs/old-disks-undo-shipped-deletes.md).
-- [A new snapshot gets writes that were given up](bugs/fresh-snapshot-gets-given-up-writes.md).
-- [An index younger than the disks loses its log](bugs/index-younger-than-the-disks-loses-its-log.md).
+A whole cluster that is put back from old disks uses map versions, index numbers, epochs and sequence numbers again. Its repository then holds two histories. Read as one, they [skipped new writes](bugs/log-skips-writes-after-old-disks.md), [undid shipped ones](bugs/old-disks-undo-shipped-deletes.md), [revived given-up ones](bugs/fresh-snapshot-gets-given-up-writes.md), and ended the logs of [undeleted](bugs/undeleted-index-has-a-dead-log.md) and [lost](bugs/index-younger-than-the-disks-loses-its-log.md) indexes.
 
 ## Design
 
-1. The map keeps a chain of timelines with random ids, and every start of the whole cluster adds one. Each group records its marks before its first write in a new timeline. Nothing has to notice the old disks: a plain restart branches at the end of its parent, and a return branches earlier.
-2. Rounds and snapshots name their timeline. The repository keeps each timeline's parent, its start time and the marks at which it branched. Older files belong to the first.
-3. A restore picks the timeline that was live at its moment. It replays each ancestor up to the branch, and then that one. A snapshot that is not on this path is refused.
-4. `latest` stays on the abandoned timeline until the index takes a write in the new one, so that it rolls forward.
-5. An index is this cluster's if their timelines have one root. Heirs are ordered by timeline, and then by number.
+1. Each history is a **branch**: an empty file whose name has the cluster, a number and a random label. The uuids of its snapshots, rounds and global changes start with the label. Files with no known label, such as those of `2e4dda70`, are on the first branch.
+2. Before a router writes such a file, the servers note its time in their record stores. If no server knows of the branch's newest file, every disk went back, and the router begins the next branch. Rounds, snapshots and restores to a moment all check.
+3. A replay follows the rounds of one branch only.
+4. A new branch's log begins at a [sequel](sequels.md) of the indexes that came back. Earlier snapshots lead to it, as after a restore in place.
+5. `latest` passes over a branch on which the chosen indexes have taken no write, and so rolls forward. For the time before the sequel, the leaders say whether they have kept a write that is later than the given-up branch.
 
-This would replace `Shipper.wentBack`, its scan, and the falling marks in `Stretch.goesOnFrom`. It changes the map, rounds and snapshots, so it needs a feature level.
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who is the witness | The servers, whose notes go back with their listings | The map would need a version for each round, or miss disks that were copied while they ran. Comparing marks and times [raised false alarms](bugs/router-failover-rescans-a-quiet-index.md), and cannot place a snapshot. |
+| When to branch | When the disks went back | At every start of the cluster, each group would have to record its marks before its first write. |
+| Where the new log begins | At a hidden snapshot | Replaying the old branch up to the fork needs those marks. |
+| Some server kept its disk | The branch goes on, and lost writes stay in it | That server gives the map back, so no mark is used again. |
+| Every server began empty | The same, unless a group's mark falls | Drains during a repository's outage would lose its moments, and after a total loss `latest` would be nearly empty. |
+| Some running server is silent, and no other knows | Wait | A plain restart would pass for a return. |
+| Where the label goes | In the uuid | A new field would change the repository's format. |
+
+## Cost
+
+- Each round sends every server two small messages, and each server syncs one row. The round waits for the first server that knows the last file, and for two syncs. This was not measured on many machines.
+- A snapshot lists the log twice, and a restore to a moment once more.
+- After a return, the log waits for one scan of the logged indexes. Moments until its end are refused.
+
+## Limits
+
+- A return is noticed once the given-up history has written to the repository at feature level 16. Before that, only a falling mark shows it.
+- Disks from before the log was turned on, or from `2e4dda70`, do not prove that they dated their writes. `latest` is then refused until the next write, and the error names the end of the given-up branch.
+- Two running copies of one cluster pass for each other's past, so they must not share a repository.

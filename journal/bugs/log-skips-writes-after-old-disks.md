@@ -7,10 +7,10 @@ Kind: lost data
 
 **Cause.** Such a cluster uses epochs and sequence numbers again, so its writes seemed to be shipped already.
 
-**Fix.** A leader notices that its group is short of the shipped mark, or reached it later than the round that shipped it. It then ships all the group's listings, and a replay follows the mark down.
+**Fix.** The return begins [a new branch of the log](../log-timelines.md).
 
-**Test.** `LogTest.writesAfterAClusterWasPutBackAreShipped`.
+**Failed attempt.** A leader that seemed to have gone back shipped all its listings again. That [mixed the two histories](old-disks-undo-shipped-deletes.md), and [raised false alarms](router-failover-rescans-a-quiet-index.md).
 
-**Cost.** One scan, whose moments are refused. Listings that only the abandoned run had are restored too, as after a rollback.
+**Test.** `LogAfterOldDisksTest.writesThatUseMarksAgainAreShipped`.
 
-**Limit,** from reading the code. If the copy is from before the log was turned on, the new writes have no times. A group that passes its old mark before the log is turned on again goes unnoticed.
+**Cost.** That [of branches](../log-timelines.md#cost).

@@ -12,6 +12,7 @@ import io.evenkeel.snapshot.work.LocalCopies;
 import io.evenkeel.snapshot.work.SeenDefinitions;
 import io.evenkeel.snapshot.work.Shipper;
 import io.evenkeel.snapshot.work.Uploader;
+import io.evenkeel.snapshot.work.Witness;
 import io.evenkeel.snapshot.work.Work;
 import io.evenkeel.snapshot.work.Workshop;
 import io.evenkeel.statistics.Publisher;
@@ -89,6 +90,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             host.headroom(),
             wiring::searches);
     SeenDefinitions.serve(host.calls(), host.loop(), host.maps(), host.store(), time);
+    Witness.serve(host.calls(), host.loop(), host.store(), time);
     var workshop = new Workshop(host.loop(), host.calls(), storage);
     workshop.offerByRepository(
         Work.Upload.class,
@@ -107,6 +109,10 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             time);
     workshop.offerByRepository(
         Work.Ship.class, () -> host.threads().backgroundPool("log-shipping", 1), shipper);
+    workshop.offerByRepository(
+        Work.FindWrite.class,
+        () -> host.threads().backgroundPool("log-search", 1),
+        (find, _, _) -> shipper.find(find));
     // Two leaders may wait for each other, so this has a thread of its own.
     workshop.offerByRepository(
         Work.Recall.class, () -> host.threads().backgroundPool("log-recall", 1), shipper::recall);

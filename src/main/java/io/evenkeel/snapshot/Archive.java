@@ -64,6 +64,10 @@ public record Archive(Blobs blobs) {
       return end.manifest == null ? "it failed: " + end.failure : null;
     }
 
+    public boolean isHidden() {
+      return id.name().equals(SnapshotId.SCRATCH);
+    }
+
     public long startMillis() {
       return start == null ? 0 : start.millis;
     }
@@ -199,7 +203,10 @@ public record Archive(Blobs blobs) {
     return MANIFEST.read(blobs, manifestFile(id));
   }
 
-  /** Its templates and search pipelines, by their paths. Throws as {@link #manifest} does. */
+  /**
+   * Its templates and search pipelines by their paths, or a sequel's notes by index. Throws as
+   * {@link #manifest} does.
+   */
   public Map<String, String> bodies(SnapshotId id) {
     String file = manifestFile(id);
     return file.endsWith(GLOBAL) ? BODIES.read(blobs, file + BESIDE).byPath : Map.of();

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -23,16 +24,22 @@ public record GlobalLog(Blobs blobs) {
 
   static final ValueFormat<Shipment> SHIPMENT = ValueFormat.of(Shipment.class);
 
-  public void append(long millis, List<IndexId> indexes, List<Revision> revisions) {
-    String file = FOLDER + Log.digits(millis) + "." + SnapshotId.unique() + ".revisions";
+  public void append(Branch branch, long millis, List<IndexId> indexes, List<Revision> revisions) {
+    String file = FOLDER + Log.digits(millis) + "." + branch.unique() + ".revisions";
     SHIPMENT.write(blobs, file, new Shipment(indexes, revisions));
   }
 
-  /** What a snapshot's cluster changed from its start until a moment, the oldest first. */
-  public List<Revision> after(Archive.Snapshot snapshot, long untilMillis) {
+  /**
+   * What a snapshot's cluster changed on one branch until a moment, the oldest first. On the
+   * snapshot's own, that is from its start. A later one tells of all that it has.
+   */
+  public List<Revision> after(Archive.Snapshot snapshot, int branch, long untilMillis) {
+    Set<String> files = files().tailMap(firstFor(snapshot.startMillis())).keySet();
+    Branches branches = Branches.in(blobs);
+    long fromMillis = branches.numberOf(snapshot.id()) == branch ? snapshot.startMillis() : 0;
     var all = new LinkedHashSet<Revision>();
-    for (String file : files().tailMap(firstFor(snapshot.startMillis())).keySet()) {
-      if (FILE.matcher(file).matches()) {
+    for (String file : files) {
+      if (FILE.matcher(file).matches() && branches.numberOf(file) == branch) {
         Shipment shipment = SHIPMENT.read(blobs, file);
         if (!Collections.disjoint(shipment.indexes, snapshot.indexes())) {
           all.addAll(shipment.revisions);
@@ -40,7 +47,7 @@ public record GlobalLog(Blobs blobs) {
       }
     }
     return all.stream()
-        .filter(each -> each.millis() >= snapshot.startMillis() && each.millis() <= untilMillis)
+        .filter(each -> each.millis() >= fromMillis && each.millis() <= untilMillis)
         .sorted(Comparator.comparingLong(Revision::millis).thenComparingLong(Revision::mapVersion))
         .toList();
   }

@@ -119,6 +119,11 @@ public record Log(Blobs blobs) {
     return Long.parseLong(round.substring(ROUNDS.length(), round.indexOf('.')));
   }
 
+  /** That of a round's file, or of one of the {@link GlobalLog}. */
+  public static String uuidOf(String file) {
+    return file.substring(file.indexOf('.') + 1, file.lastIndexOf('.'));
+  }
+
   /** The rounds' files, the oldest first. */
   public List<String> rounds() {
     return blobs.list(ROUNDS).keySet().stream().filter(ROUND_FILE.asMatchPredicate()).toList();
@@ -151,8 +156,11 @@ public record Log(Blobs blobs) {
     }
   }
 
-  public void append(long roundMillis, Round round) {
-    ROUND.write(blobs, ROUNDS + digits(roundMillis) + "." + SnapshotId.unique() + ".round", round);
+  /** Returns the round's file. */
+  public String append(Branch branch, long roundMillis, Round round) {
+    String file = ROUNDS + digits(roundMillis) + "." + branch.unique() + ".round";
+    ROUND.write(blobs, file, round);
+    return file;
   }
 
   /**

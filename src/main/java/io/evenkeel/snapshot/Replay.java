@@ -76,7 +76,7 @@ public final class Replay {
     return definition;
   }
 
-  boolean hasArrived() {
+  public boolean hasArrived() {
     return throughMillis() >= untilMillis;
   }
 
@@ -116,7 +116,7 @@ public final class Replay {
     var next = new ArrayList<Front>();
     for (Front front : fronts) {
       for (Stretch stretch : front.range.select(part.stretches(), Stretch::range)) {
-        boolean news = front.throughMillis < untilMillis && stretch.goesOnFrom(front.mark);
+        boolean news = front.throughMillis < untilMillis && front.mark.isBefore(stretch.to());
         HashRange range = front.range.within(stretch.range());
         if (news && front.mark.isBefore(stretch.from())) {
           next.add(new Front(range, front.mark, front.throughMillis, true));

@@ -5,14 +5,18 @@ import io.evenkeel.runtime.Lists;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /** Follows several indexes through the log together, so that all stop at the same round. */
 public final class Replays {
   private final List<Replay> all;
+  private final ToIntFunction<IndexId> branchOf;
   private long latestMillis;
   private boolean oneHasStopped;
 
-  public Replays(List<Manifest.Index> indexes, long untilMillis) {
+  /** Each index follows only the {@link Branch} whose number the function gives. */
+  public Replays(List<Manifest.Index> indexes, ToIntFunction<IndexId> branchOf, long untilMillis) {
+    this.branchOf = branchOf;
     all = Lists.map(indexes, index -> new Replay(index, untilMillis));
   }
 
@@ -22,8 +26,14 @@ public final class Replays {
 
   /** Goes on through these rounds, up to the first in which every index reaches the moment. */
   public void read(Log log, List<String> rounds) {
+    Branches branches = Branches.in(log.blobs());
     for (int next = 0; next < rounds.size() && !haveArrived(); next++) {
-      Log.Round round = log.read(rounds.get(next));
+      int branch = branches.numberOf(rounds.get(next));
+      var round =
+          new Log.Round(
+              log.read(rounds.get(next)).parts().stream()
+                  .filter(part -> branchOf.applyAsInt(part.index()) == branch)
+                  .toList());
       if (all.stream().anyMatch(each -> round.of(each.base().id()).isPresent())) {
         for (Replay each : all) {
           each.follow(rounds.get(next), round, _ -> {});

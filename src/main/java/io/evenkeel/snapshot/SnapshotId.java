@@ -48,6 +48,11 @@ public record SnapshotId(String name, String uuid) {
         : Optional.empty();
   }
 
+  /** The same name, with a new uuid on that branch. */
+  public SnapshotId on(Branch branch) {
+    return new SnapshotId(name, branch.unique());
+  }
+
   public String startFile() {
     return records() + ".start";
   }

@@ -33,9 +33,9 @@ public record Stretch(
     return throughMillis == Long.MAX_VALUE;
   }
 
-  /** Whether it adds to the writes before a mark. Marks fall when a cluster is put back. */
-  boolean goesOnFrom(Mark mark) {
-    return mark.isBefore(to) || (mark.equals(from) && !(from.equals(to) && blocks.isEmpty()));
+  /** Whether the group is short of where it began, and so will use marks again. */
+  public boolean falls() {
+    return to.isBefore(from) && to.nextSeqNo() != from.nextSeqNo();
   }
 
   public void read(Blobs blobs, Consumer<Write> reader) {

@@ -6,6 +6,8 @@
  * piece is a stack of <em>layers</em>, each with the listings that differ from those below it, and
  * snapshots share the lower ones. A layer is a row of compressed <em>blocks</em> in order of hash.
  *
+ * <p>Snapshots and the log lie on <em>branches</em>, each an unbroken history of one cluster.
+ *
  * <p>No file is ever changed, and no name is used twice. So a node that was given up for dead can
  * only leave garbage. Everything here blocks.
  */

@@ -45,7 +45,11 @@ public final class EntryHistory {
 
   static final RowCodec<EntryLink> LINK = new RowCodec<>(EntryLink.class);
 
-  private record Kept(byte[] key, LogPoint point, EntryLink link) {}
+  private record Kept(byte[] key, LogPoint point, EntryLink link) {
+    boolean writesTo(long indexId) {
+      return link.previousMarks.nextSeqNo(indexId) < link.marks.nextSeqNo(indexId);
+    }
+  }
 
   private final RecordStore store;
   private LongSupplier clock = () -> 0;
@@ -158,7 +162,7 @@ public final class EntryHistory {
       if (kept == null || !kept.link.marks.equals(marks)) {
         return Optional.empty();
       }
-      if (kept.link.previousMarks.nextSeqNo(indexId) < marks.nextSeqNo(indexId)) {
+      if (kept.writesTo(indexId)) {
         keys.addFirst(kept.key);
       }
       point = kept.link.previous;
@@ -167,16 +171,13 @@ public final class EntryHistory {
     return Optional.of(keys.stream().map(this::entryAt));
   }
 
-  /**
-   * The time of the newest entry that {@link #writesTo} would not go past, or 0 if it is not kept.
-   */
-  public long millisBefore(
-      GroupState state, IntUnaryOperator groupAtDepth, BiPredicate<LogPoint, Marks> isWanted) {
+  /** Whether a kept entry from after that time wrote to the index, up to a group's applied one. */
+  public boolean hasWriteAfter(
+      long millis, long indexId, GroupState state, IntUnaryOperator groupAtDepth) {
     return backFrom(state, groupAtDepth)
-        .dropWhile(kept -> isWanted.test(kept.point, kept.link.marks))
-        .findFirst()
-        .map(kept -> entryAt(kept.key).millis())
-        .orElse(0L);
+        .filter(kept -> kept.writesTo(indexId))
+        .limit(1)
+        .anyMatch(kept -> entryAt(kept.key).millis() > millis);
   }
 
   /** The time of a group's entry, if that is kept. */

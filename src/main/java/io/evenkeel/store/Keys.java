@@ -48,6 +48,7 @@ public final class Keys {
   private static final int HISTORY = -1;
 
   private static final int REVISION = -2;
+  private static final int TIME = -3;
 
   private Keys() {}
 
@@ -156,6 +157,10 @@ public final class Keys {
 
   static byte[] revision(long... numbers) {
     return of(HISTORY, REVISION, numbers);
+  }
+
+  static byte[] time(long number) {
+    return of(HISTORY, TIME, number);
   }
 
   public static byte[] entry(int slot, long position) {

@@ -106,6 +106,7 @@ class FormatTest {
         .isEqualTo("0000000305" + "0000000000000001" + "0000000000000002");
     assertThat(hex(Keys.of(Keys.besides(3), Keys.FLAW))).isEqualTo("4000000306");
     assertThat(hex(Keys.entry(3, 8))).isEqualTo("00000003" + "0000000000000008");
+    assertThat(hex(Keys.time(2))).isEqualTo("fffffffffd" + "0000000000000002");
     assertThat(hex(Keys.history(2))).isEqualTo("ffffffffff" + "0000000000000002");
     assertThat(Hashes.of("job-1")).isEqualTo(3317794744853640908L);
   }

@@ -10,6 +10,7 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.GlobalLog;
 import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.Timeline;
@@ -56,13 +57,19 @@ record GlobalState(SnapshotParts parts) {
    */
   Stored read(RepositoryJob job, Manifest manifest, List<Moments.Moment> moments) {
     Archive archive = parts.archive(job.repository());
-    var base = new Stored(manifest.pinnedWords(), archive.bodies(job.snapshot()));
+    var own = new Stored(manifest.pinnedWords(), archive.bodies(job.snapshot()));
     long millis = moments.stream().mapToLong(Moments.Moment::liveMillis).max().orElse(0);
     if (millis == 0) {
-      return base;
+      return own;
     }
+    int branch = moments.stream().mapToInt(Moments.Moment::branch).max().orElseThrow();
     List<Revision> changes =
-        new GlobalLog(archive.blobs()).after(new Moments(parts, job).snapshot(archive), millis);
+        new GlobalLog(archive.blobs())
+            .after(new Moments(parts, job).snapshot(archive), branch, millis);
+    Stored base =
+        Branches.in(archive.blobs()).numberOf(job.snapshot()) == branch
+            ? own
+            : new Stored(List.of(), Map.of());
     Stored state = base.at(millis, changes);
     var bodies = new TreeMap<>(state.bodies);
     for (Moments.Moment moment : moments) {

@@ -13,6 +13,8 @@ import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.Branch;
+import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.HashRange;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
@@ -59,6 +61,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
   record Moment(
       Manifest.Index index,
       @Nullable String sequel,
+      int branch,
       String definition,
       long millis,
       long deletedMillis,
@@ -67,7 +70,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
   /** Throws a 400 unless the log can bring them all to that time, which may be {@code latest}. */
   List<Moment> find(List<Manifest.Index> indexes, @Nullable String until, Permit client) {
     List<Moment> asStored =
-        Lists.map(indexes, index -> new Moment(index, null, index.definition(), 0, 0, 0));
+        Lists.map(indexes, index -> new Moment(index, null, 0, index.definition(), 0, 0, 0));
     if (until == null) {
       return asStored;
     }
@@ -75,11 +78,12 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     long endMillis = requireNonNull(snapshot(archive).end()).millis();
     boolean latest = until.equals("latest");
     long asked = latest ? Long.MAX_VALUE : parse(until);
+    awaitStranded(indexes, asked, archive, client);
     if (latest) {
       awaitDeletions(indexes, client);
     }
     ClusterMap map = parts.coordination().map();
-    var heirs = new Heirs(archive, job.snapshot(), indexes, map);
+    var heirs = new Heirs(archive, snapshot(archive), indexes, map);
     awaitLog(
         (log, rounds) -> heirs.read(log, rounds, asked),
         archive,
@@ -89,11 +93,17 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     long millis =
         latest
             ? latest(
-                Lists.map(indexes, index -> heirs.shippedAt(index, asked).index()),
+                Lists.map(indexes, index -> heirs.shippedAt(index, asked)),
                 endMillis,
                 archive,
                 client)
             : asked;
+    if (latest && heirs.mayBeUsedLater()) {
+      throw ApiException.badRequest(
+          "the cluster was put back from old disks, and may have taken writes before its log was on. Name a moment: the history that was given up ends at "
+              + Instant.ofEpochMilli(
+                  Math.max(endMillis, Math.min(millis, heirs.latestGivenUpMillis()))));
+    }
     if (millis < endMillis) {
       if (latest) {
         return asStored;
@@ -108,22 +118,34 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     for (Heirs.Source source : sources) {
       if (millis < source.firstMillis()) {
         throw ApiException.badRequest(
-            "[%s] had no log here from its restore until %s. Choose an earlier or a later moment"
+            "[%s] had no log here from its restore, or its return from old disks, until %s. Choose an earlier or a later moment"
                 .formatted(source.index().id().name(), Instant.ofEpochMilli(source.firstMillis())));
       }
     }
-    List<Manifest.Index> bases = Lists.map(sources, Heirs.Source::index);
-    var replays = new Replays(bases, millis);
-    awaitLog(replays::read, archive, millis <= parts.time().millis(), replays::haveArrived, client);
+    Replays replays = replays(sources, millis);
+    boolean givenUp = sources.stream().allMatch(source -> !heirs.branchesAfter(source).isEmpty());
+    awaitLog(
+        replays::read,
+        archive,
+        millis <= parts.time().millis() && !givenUp,
+        replays::haveArrived,
+        client);
+    for (int i = 0; i < sources.size(); i++) {
+      for (Branch later : heirs.branchesAfter(sources.get(i))) {
+        if (!latest || later.number() <= heirs.latestBranch()) {
+          refuseIfGivenUp(replays.all().get(i), millis, later);
+        }
+      }
+    }
     if (!replays.haveArrived()) {
       ApiException shortfall = replays.shortfall();
       throw millis <= parts.time().millis() && mayYetArrive(replays)
           ? ApiException.unanswered(shortfall.reason() + " so far. See the repository's _log")
           : shortfall;
     }
-    replays.all().forEach(replay -> refuseIfUndeleted(replay, millis));
+
     if (!latest) {
-      bases.forEach(index -> refuseIfReplaced(index.id(), millis, heirs));
+      sources.forEach(source -> refuseIfReplaced(source.index().id(), millis, heirs));
     }
     return IntStream.range(0, indexes.size())
         .mapToObj(
@@ -132,6 +154,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
               return new Moment(
                   indexes.get(i),
                   sources.get(i).sequel(),
+                  sources.get(i).branch(),
                   replay.definition(),
                   millis,
                   replay.deletedMillis(),
@@ -159,9 +182,17 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     }
   }
 
-  private long latest(
-      List<Manifest.Index> indexes, long endMillis, Archive archive, Permit client) {
-    var replays = new Replays(indexes, Long.MAX_VALUE);
+  private static Replays replays(List<Heirs.Source> sources, long untilMillis) {
+    var branches = new HashMap<IndexId, Integer>();
+    sources.forEach(source -> branches.put(source.index().id(), source.branch()));
+    return new Replays(
+        Lists.map(sources, Heirs.Source::index),
+        index -> branches.getOrDefault(index, 0),
+        untilMillis);
+  }
+
+  private long latest(List<Heirs.Source> sources, long endMillis, Archive archive, Permit client) {
+    Replays replays = replays(sources, Long.MAX_VALUE);
     awaitLog(
         replays::read,
         archive,
@@ -194,17 +225,52 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     client.require();
   }
 
-  /** A replay ends at a deletion, even if a return to old disks has undone that. */
-  private void refuseIfUndeleted(Replay replay, long millis) {
-    IndexId index = replay.base().id();
-    Predicate<ClusterMap> hasIt =
-        map -> map.indexes().stream().map(IndexId::of).anyMatch(index::equals);
-    if (replay.deletedMillis() < millis
-        && hasIt.test(parts.coordination().map())
-        && hasIt.test(parts.coordination().latest().join())) {
+  /**
+   * After a return to old disks, which this may be the first to notice, the log has yet to go on.
+   */
+  private void awaitStranded(
+      List<Manifest.Index> indexes, long millis, Archive archive, Permit client) {
+    ClusterMap map = parts.coordination().map();
+    Branches branches = Branches.in(archive.blobs());
+    if (branches.newest(map).isEmpty() || !branches.isOf(snapshot(archive), map)) {
+      return;
+    }
+    Branch branch = new Branching(parts, archive).join();
+    if (branch.number() == branches.numberOf(job.snapshot())
+        || millis <= branch.givenUpMillis()
+        || Shipping.intervalOf(job.repository()).isEmpty()) {
+      return;
+    }
+    List<String> names = Lists.map(indexes, index -> index.id().name());
+    for (long startNanos = Platform.nanoTime();
+        Stranded.among(
+                archive.read(archive.idsWithScratch()),
+                Branches.in(archive.blobs()),
+                branch,
+                parts.coordination().map())
+            .indexes()
+            .stream()
+            .anyMatch(index -> names.contains(index.name()));
+        Platform.parkNanos(PAUSE.toNanos())) {
+      client.require();
+      if (Platform.nanoTime() - startNanos >= PATIENCE.toNanos()) {
+        throw ApiException.unanswered(
+            "the cluster was put back from old disks, and its log has yet to go on. Wait, or name a moment before "
+                + Instant.ofEpochMilli(branch.givenUpMillis()));
+      }
+    }
+  }
+
+  /** Nothing of a branch lasts past its end, but for a deletion that the old disks have too. */
+  private static void refuseIfGivenUp(Replay replay, long millis, Branch later) {
+    if (!replay.hasArrived()
+        || (millis > later.givenUpMillis() && replay.deletedMillis() > later.keptMillis())) {
+      long endMillis = Math.min(replay.throughMillis(), later.givenUpMillis());
       throw ApiException.badRequest(
-          "the log of [%s] ends at %s, with a deletion that old disks have undone. Choose a moment up to that, or take a snapshot in a new repository"
-              .formatted(index.name(), Instant.ofEpochMilli(replay.deletedMillis())));
+          "the log of [%s] ends at %s, since the cluster was put back from old disks"
+              .formatted(
+                  replay.base().id().name(),
+                  endMillis == 0 ? "the snapshot" : Instant.ofEpochMilli(endMillis)));
     }
   }
 
@@ -261,7 +327,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
   }
 
   /** The index with more layers, which stay until {@link #discard}. The routers share the work. */
-  Manifest.Index fold(Manifest.Index index, long untilMillis, Turn turn) {
+  Manifest.Index fold(SnapshotId source, Manifest.Index index, long untilMillis, Turn turn) {
     Archive archive = parts.archive(job.repository());
     archive.begin(
         scratch(), new Archive.Start(parts.time().millis(), List.of(), false, "{}", 0, List.of()));
@@ -292,12 +358,16 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
                           turn)));
           held.clear();
         };
+    List<String> rounds = rounds(archive, _ -> true);
+    Branches branches = Branches.in(archive.blobs());
     var replay = new Replay(index, untilMillis);
     var _ =
         replay
             .run(
                 new Log(archive.blobs()),
-                rounds(archive, _ -> true),
+                rounds.stream()
+                    .filter(round -> branches.numberOf(round) == branches.numberOf(source))
+                    .toList(),
                 stretches -> {
                   if (held.addAll(stretches) && held.size() > MOST_STRETCHES_HELD) {
                     spill.run();

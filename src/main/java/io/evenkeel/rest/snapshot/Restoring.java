@@ -119,7 +119,10 @@ final class Restoring {
     Manifest.Index source =
         untilMillis == 0
             ? stored
-            : turn.persist(() -> new Moments(parts, turn.job()).fold(stored, untilMillis, turn));
+            : turn.persist(
+                () ->
+                    new Moments(parts, turn.job())
+                        .fold(snapshotOf(target), stored, untilMillis, turn));
     // Another router may have cut the same moment into other batches.
     if (target.id() > cursor.indexId || untilMillis != 0) {
       cursor = new Cursor(cursor.lanes, target.id(), 0, 0);

@@ -11,12 +11,15 @@ import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.Branch;
+import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.snapshot.blob.Repository;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,17 +132,26 @@ record Sequels(SnapshotParts parts, Turn turn) {
         restored.stream()
             .filter(index -> !map.hasDeleted(index.number()) || Hold.isOn(index.number(), map))
             .toList();
+    List<Archive.Snapshot> snapshots = turn.persist(() -> archive.read(archive.ids()));
+    Branches branches = turn.persist(() -> Branches.in(archive.blobs()));
+    List<Archive.Snapshot> own =
+        snapshots.stream()
+            .filter(each -> each.problem() == null && branches.isOf(each, map))
+            .toList();
+    if (own.isEmpty()) {
+      return;
+    }
+    Branch branch = turn.persist(new Branching(parts, archive)::join);
     BiPredicate<Archive.Snapshot, IndexId> hadName =
         (snapshot, index) ->
-            snapshot.problem() == null
-                && snapshot.indexes().stream()
-                    .anyMatch(
-                        old ->
-                            old.name().equals(index.name())
-                                && old.number() < index.number()
-                                && old.isOf(map));
+            snapshot.indexes().stream()
+                .anyMatch(
+                    old ->
+                        old.name().equals(index.name())
+                            && (old.number() < index.number()
+                                || branches.numberOf(snapshot.id()) < branch.number()));
     List<Archive.Snapshot> bases =
-        turn.persist(() -> archive.read(archive.ids())).stream()
+        own.stream()
             .filter(each -> filled.stream().anyMatch(index -> hadName.test(each, index)))
             .toList();
     List<IndexId> heirs =
@@ -150,8 +162,10 @@ record Sequels(SnapshotParts parts, Turn turn) {
     if (!heirs.isEmpty()) {
       new Taking(parts, turn, repository)
           .sequel(
+              branch,
               new Archive.Start(parts.time().millis(), heirs, false, "{}", 0, ids),
-              ids.contains(turn.job().snapshot()) ? turn.job().snapshot() : ids.getLast());
+              ids.contains(turn.job().snapshot()) ? turn.job().snapshot() : ids.getLast(),
+              Map::of);
     }
   }
 }

@@ -13,7 +13,6 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Damage;
-import io.evenkeel.snapshot.GlobalLog;
 import io.evenkeel.snapshot.HashRange;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
@@ -21,7 +20,6 @@ import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
-import io.evenkeel.snapshot.Timeline.Revision;
 import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.snapshot.blob.Repository;
 import io.evenkeel.snapshot.work.Work;
@@ -62,9 +60,7 @@ final class Shipping {
   /** This cluster's indexes as they last were. One that is deleted stays until its last round. */
   private final Map<IndexId, String> definitions = new HashMap<>();
 
-  private Set<String> recordFiles = Set.of();
-  private List<Archive.Snapshot> snapshots = List.of();
-  private List<Archive.Snapshot> unfinished = List.of();
+  private final LogTarget target;
   private boolean resumed;
   private long savedMillis;
 
@@ -76,24 +72,31 @@ final class Shipping {
   /** The time up to which each index's definitions are in the log. */
   private final Map<IndexId, Long> reachedMillis = new HashMap<>();
 
-  /** When the last round of an earlier turn ended, for the indexes that have had none since. */
-  private final Map<IndexId, Long> resumedMillis = new HashMap<>();
-
-  private Set<Revision> shippedGlobal = Set.of();
-
   /** Whatever the clock says, a round is named after every earlier one and every snapshot. */
   private long lastNameMillis;
 
   private volatile long lastRoundNanos = Platform.nanoTime();
+  private volatile boolean outdated;
 
-  Shipping(SnapshotParts parts, Turn turn) {
+  private Shipping(SnapshotParts parts, Turn turn) {
     this.parts = parts;
     this.turn = turn;
     repository = turn.job().repository();
+    target = new LogTarget(parts, turn);
     earlier = new Definitions(parts.calls());
   }
 
-  void run() {
+  static void run(SnapshotParts parts, Turn turn) {
+    while (turn.state() == Permit.State.HOLDS) {
+      new Shipping(parts, turn).shipRounds();
+    }
+  }
+
+  private boolean goesOn() {
+    return !outdated && turn.state() == Permit.State.HOLDS;
+  }
+
+  private void shipRounds() {
     // The next round begins by looking at the repository again.
     turn.giveUpWhen((trouble, _) -> trouble.type().equals(Blobs.FAILURE));
     long periodNanos = intervalOf(repository).orElseThrow().toNanos();
@@ -102,9 +105,7 @@ final class Shipping {
     // A scan can be restored only with the next round, so that follows at once.
     boolean scanned = false;
     long seenVersion = atLastRound.version();
-    for (long dueNanos = Platform.nanoTime();
-        turn.state() == Permit.State.HOLDS;
-        Platform.parkNanos(TICK.toNanos())) {
+    for (long dueNanos = Platform.nanoTime(); goesOn(); Platform.parkNanos(TICK.toNanos())) {
       ClusterMap map = parts.coordination().map();
       map.indexes().forEach(index -> definitions.put(IndexId.of(index), index.definition()));
       boolean urgent =
@@ -128,6 +129,8 @@ final class Shipping {
           lastRoundNanos = Platform.nanoTime();
           turn.report(0, 0);
           tellMap(map, begunMillis, awaited);
+        } catch (LogTarget.Outdated _) {
+          outdated = true;
         } catch (RuntimeException e) {
           turn.note(Errors.explain(e));
           dueNanos = Platform.nanoTime() + Math.min(periodNanos, RETRY.toNanos());
@@ -159,7 +162,7 @@ final class Shipping {
 
   /** Does what must go on while a round is held up. */
   private void watch(long periodNanos) {
-    for (; turn.state() == Permit.State.HOLDS; Platform.parkNanos(periodNanos)) {
+    for (; goesOn(); Platform.parkNanos(periodNanos)) {
       long nowNanos = Platform.nanoTime();
       if (nowNanos - lastRoundNanos > periodNanos + OVERDUE.toNanos()
           && turn.progress().trouble().isEmpty()) {
@@ -210,7 +213,9 @@ final class Shipping {
     var log = new Log(archive.blobs());
     // A snapshot that is about to end may begin the log of an index that is deleted by then.
     Set<SnapshotId> taking = parts.jobs().snapshotsBeingTaken();
-    listSnapshots(archive);
+    target.list(archive);
+    target.all().forEach(each -> lastNameMillis = Math.max(lastNameMillis, each.startMillis()));
+    followed.retainAll(Set.copyOf(Lists.map(target.snapshots(), Archive.Snapshot::id)));
     if (!resumed) {
       resume(archive, log);
       resumed = true;
@@ -248,22 +253,21 @@ final class Shipping {
     earlier.learn(atEnd);
     if (!round.isEmpty()) {
       long nameMillis = Math.max(millis, parts.time().millis());
-      shipGlobalState(archive, atEnd, nameMillis);
+
       long afterMillis =
           round.stream().mapToLong(part -> reachedBy(part.index())).min().orElseThrow();
-      for (Log.Round piece : earlier.cut(round, afterMillis)) {
-        turn.require();
-        lastNameMillis = nameMillis++;
-        log.append(lastNameMillis, piece);
-      }
+      List<Log.Round> pieces = earlier.cut(round, afterMillis);
+      lastNameMillis = nameMillis + pieces.size() - 1;
+      target.append(archive, pieces, earlier.global(), nameMillis);
     }
     round.forEach(this::note);
-    resumedMillis.clear();
+
     deleted.stream()
         .filter(
             index ->
                 shipped.containsKey(index)
-                    || unfinished.stream()
+                    || target.all().stream()
+                        .filter(each -> each.end() == null)
                         .noneMatch(
                             each -> taking.contains(each.id()) && each.indexes().contains(index)))
         .forEach(definitions::remove);
@@ -276,33 +280,11 @@ final class Shipping {
     return reachedMillis.computeIfAbsent(
         index,
         _ ->
-            snapshots.stream()
+            target.snapshots().stream()
                 .filter(each -> each.indexes().contains(index))
                 .findFirst()
                 .orElseThrow()
                 .startMillis());
-  }
-
-  /** Ships what is new, if one of this cluster's snapshots has the global state. */
-  private void shipGlobalState(Archive archive, ClusterMap map, long millis) {
-    List<Revision> all = earlier.global();
-    List<Revision> news = all.stream().filter(each -> !shippedGlobal.contains(each)).toList();
-    if (news.isEmpty()) {
-      return;
-    }
-    List<IndexId> stored =
-        snapshots.stream()
-            .filter(each -> requireNonNull(each.start()).globalState())
-            .flatMap(each -> each.indexes().stream())
-            .filter(index -> index.isOf(map))
-            .toList();
-    if (!stored.isEmpty()) {
-      Stream<IndexId> live = map.indexes().stream().map(IndexId::of);
-      turn.require();
-      new GlobalLog(archive.blobs())
-          .append(millis, Stream.concat(stored.stream(), live).distinct().toList(), news);
-      shippedGlobal = Set.copyOf(all);
-    }
   }
 
   /**
@@ -316,10 +298,11 @@ final class Shipping {
     Map<IndexId, Archive.Snapshot> unfound = newestSnapshots(map);
     try {
       Optional<String> last =
-          snapshots.stream()
+          target.snapshots().stream()
               .filter(each -> each.indexes().stream().anyMatch(unfound::containsKey))
               .findFirst()
-              .flatMap(oldest -> log.newest(oldest.startMillis(), round -> round.isOf(map)));
+              .flatMap(oldest -> log.newest(oldest.startMillis(), round -> round.isOf(map)))
+              .filter(round -> target.resumeFrom(archive, round));
       long lastMillis = last.map(Log::millisOf).orElse(0L);
       for (Log.Part part : last.map(round -> log.read(round).parts()).orElse(List.of())) {
         lastMillis = Math.min(lastMillis, part.throughMillis());
@@ -327,10 +310,9 @@ final class Shipping {
           definitions.putIfAbsent(part.index(), part.definition());
           earlier.wasShipped(part, Log.millisOf(last.orElseThrow()));
           note(part);
-          resumedMillis.put(part.index(), Log.millisOf(last.orElseThrow()));
         }
       }
-      for (Archive.Snapshot snapshot : snapshots) {
+      for (Archive.Snapshot snapshot : target.snapshots()) {
         if (requireNonNull(snapshot.end()).millis() < lastMillis - LONGEST_INTERVAL.toMillis()) {
           followed.add(snapshot.id());
         }
@@ -352,7 +334,7 @@ final class Shipping {
   /** Each index's newest snapshot, if this cluster has the index or has deleted it. */
   private Map<IndexId, Archive.Snapshot> newestSnapshots(ClusterMap map) {
     var newest = new HashMap<IndexId, Archive.Snapshot>();
-    for (Archive.Snapshot snapshot : snapshots) {
+    for (Archive.Snapshot snapshot : target.snapshots()) {
       for (IndexId index : snapshot.indexes()) {
         if (index.isOf(map)) {
           newest.put(index, snapshot);
@@ -368,32 +350,21 @@ final class Shipping {
         part.index(), Lists.map(part.stretches(), each -> new Shipped(each.range(), each.to())));
   }
 
-  private void listSnapshots(Archive archive) {
-    Set<String> files = archive.recordFiles();
-    if (!files.equals(recordFiles)) {
-      List<Archive.Snapshot> all = archive.read(archive.idsWithScratch());
-      unfinished = all.stream().filter(each -> each.end() == null).toList();
-      all.forEach(each -> lastNameMillis = Math.max(lastNameMillis, each.startMillis()));
-      snapshots = all.stream().filter(each -> each.problem() == null).toList();
-      followed.retainAll(Set.copyOf(Lists.map(snapshots, Archive.Snapshot::id)));
-      recordFiles = files;
-    }
-  }
-
   /** An index's log begins at its oldest snapshot, and ends when it has none. */
   private void followSnapshots(Archive archive) {
     ClusterMap map = parts.coordination().map();
     shipped
         .keySet()
-        .removeIf(index -> snapshots.stream().noneMatch(each -> each.indexes().contains(index)));
-    for (Archive.Snapshot snapshot : snapshots) {
+        .removeIf(
+            index -> target.snapshots().stream().noneMatch(each -> each.indexes().contains(index)));
+    for (Archive.Snapshot snapshot : target.snapshots()) {
       for (IndexId index : snapshot.indexes()) {
         // A late sequel may be of an index that is deleted, and still held.
         boolean held =
             !followed.contains(snapshot.id())
                 && index.isOf(map)
                 && holds(map).stream().anyMatch(hold -> hold.indexId() == index.number())
-                && snapshot.id().name().equals(SnapshotId.SCRATCH);
+                && snapshot.isHidden();
         if ((held || definitions.containsKey(index))
             && (!shipped.containsKey(index) || mayPrecedeLog(snapshot, index))) {
           try {
@@ -417,7 +388,7 @@ final class Shipping {
     if (followed.contains(snapshot.id()) || parts.coordination().map().hasDeleted(index.number())) {
       return false;
     }
-    return snapshots.stream()
+    return target.snapshots().stream()
             .filter(other -> !other.equals(snapshot) && other.indexes().contains(index))
             .mapToLong(other -> requireNonNull(other.end()).millis())
             .min()
@@ -449,7 +420,7 @@ final class Shipping {
               var ship =
                   new Work.Ship(
                       repository,
-                      snapshots.getLast().id().startFile(),
+                      target.snapshots().getLast().id().startFile(),
                       roundMillis,
                       Lists.map(own, this::tailOf));
               Iterator<Stretch> results =
@@ -489,7 +460,6 @@ final class Shipping {
             .select(requireNonNull(shipped.get(part.index())), Shipped::range)
             .getFirst()
             .mark;
-    return new Work.Tail(
-        part.index().number(), part.range(), from, resumedMillis.getOrDefault(part.index(), 0L));
+    return new Work.Tail(part.index().number(), part.range(), from);
   }
 }

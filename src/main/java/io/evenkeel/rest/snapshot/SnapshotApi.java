@@ -88,7 +88,7 @@ public record SnapshotApi(List<Route> routes, Supplier<Map<String, Long>> heldUp
             RepositoryJob.Kind.SEQUEL,
             turn -> new Sequels(parts, turn).takeLate(),
             RepositoryJob.Kind.LOG,
-            turn -> new Shipping(parts, turn).run()),
+            turn -> Shipping.run(parts, turn)),
         host.loop);
     var repositories = new Repositories(parts);
     var lists = new SnapshotLists(parts, repositories);

@@ -16,6 +16,7 @@ import io.evenkeel.rest.index.IndexNames;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Damage;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.SnapshotId;
@@ -70,10 +71,12 @@ record Snapshots(SnapshotParts parts, Repositories repositories) {
     Repository repository = repositories.named(request.params()).writable();
     String name = request.params().require("snapshot");
     IndexNames.checkLowercase("snapshot", name);
-    RepositoryJob job =
-        RepositoryJob.of(RepositoryJob.Kind.SNAPSHOT, repository, SnapshotId.create(name));
+    SnapshotId id = SnapshotId.create(name);
     Archive archive = parts.archive(repository);
     Archive.Start start = plan(request.json(), archive);
+    var branching = new Branching(parts, archive);
+    Branch branch = branching.join();
+    RepositoryJob job = RepositoryJob.of(RepositoryJob.Kind.SNAPSHOT, repository, id.on(branch));
     var taken =
         new ApiException(
             400,
@@ -90,6 +93,7 @@ record Snapshots(SnapshotParts parts, Repositories repositories) {
                   if (archive.ids().stream().anyMatch(other -> other.name().equals(name))) {
                     throw taken;
                   }
+                  branching.announce(branch, start.millis());
                   archive.begin(job.snapshot(), start);
                 });
     if (turn == null) {

@@ -9,6 +9,8 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.Branch;
+import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.Damage;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Layer;
@@ -26,6 +28,7 @@ import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** The job that takes a snapshot. A router that takes it over uploads everything again. */
 record Taking(SnapshotParts parts, Turn turn, Repository repository) {
@@ -42,10 +45,16 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
         > 0;
   }
 
-  /** Takes a sequel, on the layers of a base's indexes of the same names. Throws if it fails. */
-  void sequel(Archive.Start start, SnapshotId base) {
+  /**
+   * Takes a sequel, on the layers of a base's indexes of the same names. Throws if it fails.
+   *
+   * @param notes asked for once the listings are stored
+   */
+  void sequel(
+      Branch branch, Archive.Start start, SnapshotId base, Supplier<Map<String, String>> notes) {
     Archive archive = parts.archive(repository);
-    SnapshotId id = SnapshotId.create(SnapshotId.SCRATCH);
+    SnapshotId id = SnapshotId.create(SnapshotId.SCRATCH).on(branch);
+    turn.persistIn(() -> new Branching(parts, archive).announce(branch, start.millis()));
     turn.persistIn(() -> archive.begin(id, start));
     Manifest manifest;
     try {
@@ -57,8 +66,8 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
       archive.blobs().list(id.folder()).keySet().forEach(archive.blobs()::delete);
       throw e;
     }
-    turn.persistIn(
-        () -> archive.finish(id, archive.store(id, manifest, Map.of(), parts.time().millis())));
+    Map<String, String> noted = notes.get();
+    turn.persistIn(() -> archive.finish(id, archive.store(id, manifest, noted, announceEnd(id))));
   }
 
   void run() {
@@ -97,7 +106,9 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
       Map<String, String> bodies = start.globalState() ? new GlobalState(parts).bodies() : Map.of();
       Archive.End end =
           turn.persist(
-              () -> archive.store(turn.job().snapshot(), manifest, bodies, parts.time().millis()));
+              () ->
+                  archive.store(
+                      turn.job().snapshot(), manifest, bodies, announceEnd(turn.job().snapshot())));
       return new Archive.End(
           end.millis(), end.manifest(), String.join(",", deleted), end.stored(), end.added());
     } catch (RuntimeException e) {
@@ -157,6 +168,7 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
                             parts.workshop().ask(server, upload, Work.Stored.class, turn).piece()));
               }
             });
+
     // The definitions come last, so that they have every field that a stored listing brought.
     ClusterMap map = turn.persist(() -> parts.coordination().latest().join());
     return new Manifest(
@@ -174,6 +186,19 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
                                         requireNonNull(pieces.get(index)), Optional::orElseThrow))))
             .toList(),
         start.globalState() ? map.pinnedWords() : List.of());
+  }
+
+  /** Gives the time at which a snapshot ends. Throws unless it is still on its branch. */
+  private long announceEnd(SnapshotId id) {
+    Archive archive = parts.archive(repository);
+    var branching = new Branching(parts, archive);
+    Branch own = Branches.in(archive.blobs()).of(id).orElse(Branch.UNLABELLED);
+    if (branching.join().number() != own.number()) {
+      throw ApiException.notFound("the cluster was put back from old disks meanwhile");
+    }
+    long millis = parts.time().millis();
+    branching.announce(own, millis);
+    return millis;
   }
 
   private Optional<String> definitionOf(IndexId index, ClusterMap map) {

@@ -8,6 +8,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.snapshot.HashRange;
 import io.evenkeel.snapshot.Item;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.Stretch;
@@ -19,7 +20,6 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Marks;
 import io.evenkeel.store.RecordReader;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -40,9 +40,6 @@ public record Shipper(LocalCopies copies, EntryHistory history, Members members,
 
   /** Follows every write, since a deleted index takes no more. */
   private static final Mark END = new Mark(Long.MAX_VALUE, 0);
-
-  /** More than clocks differ by, and less than it takes to put a cluster back. */
-  private static final Duration SKEW = Duration.ofSeconds(2);
 
   /** Whether some repository takes a log. */
   public static boolean isNeededBy(ClusterMap map) {
@@ -79,54 +76,40 @@ public record Shipper(LocalCopies copies, EntryHistory history, Members members,
     if (deleted && !wanted.state().marks().hasIndexesOf(map)) {
       throw ApiException.unanswered("a write to a deleted index may yet be applied");
     }
-    boolean wentBack = wentBack(wanted);
     Optional<Stretch> exact =
-        wentBack
-            ? Optional.empty()
-            : fromHistory(wanted, out, permit).or(() -> fromMembers(wanted, permit));
+        fromHistory(wanted, out, permit).or(() -> fromMembers(wanted, permit));
     if (exact.isPresent()) {
       return exact.get();
     } else if (copies.hasDiscarded(tail.indexId())) {
       throw ApiException.notFound("an index was deleted before its last writes were shipped");
     }
-    // Without the copy that was shipped, nothing tells which listings differ from it.
-    Work.Tail scanned =
-        wentBack ? new Work.Tail(tail.indexId(), tail.range(), new Mark(0, 0), 0L) : tail;
     try (RecordReader.Scan frozen = copies.freeze(tail.indexId(), tail.range(), wanted.state())) {
       long lastWriteMillis =
           history
-              .millisAt(frozen.point(), frozen.depth(), groupAtDepth(tail))
+              .millisAt(frozen.point(), frozen.depth(), groupAtDepth(tail.range()))
               .orElseGet(time::millis);
       copies.read(
           tail.indexId(),
           frozen,
           permit,
-          listings -> listings.forEach(listing -> add(listing, 0, scanned, out)));
+          listings -> listings.forEach(listing -> add(listing, 0, tail, out)));
       return end(wanted, out, lastWriteMillis);
     }
   }
 
-  /**
-   * Whether the whole cluster was put back from old disks, so that it uses marks again. The group
-   * is then short of the shipped mark, or has reached it only after that was shipped.
-   */
-  private boolean wentBack(Work.Recall wanted) {
-    Work.Tail tail = wanted.tail();
-    Mark now = Mark.of(wanted.state(), tail.indexId());
-    if (wanted.state().marks().has(tail.indexId())
-        && now.isBefore(tail.from())
-        && now.nextSeqNo() != tail.from().nextSeqNo()) {
-      return true;
-    }
-    return tail.shippedMillis() > 0
-        && history.millisBefore(
-                wanted.state(), groupAtDepth(tail), (point, marks) -> mayFollow(tail, point, marks))
-            > tail.shippedMillis() + SKEW.toMillis();
+  public Work.Counted find(Work.FindWrite find) {
+    boolean found =
+        history.hasWriteAfter(
+            find.afterMillis(),
+            find.indexId(),
+            copies.stateOf(find.range()),
+            groupAtDepth(find.range()));
+    return new Work.Counted(found ? 1 : 0);
   }
 
-  private IntUnaryOperator groupAtDepth(Work.Tail tail) {
+  private IntUnaryOperator groupAtDepth(HashRange range) {
     Ranges ranges = copies.maps().get().ranges();
-    return depth -> ranges.atDepth(depth).groupOf(tail.range().first());
+    return depth -> ranges.atDepth(depth).groupOf(range.first());
   }
 
   /** Does what a leader asks of this member. */
@@ -144,7 +127,7 @@ public record Shipper(LocalCopies copies, EntryHistory history, Members members,
         .writesTo(
             tail.indexId(),
             wanted.state(),
-            groupAtDepth(tail),
+            groupAtDepth(tail.range()),
             (point, marks) -> mayFollow(tail, point, marks))
         .map(
             entries -> {

@@ -10,7 +10,6 @@ import io.evenkeel.snapshot.blob.Repository;
 import io.evenkeel.store.GroupState;
 import io.evenkeel.wire.Since;
 import java.util.List;
-import java.util.Objects;
 
 /** What one node does for another in a repository. */
 public sealed interface Work {
@@ -53,16 +52,13 @@ public sealed interface Work {
     }
   }
 
-  /**
-   * The writes to a range within one group, from a mark on.
-   *
-   * @param shippedMillis when an earlier turn's round ended at that mark, or 0
-   */
-  record Tail(long indexId, HashRange range, Mark from, @Since(16) Long shippedMillis) {
-    public Tail {
-      shippedMillis = Objects.requireNonNullElse(shippedMillis, 0L);
-    }
-  }
+  /** The writes to a range within one group, from a mark on. */
+  record Tail(long indexId, HashRange range, Mark from) {}
+
+  /** A server counts 1 if it has kept a write to the range's group from after that time, or 0. */
+  @Since(16)
+  record FindWrite(Repository repository, long indexId, HashRange range, long afterMillis)
+      implements Work {}
 
   /** A router brings a piece up to a moment, with new layers in that folder. */
   record Fold(

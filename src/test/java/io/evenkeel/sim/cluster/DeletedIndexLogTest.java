@@ -9,6 +9,7 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.sim.HashOrder;
+import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.blob.Repository;
 import java.time.Duration;
@@ -139,7 +140,7 @@ class DeletedIndexLogTest {
       cluster.await(() -> cluster.map().indexes().isEmpty(), RECOVERY_LIMIT, () -> "no deletion");
       assertThat(log.rounds()).hasSize(rounds);
       if (last == LastRound.OF_ANOTHER_CLUSTER) {
-        log.append(moment, new Log.Round(List.of()));
+        log.append(Branch.UNLABELLED, moment, new Log.Round(List.of()));
       }
       startRouters();
       return moment;

@@ -5,53 +5,74 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.sim.SimDisk;
 import io.evenkeel.store.MemoryDisk;
-import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a log gives after its whole cluster was put back from a copy of its disks. */
 class LogAfterOldDisksTest {
-  @Test
-  void laterWritesAreShipped() {
+  /** The new run stays short of the old one's sequence numbers, reaches them, or passes them. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 6})
+  void writesThatUseMarksAgainAreShipped(int writes) {
     play(
         run -> {
           run.begin("1s");
           Runnable putBack = copyDisks(run);
-          run.add(2);
+          IntStream.range(0, 3).forEach(_ -> run.ok("PUT", "/jobs/_doc/1", "{'run': 'lost'}"));
           run.pass(3);
           putBack.run();
-          assertThat(run.restoredUntil(run.add(3))).isEqualTo(3);
+          IntStream.range(0, writes).forEach(_ -> run.ok("PUT", "/jobs/_doc/1", "{'run': 'new'}"));
+          assertThat(run.restoredUntil("latest")).isOne();
+          assertThat(run.get("/copy/_source/1")).contains("new");
         });
   }
 
   @Test
-  @KnownBug(value = "undeleted-index-has-a-dead-log", failsAt = "old disks have undone")
+  void eachMomentHasTheWritesOfItsOwnRun() {
+    play(
+        run -> {
+          run.begin("1s");
+          Runnable putBack = copyDisks(run);
+          long givenUp = run.add(2);
+          run.pass(3);
+          putBack.run();
+          run.pass(15);
+          assertThat(ids(run, run.add(3))).containsExactly(1, 3);
+          assertThat(ids(run, "latest")).containsExactly(1, 3);
+          assertThat(ids(run, givenUp)).containsExactly(1, 2);
+        });
+  }
+
+  @Test
   void anIndexWhoseDeletionWasUndoneIsLogged() {
     play(
         run -> {
           deleteAndPutBack(run);
+          run.pass(15);
           assertThat(run.restoredUntil(run.add(2))).isEqualTo(2);
         });
   }
 
   @Test
-  void aMomentAfterAnUndoneDeletionIsRefusedWithOneThatCanBeHad() {
+  void aMomentBetweenTwoRunsIsRefusedWithOneThatCanBeHad() {
     play(
         run -> {
           deleteAndPutBack(run);
-          assertThat(run.restore(run.add(2)).status()).isEqualTo(400);
-          Matcher end =
-              Pattern.compile("ends at (\\S+Z)").matcher(run.restore("latest").toString());
-          assertThat(end.find()).as("latest is refused with a moment").isTrue();
-          assertThat(run.restoredUntil(end.group(1))).isOne();
+          var refusal = run.restore(run.add(2));
+          assertThat(refusal.status()).isEqualTo(400);
+          Matcher next = Pattern.compile("until (\\S+Z)").matcher(refusal.toString());
+          assertThat(next.find()).as("%s names a moment", refusal).isTrue();
+          assertThat(ids(run, next.group(1))).containsExactly(1, 2);
         });
   }
 
   @Test
-  @KnownBug(value = "old-disks-undo-shipped-deletes", failsAt = "listings of one run")
   void latestDoesNotMixTwoRuns() {
     play(
         run -> {
@@ -61,12 +82,12 @@ class LogAfterOldDisksTest {
           run.add(2);
           run.pass(3);
           putBack.run();
-          assertThat(run.restoredUntil("latest")).as("listings of one run").isOne();
+          run.pass(15);
+          assertThat(ids(run, "latest")).containsExactly(2);
         });
   }
 
   @Test
-  @KnownBug(value = "fresh-snapshot-gets-given-up-writes", failsAt = "listings since the snapshot")
   void aLaterSnapshotHasNoWriteThatWasGivenUp() {
     play(
         run -> {
@@ -74,6 +95,7 @@ class LogAfterOldDisksTest {
           run.ok("PUT", "/_snapshot/r/older?wait_for_completion", "");
           Runnable putBack = copyDisks(run);
           whileStopped(run, () -> {}); // The abandoned run gets the higher epochs.
+          run.pass(15);
           run.add(2);
           run.pass(3);
           putBack.run();
@@ -83,9 +105,6 @@ class LogAfterOldDisksTest {
   }
 
   @Test
-  @KnownBug(
-      value = "index-younger-than-the-disks-loses-its-log",
-      failsAt = "listings of the restored index")
   void anIndexThatTheDisksNeverHadCarriesOnItsLog() {
     play(
         run -> {
@@ -96,11 +115,164 @@ class LogAfterOldDisksTest {
           run.snapshot();
           run.pass(3);
           putBack.run();
+          run.pass(15);
           run.ok("POST", "/_snapshot/r/s/_restore?wait_for_completion", "");
           run.add(2);
           run.pass(3);
           assertThat(run.restoredUntil("latest")).as("listings of the restored index").isEqualTo(2);
         });
+  }
+
+  @Test
+  void latestHasAWriteFromBeforeTheLogWentOn() {
+    play(
+        run -> {
+          run.begin("1s");
+          Runnable putBack = copyDisks(run);
+          run.add(2);
+          run.pass(3);
+          putBack.run();
+          run.add(3);
+          assertThat(ids(run, "latest")).containsExactly(1, 3);
+        });
+  }
+
+  @Test
+  void disksThatWereCopiedWhileTheyRanCanBePutBackTwice() {
+    play(
+        run -> {
+          run.begin("1s");
+          Runnable images = imagesOf(run);
+          for (int id = 2; id <= 4; id++) {
+            run.add(id);
+            run.pass(3);
+            assertThat(ids(run, "latest")).containsExactly(1, id);
+            whileStopped(run, images);
+            run.pass(15);
+            assertThat(ids(run, "latest")).as("rolled forward").containsExactly(1, id);
+          }
+        });
+  }
+
+  @Test
+  void anIndexIsRolledForwardInPlace() {
+    play(
+        run -> {
+          run.begin("1s");
+          Runnable putBack = copyDisks(run);
+          run.add(2);
+          run.pass(3);
+          putBack.run();
+          run.ok("DELETE", "/jobs", "");
+          run.ok("POST", "/_snapshot/r/s/_restore?wait_for_completion", "{'until': 'latest'}");
+          assertThat(ids(run, run.add(3))).containsExactly(1, 2, 3);
+          assertThat(ids(run, "latest")).containsExactly(1, 2, 3);
+        });
+  }
+
+  @Test
+  void aSnapshotOfTheAbandonedRunLeadsToTheNewOneWithItsGlobalState() {
+    play(
+        run -> {
+          run.register("1s");
+          run.ok("PUT", "/_index_template/kept", "{'index_patterns': ['k*']}");
+          Runnable putBack = copyDisks(run);
+          run.ok("DELETE", "/_index_template/kept", "");
+          run.ok("PUT", "/_index_template/lost", "{'index_patterns': ['l*']}");
+          run.add(2);
+          run.snapshot();
+          run.ok("PUT", "/_index_template/lost-too", "{'index_patterns': ['t*']}");
+          run.pass(3);
+          putBack.run();
+          run.pass(15);
+          long moment = run.add(3);
+          assertThat(ids(run, moment)).containsExactly(1, 3);
+          run.ok("DELETE", "/_index_template/kept", "");
+          run.ok("DELETE", "/jobs", "");
+          run.ok(
+              "POST",
+              "/_snapshot/r/s/_restore?wait_for_completion",
+              "{'include_global_state': true, 'until': '%d'}".formatted(moment));
+          assertThat(run.get("/_index_template")).contains("kept").doesNotContain("lost");
+        });
+  }
+
+  @Test
+  void latestIsRefusedWhileNothingTellsWhetherTheOldDisksTookAWrite() {
+    play(
+        run -> {
+          Runnable putBack = copyDisks(run);
+          run.begin("1s");
+          run.add(2);
+          run.pass(3);
+          putBack.run();
+          run.add(3);
+          run.register("1s");
+          Matcher end =
+              Pattern.compile("ends at (\\S+Z)").matcher(run.restore("latest").toString());
+          assertThat(end.find()).as("latest is refused with a moment").isTrue();
+          assertThat(ids(run, end.group(1))).containsExactly(1, 2);
+          assertThat(ids(run, run.add(4))).containsExactly(1, 3, 4);
+          assertThat(ids(run, "latest")).containsExactly(1, 3, 4);
+        });
+  }
+
+  @Test
+  void aMomentAtWhichAnIndexWasLostIsRefused() {
+    play(
+        run -> {
+          run.ok("DELETE", "/jobs", "");
+          run.register("1s");
+          Runnable putBack = copyDisks(run);
+          run.add(1);
+          run.snapshot();
+          run.ok("DELETE", "/jobs", "");
+          run.pass(3);
+          putBack.run();
+          assertThat(run.restore(run.add(2)).toString()).contains("status=400", "old disks");
+        });
+  }
+
+  @Test
+  void aLogFromBeforeThereWereBranchesIsTheFirstBranch() {
+    play(
+        run -> {
+          run.begin("1s");
+          long unlabelled = run.add(2);
+          run.pass(3);
+          // A label that no branch has is as good as the random digits of an earlier release.
+          whileStopped(
+              run, () -> run.blobs().list("branches/").keySet().forEach(run.blobs()::delete));
+          run.pass(15);
+          Runnable putBack = copyDisks(run);
+          assertThat(ids(run, run.add(3))).containsExactly(1, 2, 3);
+          putBack.run();
+          run.add(4);
+          assertThat(ids(run, "latest")).containsExactly(1, 2, 4);
+          assertThat(ids(run, unlabelled)).containsExactly(1, 2);
+        });
+  }
+
+  @Test
+  void aPlainRestartLosesNoMoment() {
+    play(
+        run -> {
+          run.begin("1s");
+          long before = run.add(2);
+          whileStopped(run, () -> {});
+          long after = run.add(3);
+          whileStopped(run, () -> {});
+          assertThat(ids(run, before)).containsExactly(1, 2);
+          assertThat(ids(run, after)).containsExactly(1, 2, 3);
+        });
+  }
+
+  /** Those of the listings that a restore gives. */
+  private static List<Integer> ids(BackupScript run, Object until) {
+    var _ = run.restoredUntil(until);
+    List<String> ids = run.ok("GET", "/copy/_search", "").findValuesAsText("_id");
+    run.ok("DELETE", "/copy", "");
+    return ids.stream().map(Integer::valueOf).sorted().toList();
   }
 
   private static void deleteAndPutBack(BackupScript run) {
@@ -113,21 +285,25 @@ class LogAfterOldDisksTest {
 
   /** Returns what puts the copies back. */
   private static Runnable copyDisks(BackupScript run) {
+    var images = new ArrayList<Runnable>();
+    whileStopped(run, () -> images.add(imagesOf(run)));
+    run.pass(15);
+    return () -> whileStopped(run, images.getFirst());
+  }
+
+  /** Returns what gives the stopped nodes their disks as they are now. */
+  private static Runnable imagesOf(BackupScript run) {
     var steps = new ArrayList<Runnable>();
-    whileStopped(
-        run,
-        () -> {
-          for (ServerProcess server : run.cluster.servers) {
-            MemoryDisk copy = server.disk.backup();
-            steps.add(() -> server.disk = copy);
-          }
-          for (int i = 0; i < run.cluster.coordinators.count(); i++) {
-            SimDisk disk = run.cluster.coordinators.disk(i);
-            byte[] copy = disk.read();
-            steps.add(() -> disk.restore(copy));
-          }
-        });
-    return () -> whileStopped(run, () -> steps.forEach(Runnable::run));
+    for (ServerProcess server : run.cluster.servers) {
+      MemoryDisk copy = server.disk.backup();
+      steps.add(() -> server.disk = copy.backup());
+    }
+    for (int i = 0; i < run.cluster.coordinators.count(); i++) {
+      SimDisk disk = run.cluster.coordinators.disk(i);
+      byte[] copy = disk.read();
+      steps.add(() -> disk.restore(copy));
+    }
+    return () -> steps.forEach(Runnable::run);
   }
 
   private static void whileStopped(BackupScript run, Runnable meanwhile) {
@@ -135,12 +311,12 @@ class LogAfterOldDisksTest {
     cluster.routers.forEach(RouterProcess::kill);
     cluster.servers.forEach(ServerProcess::kill);
     IntStream.range(0, cluster.coordinators.count()).forEach(cluster.coordinators::kill);
+    run.pass(1); // So that no message outlasts the stop.
     meanwhile.run();
     cluster.maps.forget();
     IntStream.range(0, cluster.coordinators.count()).forEach(cluster.coordinators::start);
     cluster.servers.forEach(ServerProcess::start);
     cluster.routers.forEach(RouterProcess::startIfDown);
     cluster.awaitRest(SeededRun.RECOVERY_LIMIT);
-    run.pass(15);
   }
 }

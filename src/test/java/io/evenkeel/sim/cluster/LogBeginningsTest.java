@@ -4,6 +4,7 @@ import static io.evenkeel.sim.cluster.BackupScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Lists;
+import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Log;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +12,39 @@ import org.junit.jupiter.api.Test;
 
 /** A log reaches back to every snapshot, however that falls among the rounds. */
 class LogBeginningsTest {
+  @Test
+  void aLogGoesOnFromWhereAnOlderCopyOfItsRepositoryEnds() {
+    play(
+        run -> {
+          run.begin("1s");
+          var log = new Log(run.blobs());
+          List<String> copied = log.rounds();
+          run.add(2);
+          run.pass(3);
+          log.rounds().stream()
+              .filter(round -> !copied.contains(round))
+              .forEach(run.blobs()::delete);
+          assertThat(run.restoredUntil(run.add(3))).isEqualTo(3);
+        });
+  }
+
+  @Test
+  void aQuietIndexLosesNoMomentWhenAnotherRouterTakesOver() {
+    play(
+        run -> {
+          run.begin("1s");
+          run.cluster.routers.forEach(RouterProcess::kill);
+          run.pass(3);
+          run.cluster.routers.forEach(RouterProcess::startIfDown);
+          run.pass(1);
+          run.send("PUT", "/firms/_doc/1", "{}");
+          long moment = run.cluster.whole.time.millis();
+          run.pass(1);
+          run.ok("PUT", "/firms/_doc/1", "{}");
+          assertThat(run.restoredUntil(moment)).isOne();
+        });
+  }
+
   @Test
   void aRepositoryThatIsRegisteredBeforeTheGroupsExistGetsItsLog() {
     new SnapshotRun(1) {
@@ -71,6 +105,7 @@ class LogBeginningsTest {
               () -> "no round");
           String first = log.rounds().get(earlier.size());
           log.append(
+              Branch.UNLABELLED,
               Log.millisOf(first) + 1,
               new Log.Round(Lists.map(log.read(first).parts(), Log.Part::withoutWrites)));
           assertThat(Log.since(begun, log.rounds())).contains(first);

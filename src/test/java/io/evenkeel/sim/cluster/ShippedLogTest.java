@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import static io.evenkeel.sim.cluster.BackupScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.work.Shipper;
 import java.time.Duration;
@@ -55,7 +56,7 @@ class ShippedLogTest {
           run.restartRouters(
               log -> {
                 String last = log.rounds().getLast();
-                log.append(Log.millisOf(last) + HOUR_MILLIS, log.read(last));
+                log.append(Branch.UNLABELLED, Log.millisOf(last) + HOUR_MILLIS, log.read(last));
               });
           run.add(2);
           run.pass(3);
@@ -74,6 +75,7 @@ class ShippedLogTest {
               log -> {
                 for (int hours = 1; hours <= 2; hours++) {
                   log.append(
+                      Branch.UNLABELLED,
                       run.cluster.whole.time.millis() + hours * HOUR_MILLIS,
                       new Log.Round(List.of()));
                 }

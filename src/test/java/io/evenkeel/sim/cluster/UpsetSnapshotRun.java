@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.http.SimHttp.Call;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.HashRange;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
@@ -87,7 +88,7 @@ final class UpsetSnapshotRun extends SnapshotRun {
       var mark = new Mark(1, 0);
       var nothing = new Stretch(HashRange.ALL, mark, mark, millis, 0, "", List.of());
       var part = new Log.Part(new IndexId("jobs", 1, 1), "{}", List.of(nothing));
-      new Log(blobs()).append(millis, new Log.Round(List.of(part)));
+      new Log(blobs()).append(Branch.UNLABELLED, millis, new Log.Round(List.of(part)));
     }
   }
 

@@ -90,30 +90,6 @@ class LogTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {10, 50, 80})
-  void writesAfterAClusterWasPutBackAreShipped(int writes) {
-    try (var group = new OneGroup(1)) {
-      group.write(100);
-      SnapshotId id = group.snapshot("base");
-      var copy = new TreeMap<>(group.listings);
-      group.write(50);
-      Mark shipped = group.ship(group.pieceOf(id).mark());
-      long shippedMillis = group.millis;
-      group.millis += 60_000;
-      group.listings.clear();
-      group.listings.putAll(copy);
-      group.nextSeqNo = 100;
-      group.keepAtMost(0);
-      group.write(writes);
-      shipped = group.ship(shipped, shippedMillis);
-      group.write(10);
-      long moment = group.millis;
-      group.ship(shipped);
-      assertThat(group.restore(id, moment)).containsAll(group.contents());
-    }
-  }
-
   @Test
   void writesThatUseSequenceNumbersAgainAreShipped() {
     try (var group = new OneGroup(1)) {

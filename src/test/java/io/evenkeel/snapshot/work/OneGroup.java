@@ -14,6 +14,7 @@ import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.HashRange;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Item;
@@ -250,23 +251,21 @@ final class OneGroup implements RecordReader, AutoCloseable {
 
   /** Ships one round, and returns where the next begins. */
   Mark ship(Mark from) {
-    return ship(from, 0);
-  }
-
-  /** The same, as the first of a turn that found the last round to be of that time. */
-  Mark ship(Mark from, long shippedMillis) {
     var ship =
         new Work.Ship(
             REPOSITORY,
             blobs.files.firstKey(),
             ++millis,
-            List.of(new Work.Tail(1, HashRange.ALL, from, shippedMillis)));
+            List.of(new Work.Tail(1, HashRange.ALL, from)));
     List<Stretch> stretches =
         new Shipper(copies, kept.history(), (_, _, _) -> new Work.Shipped(List.of()), time)
             .run(ship, blobs, Permit.ALWAYS)
             .stretches();
     new Log(blobs)
-        .append(ship.roundMillis(), new Log.Round(List.of(new Log.Part(INDEX, "{}", stretches))));
+        .append(
+            Branch.UNLABELLED,
+            ship.roundMillis(),
+            new Log.Round(List.of(new Log.Part(INDEX, "{}", stretches))));
     return stretches.getFirst().to();
   }
 

@@ -1,0 +1,153 @@
+package io.evenkeel.rest.snapshot;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.Branch;
+import io.evenkeel.snapshot.Branches;
+import io.evenkeel.snapshot.GlobalLog;
+import io.evenkeel.snapshot.IndexId;
+import io.evenkeel.snapshot.Log;
+import io.evenkeel.snapshot.Stretch;
+import io.evenkeel.snapshot.Timeline.Revision;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where {@link Shipping} writes: a {@link Branch}, with the snapshots on it and its last round.
+ * Confined to one thread.
+ */
+final class LogTarget {
+  /** Says that the disks or the repository went back, so that shipping must begin afresh. */
+  static final class Outdated extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final SnapshotParts parts;
+  private final Turn turn;
+
+  /** It is joined once the cluster has a snapshot here. */
+  private Branch branch = Branch.UNLABELLED;
+
+  /** The time of the newest file that the branch is known to have. */
+  private long announcedMillis;
+
+  /** The file of the round that the next one goes on from. */
+  private @Nullable String lastRound;
+
+  private Set<String> recordFiles = Set.of();
+  private int listedAtLevel;
+  private List<Archive.Snapshot> all = List.of();
+  private List<Archive.Snapshot> own = List.of();
+  private List<Archive.Snapshot> snapshots = List.of();
+  private Set<Revision> shippedGlobal = Set.of();
+
+  LogTarget(SnapshotParts parts, Turn turn) {
+    this.parts = parts;
+    this.turn = turn;
+  }
+
+  /** Every snapshot in the repository, the oldest first. */
+  List<Archive.Snapshot> all() {
+    return all;
+  }
+
+  /** Those that have succeeded, less this cluster's on other branches. */
+  List<Archive.Snapshot> snapshots() {
+    return snapshots;
+  }
+
+  /** Looks at the snapshots again. It first carries over any log that an earlier branch has. */
+  void list(Archive archive) {
+    ClusterMap map = parts.coordination().map();
+    Set<String> files = archive.recordFiles();
+    if (files.equals(recordFiles) && map.featureLevel() == listedAtLevel) {
+      return;
+    }
+    all = archive.read(archive.idsWithScratch());
+    Branches branches = Branches.in(archive.blobs());
+    own = all.stream().filter(each -> branches.isOf(each, map)).toList();
+    if (!own.isEmpty() && !branches.newest(map).contains(branch)) {
+      join(new Branching(parts, archive));
+    }
+    Stranded stranded = Stranded.among(all, branches, branch, map);
+    if (!stranded.indexes().isEmpty()) {
+      stranded.carryOver(parts, turn);
+      list(archive);
+      return;
+    }
+    snapshots =
+        all.stream()
+            .filter(
+                each -> each.problem() == null && branches.numberOf(each.id()) == branch.number())
+            .toList();
+    recordFiles = files;
+    listedAtLevel = map.featureLevel();
+  }
+
+  private void join(Branching branching) {
+    Branch joined = branching.join();
+    if (joined.number() != branch.number() && !snapshots.isEmpty()) {
+      throw new Outdated();
+    }
+    announcedMillis = branching.lastMillisOf(joined);
+    branch = joined;
+  }
+
+  /** Goes on from an earlier turn's round, unless that is on another branch. */
+  boolean resumeFrom(Archive archive, String round) {
+    lastRound = Branches.in(archive.blobs()).numberOf(round) == branch.number() ? round : null;
+    return lastRound != null;
+  }
+
+  /**
+   * Stores a round's pieces, named by the milliseconds from that one on, after whatever is new in
+   * the global state.
+   */
+  void append(Archive archive, List<Log.Round> pieces, List<Revision> global, long firstMillis) {
+    var branching = new Branching(parts, archive);
+    if ((lastRound != null && archive.blobs().read(lastRound, 0, 1) == null)
+        || branching.wentBackTo(branch, announcedMillis).isPresent()) {
+      throw new Outdated();
+    }
+    // Empty servers under an old map are no witnesses, but their marks give them away.
+    if (!branch.equals(Branch.UNLABELLED)
+        && pieces.getFirst().parts().stream()
+            .flatMap(part -> part.stretches().stream())
+            .anyMatch(Stretch::falls)) {
+      var _ = branching.giveUp(branch, 0, announcedMillis);
+      throw new Outdated();
+    }
+    long lastMillis = firstMillis + pieces.size() - 1;
+    branching.announce(branch, lastMillis);
+    announcedMillis = lastMillis;
+    appendGlobal(archive, global, firstMillis);
+    for (int i = 0; i < pieces.size(); i++) {
+      turn.require();
+      lastRound = new Log(archive.blobs()).append(branch, firstMillis + i, pieces.get(i));
+    }
+  }
+
+  /** It is shipped if one of this cluster's snapshots has the global state. */
+  private void appendGlobal(Archive archive, List<Revision> global, long millis) {
+    List<Revision> news = global.stream().filter(each -> !shippedGlobal.contains(each)).toList();
+    if (news.isEmpty()) {
+      return;
+    }
+    List<IndexId> stored =
+        own.stream()
+            .filter(each -> each.problem() == null && requireNonNull(each.start()).globalState())
+            .flatMap(each -> each.indexes().stream())
+            .toList();
+    if (!stored.isEmpty()) {
+      Stream<IndexId> live = parts.coordination().map().indexes().stream().map(IndexId::of);
+      turn.require();
+      new GlobalLog(archive.blobs())
+          .append(branch, millis, Stream.concat(stored.stream(), live).distinct().toList(), news);
+      shippedGlobal = Set.copyOf(global);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.evenkeel.snapshot.work;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.NodeRequest;
+import io.evenkeel.snapshot.Branch;
+import io.evenkeel.store.KeptTimes;
+import io.evenkeel.store.RecordStore;
+import io.evenkeel.wire.Since;
+import java.time.InstantSource;
+import java.util.HexFormat;
+
+/**
+ * A server's note of the newest file of each {@link Branch}. It is in the record store, and so goes
+ * back in time with the listings.
+ */
+public final class Witness {
+  /** Has the server note a file of that time, which is about to be written. */
+  @Since(Branch.LEVEL)
+  public record NoteFile(String label, long millis) implements NodeRequest<Testimony> {}
+
+  @Since(Branch.LEVEL)
+  public record AskNewestFile(String label) implements NodeRequest<Testimony> {}
+
+  /**
+   * What a server knows of a branch.
+   *
+   * @param millis the time of the newest file that it has noted, or 0
+   * @param emptyMillis when this run began, if that was with no groups, or else 0
+   */
+  @Since(Branch.LEVEL)
+  public record Testimony(long millis, long emptyMillis) {}
+
+  private Witness() {}
+
+  public static void serve(Calls calls, Loop loop, RecordStore store, InstantSource time) {
+    var kept = new KeptTimes(store);
+    long emptyMillis = store.groups().isEmpty() ? time.millis() : 0;
+    calls.serve(
+        NoteFile.class,
+        loop,
+        note ->
+            kept.raise(HexFormat.fromHexDigitsToLong(note.label), note.millis)
+                .thenApply(millis -> new Testimony(millis, emptyMillis)));
+    calls.serve(
+        AskNewestFile.class,
+        loop,
+        ask ->
+            completedFuture(
+                new Testimony(kept.millis(HexFormat.fromHexDigitsToLong(ask.label)), emptyMillis)));
+  }
+}
