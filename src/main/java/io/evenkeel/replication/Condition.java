@@ -13,6 +13,12 @@ public sealed interface Condition {
    */
   Condition NEVER = new IfSeqNo(-1, -1);
 
+  /**
+   * The same for a request whose alias has moved to another index. Its write does not undo the
+   * deletion of this one, and so need not give way to that.
+   */
+  Condition MOVED = new IfSeqNo(-1, -2);
+
   /** Nothing. The version rises by one. */
   record None() implements Condition {}
 

@@ -86,7 +86,7 @@ public record WriteOp(
 
   /** See {@link Condition#NEVER}. */
   public boolean onlyAsks() {
-    return condition.equals(Condition.NEVER);
+    return condition.equals(Condition.NEVER) || condition.equals(Condition.MOVED);
   }
 
   public Chain chain() {

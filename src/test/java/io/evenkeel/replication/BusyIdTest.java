@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -52,6 +53,20 @@ class BusyIdTest {
 
     assertThat(rig.get("a")).isEqualTo("quick");
     assertThat(Rig.status(result)).as("the starved router's write").isEqualTo(200);
+  }
+
+  @Test
+  void requestsThatWaitTogetherInOneRouterGoInTheOrderInWhichTheyCame() {
+    var edits = new ArrayList<WriteOp>();
+    for (int n = 0; n < 3; n++) {
+      edits.add(rig.op("a", "v" + n).arrived(new WriteOp.Arrival(rig.nowNanos(rig.router), true)));
+      rig.run(0.4);
+    }
+
+    var results = IntStream.of(0, 2, 1).mapToObj(n -> rig.send(edits.get(n))).toList();
+
+    results.forEach(result -> written(rig.await(result)));
+    assertThat(rig.get("a")).isEqualTo("v2");
   }
 
   @Test

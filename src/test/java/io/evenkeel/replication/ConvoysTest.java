@@ -86,9 +86,21 @@ class ConvoysTest {
     rig.run(0.3);
     var _ = rig.send(held);
     WriteOp delete = WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE);
-    var _ = rig.send(arrived(delete));
+    var deleted = rig.send(arrived(delete));
 
-    assertThat(rig.write(held)).isEqualTo(WriteErrors.LATE);
+    assertThat(written(rig.write(held)).version())
+        .isLessThan(written(rig.await(deleted)).version());
+    assertThat(rig.get("a")).isEqualTo("absent");
+  }
+
+  @Test
+  void aLeaderRefusesOneThatFollowsALaterOneInItsPart() {
+    WriteOp held = arrived(rig.op("a", "held up"));
+    rig.run(0.3);
+    WriteOp delete = arrived(WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE));
+
+    assertThat(rig.await(rig.router.write(List.of(delete, held))).getLast())
+        .isEqualTo(WriteErrors.LATE);
     assertThat(rig.get("a")).isEqualTo("absent");
   }
 

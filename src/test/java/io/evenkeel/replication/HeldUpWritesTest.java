@@ -378,8 +378,8 @@ class HeldUpWritesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1, 409", "3, 429"})
-  void aLeaderJudgesARequestByAnIndexThatIsDeleted(double secondsLater, int otherStatus) {
+  @ValueSource(doubles = {0.1, 3})
+  void aLeaderJudgesARequestByAnIndexThatIsDeleted(double secondsLater) {
     rig.run(3);
     long index = rig.indexId();
     List<WriteOp> questions =
@@ -393,7 +393,7 @@ class HeldUpWritesTest {
 
     assertThat(rig.await(rig.router.write(questions)))
         .extracting(Rig::status)
-        .containsExactly(429, otherStatus);
+        .containsExactly(429, 409);
   }
 
   @Test

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,7 +61,6 @@ class ReachOfHoldupsTest {
   }
 
   @Test
-  @KnownBug(value = "swap-refuses-new-listings", failsAt = "an id that nobody wrote")
   void aDeletedIndexRefusesOnlyTheIdsThatWereWrittenLater() {
     rig.run(3);
     long index = rig.indexId();
@@ -72,6 +71,61 @@ class ReachOfHoldupsTest {
     rig.run(3);
 
     assertThat(Rig.status(rig.write(question))).as("an id that nobody wrote").isEqualTo(409);
+  }
+
+  @Test
+  void norDoesItRefuseAHeldUpRequestWhoseAliasHasMoved() {
+    rig.run(3);
+    long index = rig.indexId();
+    WriteOp.Arrival request = now(rig.router);
+    rig.node(rig.router).pause();
+    rig.run(10);
+    rig.node(rig.router).resume();
+    written(rig.write(rig.op("own", "an earlier slice").arrived(request)));
+    writeLater("other");
+    rig.coordinator.apply(new Command.DeleteIndex(index));
+    rig.run(30);
+
+    assertThat(ask(index, request, "new", "own", "other")).containsExactly(409, 409, 429);
+  }
+
+  @Test
+  void aWriteToADeletedIndexCountsThoughItsLeaderHasForgottenIt() {
+    rig.run(3);
+    long index = rig.indexId();
+    WriteOp.Arrival first = now(rig.router);
+    rig.run(0.5);
+    writeLater("forgotten");
+    rig.load("more", 9_000);
+    rig.run(1);
+    WriteOp.Arrival second = now(rig.router);
+    rig.run(0.5);
+    writeLater("recent");
+    rig.coordinator.apply(new Command.DeleteIndex(index));
+    rig.run(3);
+
+    assertThat(ask(index, first, "forgotten")).containsExactly(429);
+    assertThat(ask(index, second, "forgotten", "recent")).containsExactly(409, 429);
+  }
+
+  @Test
+  void anEarlierRequestDoesNotLookLaterBecauseItsAttemptWasSlow() {
+    rig.put("other", "for readings of both clocks");
+    rig.world.holdBulk(rig.node(rig.router).self(), Duration.ofMillis(800));
+    var earlier = rig.send(rig.op("a", "earlier").arrived(now(rig.router)));
+    rig.run(0.05);
+    WriteOp later = rig.op("a", "later").arrived(now(rig.otherRouter));
+    written(rig.await(earlier));
+
+    written(rig.await(rig.otherRouter.write(List.of(later))).getFirst());
+  }
+
+  private List<Integer> ask(long index, WriteOp.Arrival request, String... ids) {
+    List<WriteOp> questions =
+        Stream.of(ids)
+            .map(id -> WriteOp.delete(index, 0, id, Condition.MOVED).arrived(request))
+            .toList();
+    return rig.await(rig.router.write(questions)).stream().map(Rig::status).toList();
   }
 
   private void writeLater(String id) {

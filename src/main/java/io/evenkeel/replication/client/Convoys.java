@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * take only one request for each. Confined to the loop.
  */
 final class Convoys {
-  private record Rider(WriteOp op, Permit permit, CompletableFuture<WriteResult> done) {}
+  private record Rider(
+      WriteOp op, Permit permit, CompletableFuture<WriteResult> done, long cameNanos) {}
 
   private final WriteSender sender;
   final Turns turns;
@@ -40,7 +41,9 @@ final class Convoys {
     }
     Convoy convoy = awaited.size() == 1 ? boarding.get(awaited.getFirst()) : null;
     List<Rider> riders =
-        ops.stream().map(op -> new Rider(op, permit, new CompletableFuture<>())).toList();
+        ops.stream()
+            .map(op -> new Rider(op, permit, new CompletableFuture<>(), cameNanos(op)))
+            .toList();
     if (convoy != null && mayShare(convoy.riders.getFirst().op, ops)) {
       convoy.riders.addAll(riders);
       turns.join(ops);
@@ -50,6 +53,10 @@ final class Convoys {
       turns.take(group, ops, convoy, convoy.over).thenAccept(convoy::depart);
     }
     return Futures.all(riders.stream().map(Rider::done).toList());
+  }
+
+  private long cameNanos(WriteOp op) {
+    return op.arrival() == null ? sender.nowNanos() : op.arrival().nanos();
   }
 
   /** A leader judges a part's mapping as a whole. */
@@ -89,6 +96,9 @@ final class Convoys {
         var refusal = WriteErrors.refused(group, Obstacle.OVERLOADED);
         riders.forEach(rider -> rider.done.complete(refusal));
       }
+      // Requests pass each other on a busy router, and one that fell behind would be late.
+      long now = sender.nowNanos();
+      riders.sort(Comparator.comparingLong(rider -> rider.cameNanos - now));
       send();
     }
 

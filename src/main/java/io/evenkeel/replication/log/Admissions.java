@@ -61,6 +61,7 @@ public final class Admissions {
   /** How many parts have had writes logged although room was short for them. */
   private long squeezedIn;
 
+  private final RouterClocks clocks = new RouterClocks();
   private final KeptWrites kept = new KeptWrites();
   private final AtomicLong unreadBytes = new AtomicLong();
   private final LinkedHashMap<RequestId, Long> expiries = new LinkedHashMap<>();
@@ -105,6 +106,7 @@ public final class Admissions {
     if (expiries.putIfAbsent(attempt.attempt(), attempt.expiresNanos()) != null) {
       return;
     }
+    long sentBy = clocks.sentBy(attempt, host.now());
     var offers = new ArrayList<Offer>();
     var declined = new ArrayList<Verdict>();
     for (Part sent : attempt.parts()) {
@@ -115,8 +117,8 @@ public final class Admissions {
               : take(
                   leader,
                   sent,
-                  part -> offers.add(new Offer(from, attempt, part, leader)),
-                  part -> queue(from, attempt.withoutParts(), part, leader));
+                  part -> offers.add(new Offer(from, attempt, sentBy, part, leader)),
+                  part -> queue(from, attempt.withoutParts(), sentBy, part, leader));
       if (obstacle != null) {
         declined.add(new Verdict.Declined(sent.request(), obstacle));
       }
@@ -135,13 +137,13 @@ public final class Admissions {
     return leader != null && leader.member.depth() == part.depth() ? leader : null;
   }
 
-  private void queue(Address from, WriteAttempt attempt, Part part, Leader leader) {
+  private void queue(Address from, WriteAttempt attempt, long sentBy, Part part, Leader leader) {
     var asker = new Asker(from, attempt.attempt());
     waiting.add(
         leader.workload,
         part,
         kept.waitsSince(part, host.now()),
-        () -> begin(List.of(new Offer(from, attempt, part, leader))),
+        () -> begin(List.of(new Offer(from, attempt, sentBy, part, leader))),
         why -> declineSoon(asker, new Verdict.Declined(part.request(), why)));
   }
 
@@ -249,7 +251,7 @@ public final class Admissions {
       return obstacle;
     }
     offer.cameAt = Math.min(offer.cameAt, leader.retries.cameAt(part, leader.clockNanos()));
-    Dates dates = leader.datesOf(attempt, offer.cameAt);
+    Dates dates = leader.datesOf(attempt, offer.sentByNanos, offer.cameAt);
     boolean held = leader.retries.holdsUp(part, offer.cameAt);
     if (held) {
       obstacle = Obstacle.OVERTAKEN;
@@ -373,6 +375,7 @@ public final class Admissions {
   private final class Offer implements Parked.Attempt {
     private final Address from;
     private final WriteAttempt attempt;
+    private final long sentByNanos;
     private final Part part;
     private final StoredVersions stored;
     private final ActiveParts workload;
@@ -385,9 +388,10 @@ public final class Admissions {
     /** When its part was first tried, on that leader's clock. */
     private long cameAt = Long.MAX_VALUE;
 
-    Offer(Address from, WriteAttempt attempt, Part part, Leader leader) {
+    Offer(Address from, WriteAttempt attempt, long sentByNanos, Part part, Leader leader) {
       this.from = from;
       this.attempt = attempt.withoutParts();
+      this.sentByNanos = sentByNanos;
       this.part = part;
       this.leader = leader;
       stored = new StoredVersions(leader, part);
@@ -452,6 +456,7 @@ public final class Admissions {
     waitlists.values().forEach(Waitlist::tick);
     waitlists.values().removeIf(Waitlist::isEmpty);
     kept.forgetOld(host.now());
+    clocks.forgetOld(host.now());
     while (!expiries.isEmpty()
         && host.now() - expiries.firstEntry().getValue() > Timing.ATTEMPT_MEMORY) {
       expiries.pollFirstEntry();

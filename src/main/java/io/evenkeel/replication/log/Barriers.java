@@ -21,9 +21,6 @@ final class Barriers {
 
   private long allRaisedAt;
 
-  /** By index, the latest of the barriers that are forgotten. */
-  private final Map<Long, Long> forgottenAt = new HashMap<>();
-
   /** For each index, by when the request of the last write by query had reached its router. */
   private final Map<Long, Long> queryAskedAt = new HashMap<>();
 
@@ -51,20 +48,10 @@ final class Barriers {
     return queryAskedAt.getOrDefault(indexId, time) > time;
   }
 
-  /** Whether a part that came after that time may have written the id, even in a deleted index. */
-  boolean mayBeWrittenAfter(ListingId id, long time, long now) {
-    return time < leadsSince
-        || now - time > Timing.LONGEST_REQUEST
-        || forgottenAt.getOrDefault(id.indexId(), time) > time
-        || raisedAt.getOrDefault(id, time) > time;
-  }
-
   void forgetOld(long now) {
     while (!raisedAt.isEmpty() && now - raisedAt.firstEntry().getValue() > Timing.ADMISSION) {
-      Map.Entry<ListingId, Long> oldest = raisedAt.pollFirstEntry();
-      forgottenAt.merge(oldest.getKey().indexId(), oldest.getValue(), Math::max);
+      raisedAt.pollFirstEntry();
     }
     queryAskedAt.values().removeIf(time -> now - time > Timing.LONGEST_REQUEST);
-    forgottenAt.values().removeIf(time -> now - time > Timing.LONGEST_REQUEST);
   }
 }

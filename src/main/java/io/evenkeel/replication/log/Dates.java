@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * latest. So no doubt hides a request that came over {@link Timing#SIMULTANEOUS} later.
  *
  * @param sentAt the attempt was sent no earlier
- * @param now nor later
+ * @param sentBy nor later
  * @param cameAt when this leader first tried the part, in this attempt or an earlier one
  */
-record Dates(WriteAttempt attempt, long epoch, long sentAt, long now, long cameAt) {
+record Dates(WriteAttempt attempt, long epoch, long sentAt, long sentBy, long now, long cameAt) {
   enum Verdict {
     IN_TIME,
     /** A new reading of the clock is to decide. */
@@ -38,7 +38,7 @@ record Dates(WriteAttempt attempt, long epoch, long sentAt, long now, long cameA
     if (own || atWorst <= allowed) {
       return Verdict.IN_TIME;
     }
-    if (stored.nanosAskedAfter(ifSentNow(request.earliestNanos())) > allowed) {
+    if (stored.nanosAskedAfter(ifSentLast(request.earliestNanos())) > allowed) {
       return Verdict.LATE;
     }
     if (part.stage() == Stage.FRESH) {
@@ -56,9 +56,9 @@ record Dates(WriteAttempt attempt, long epoch, long sentAt, long now, long cameA
     return part.heldUp() ? Timing.ARRIVAL_TICK : Timing.SIMULTANEOUS;
   }
 
-  /** The stamps of a request that came then, if the attempt took no time and the clocks agree. */
-  private Stamps ifSentNow(long routerNanos) {
-    long askedAt = now - (attempt.sentNanos() - routerNanos);
+  /** The stamps of a request that came then, if {@code sentBy} is exact and the clocks agree. */
+  private Stamps ifSentLast(long routerNanos) {
+    long askedAt = sentBy - (attempt.sentNanos() - routerNanos);
     return new Stamps(epoch, now, askedAt, router(), routerNanos, 0);
   }
 
@@ -96,7 +96,7 @@ record Dates(WriteAttempt attempt, long epoch, long sentAt, long now, long cameA
   /** The latest that the group's clock can have read at that time on the router's. */
   private long latest(long routerNanos) {
     long age = attempt.sentNanos() - routerNanos;
-    return now - age + Timing.drift(age);
+    return sentBy - age + Timing.drift(age);
   }
 
   /** The stamps of a request that came at that time on its router's clock, at the earliest. */

@@ -52,6 +52,7 @@ public final class Leader implements Leading {
   final RetryQueue retries = new RetryQueue();
   final ActiveParts workload;
   final Barriers barriers;
+  final RecentStamps recent;
   private final CopyBudget copies;
   private final Host host;
   private final GroupLog log;
@@ -92,6 +93,7 @@ public final class Leader implements Leading {
     workload = new ActiveParts(host.now());
     clockOffset = log.lastMarks().clockNanos() - log.lastTakenNanos();
     barriers = new Barriers(clockNanos());
+    recent = new RecentStamps(barriers.leadsSince);
     joins = new Joins(member);
     moves = new Moves(member, this);
     upkeep = new Upkeep(member, this, moves);
@@ -240,11 +242,12 @@ public final class Leader implements Leading {
     flushSoon();
   }
 
-  Dates datesOf(WriteAttempt attempt, long cameAt) {
+  Dates datesOf(WriteAttempt attempt, long sentByNanos, long cameAt) {
     return new Dates(
         attempt,
         member.group().epoch(),
         attempt.sentAfterNanos() + clockOffset,
+        sentByNanos + clockOffset,
         clockNanos(),
         cameAt);
   }
@@ -383,6 +386,7 @@ public final class Leader implements Leading {
     host.loop.requireInLoop();
     retries.forgetOld(clockNanos());
     barriers.forgetOld(clockNanos());
+    recent.forgetOld(clockNanos());
     if (established()) {
       reassure();
       noteSlowCommit();

@@ -17,6 +17,7 @@ import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Marks;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.Receipt;
+import io.evenkeel.store.Stamps;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -150,8 +151,9 @@ final class Sequencer {
     Listing stored = member.log().listingAt(Long.MAX_VALUE, part.indexId(), hash, id);
     leader.barriers.raise(new ListingId(part.indexId(), id), dates.cameAt());
     if (stored != null) {
-      edits.add(
-          new Edit.Touch(part.indexId(), hash, id, dates.touched(part.settler(), stored.stamps())));
+      Stamps touched = dates.touched(part.settler(), stored.stamps());
+      edits.add(new Edit.Touch(part.indexId(), hash, id, touched));
+      leader.recent.add(part.indexId(), hash, touched);
     }
   }
 
@@ -210,6 +212,7 @@ final class Sequencer {
     written.put(op.id(), after);
     edits.add(new Edit.Write(after, first));
     analyses.add(op.analysis());
+    leader.recent.add(op.indexId(), hash, after.stamps());
     leader.barriers.raise(id, dates.cameAt());
     return new Receipt.Item(
         Versions.fate(op, before), after.version(), after.seqNo(), after.term());
@@ -278,20 +281,26 @@ final class Sequencer {
     if (mayFollowUnstamped(op, dates.laterFrom(arrival, part))) {
       return part.stage() == Stage.FRESH ? Verdict.VAGUE : Verdict.LATE;
     }
-    return before == null
-        ? Verdict.IN_TIME
-        : dates.judge(arrival, before.stamps(), part, before.deleted() && op.source() != null);
+    Stamps stamps = before == null ? null : before.stamps();
+    if (asksAboutDeletedIndex(op)) {
+      stamps = leader.recent.last(op.indexId(), Hashes.of(op.id()));
+    }
+    boolean revives = before != null && before.deleted() && op.source() != null;
+    return stamps == null ? Verdict.IN_TIME : dates.judge(arrival, stamps, part, revives);
   }
 
   /** Whether a request that came after that time may have dealt with the id, and left no stamps. */
   private boolean mayFollowUnstamped(WriteOp op, long time) {
-    boolean deleted = op.onlyAsks() && member.host.map.index(op.indexId()) == null;
-    if (part.heldUp()) {
-      return deleted || leader.barriers.hasQueryAskedAfter(op.indexId(), time);
+    if (part.heldUp() && leader.barriers.hasQueryAskedAfter(op.indexId(), time)) {
+      return true;
     }
-    return deleted
-        && leader.barriers.mayBeWrittenAfter(
-            new ListingId(op.indexId(), op.id()), time, dates.now());
+    boolean undoesDeletion = part.heldUp() && !op.condition().equals(Condition.MOVED);
+    return asksAboutDeletedIndex(op)
+        && (undoesDeletion || leader.recent.mayLack(op.indexId(), time, dates.now()));
+  }
+
+  private boolean asksAboutDeletedIndex(WriteOp op) {
+    return op.onlyAsks() && member.host.map.index(op.indexId()) == null;
   }
 
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {

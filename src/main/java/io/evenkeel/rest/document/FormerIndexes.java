@@ -23,8 +23,10 @@ final class FormerIndexes {
       WriteErrors.unavailable(
           "its alias has moved, and the index that it left did not answer; the write was not applied");
 
+  private record Meaning(long indexId, String indexName) {}
+
   /** It has no {@code former} if that index is deleted. */
-  private record Question(PendingAction job, long indexId, @Nullable OpenIndex former) {}
+  private record Question(PendingAction job, Meaning meaning, @Nullable OpenIndex former) {}
 
   private final Indexes indexes;
   private final DocumentClient documents;
@@ -32,7 +34,7 @@ final class FormerIndexes {
   private final Permit permit;
 
   /** Oldest first. The last is where the name's jobs are aimed. */
-  private final Map<String, List<Long>> idsByName = new HashMap<>();
+  private final Map<String, List<Meaning>> meaningsByName = new HashMap<>();
 
   FormerIndexes(Indexes indexes, DocumentClient documents, WriteOp.Arrival arrival, Permit permit) {
     this.indexes = indexes;
@@ -42,9 +44,9 @@ final class FormerIndexes {
   }
 
   void note(String name, @Nullable OpenIndex meant) {
-    List<Long> ids = idsOf(name);
-    if (meant != null && (ids.isEmpty() || ids.getLast() != meant.id())) {
-      ids.add(meant.id());
+    List<Meaning> meanings = meaningsOf(name);
+    if (meant != null && (meanings.isEmpty() || meanings.getLast().indexId != meant.id())) {
+      meanings.add(new Meaning(meant.id(), meant.name()));
     }
   }
 
@@ -74,24 +76,29 @@ final class FormerIndexes {
         questions.get(i).job.fail((failed.isUnknown() ? UNANSWERED : failed).toException());
       }
     }
-    jobs.forEach(job -> job.judgedFor(idsOf(job.action().index()).size() - 1));
+    jobs.forEach(job -> job.judgedFor(meaningsOf(job.action().index()).size() - 1));
     return true;
   }
 
   private void addQuestions(PendingAction job, List<Question> questions) {
-    List<Long> ids = idsOf(job.action().index());
-    for (int move = job.movesJudged(); move < ids.size() - 1; move++) {
-      questions.add(new Question(job, ids.get(move), indexes.catalog().index(ids.get(move))));
+    List<Meaning> meanings = meaningsOf(job.action().index());
+    for (int move = job.movesJudged(); move < meanings.size() - 1; move++) {
+      Meaning meaning = meanings.get(move);
+      questions.add(new Question(job, meaning, indexes.catalog().index(meaning.indexId)));
     }
   }
 
   private WriteOp op(Question question) {
     int mappingVersion = question.former == null ? 0 : question.former.info().mappingVersion();
-    String id = question.job.action().id();
-    return WriteOp.delete(question.indexId, mappingVersion, id, Condition.NEVER).arrived(arrival);
+    Action action = question.job.action();
+    String target = question.job.index().name();
+    boolean madeAnew = target.equals(action.index()) || target.equals(question.meaning.indexName);
+    Condition condition = madeAnew ? Condition.NEVER : Condition.MOVED;
+    return WriteOp.delete(question.meaning.indexId, mappingVersion, action.id(), condition)
+        .arrived(arrival);
   }
 
-  private List<Long> idsOf(String name) {
-    return idsByName.computeIfAbsent(name, _ -> new ArrayList<>());
+  private List<Meaning> meaningsOf(String name) {
+    return meaningsByName.computeIfAbsent(name, _ -> new ArrayList<>());
   }
 }
