@@ -10,7 +10,6 @@ import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
 import io.evenkeel.wire.Since;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What routers and servers send each other about listings. */
@@ -29,7 +28,8 @@ public sealed interface ClientMessage extends Message {
    * @param bulk whether the whole request has many writes
    * @param original the request whose receipt answers it: its own, unless it asks one half of a
    *     group what became of a part that was sent to the whole
-   * @param heldUp whether a stall may have made a client of its writes give up
+   * @param stalledNanos when a stall may last have made a client give up, by its router's clock
+   * @param deleting the query, if it settles all ids for a delete by query
    */
   record Part(
       RequestId request,
@@ -43,9 +43,11 @@ public sealed interface ClientMessage extends Message {
       boolean bulk,
       Stage stage,
       RequestId original,
-      @Since(16) Boolean heldUp) {
-    public Part {
-      heldUp = Objects.requireNonNullElse(heldUp, false);
+      @Since(16) @Nullable Long stalledNanos,
+      @Since(16) @Nullable DeleteQuery deleting) {
+    /** Requests share parts, and only those that came before the stall are held up. */
+    public boolean isHeldUp(WriteOp.@Nullable Arrival request) {
+      return request != null && stalledNanos != null && request.earliestNanos() - stalledNanos < 0;
     }
 
     /** A part that names no id settles every id of the group, in every index. */
@@ -72,23 +74,46 @@ public sealed interface ClientMessage extends Message {
               bulk,
               next,
               original,
-              heldUp)
+              stalledNanos,
+              deleting)
           : new Part(
-              request, group, depth, indexId, numbers, ops, settled, settler, bulk, next, original,
-              heldUp);
+              request,
+              group,
+              depth,
+              indexId,
+              numbers,
+              ops,
+              settled,
+              settler,
+              bulk,
+              next,
+              original,
+              stalledNanos,
+              deleting);
     }
 
     /** The same part, with these as the last of its writes. */
     public Part carrying(List<WriteOp> last) {
       return new Part(
-          request, group, depth, indexId, numbers, last, settled, settler, bulk, stage, original,
-          heldUp);
+          request,
+          group,
+          depth,
+          indexId,
+          numbers,
+          last,
+          settled,
+          settler,
+          bulk,
+          stage,
+          original,
+          stalledNanos,
+          deleting);
     }
 
-    public Part asHeldUp() {
+    public Part stalledAt(long nanos) {
       return new Part(
           request, group, depth, indexId, numbers, ops, settled, settler, bulk, stage, original,
-          true);
+          nanos, deleting);
     }
 
     /** The part that asks one of the groups into which this one's has split what became of it. */
@@ -105,7 +130,8 @@ public sealed interface ClientMessage extends Message {
           bulk,
           stage,
           original,
-          heldUp);
+          stalledNanos,
+          deleting);
     }
 
     public boolean isInquiry() {

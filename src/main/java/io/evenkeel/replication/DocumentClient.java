@@ -56,9 +56,11 @@ public interface DocumentClient {
    * that is split off later by the group that it came from, it gives when the request came and the
    * last entry was logged. Any listing's stamps can be compared with those for as long as the
    * request runs, whoever leads. It fails with the error of a group that did not.
+   *
+   * @param deleting the query of a delete, which no held-up write to that index is then to undo
    */
   CompletableFuture<Map<Integer, Stamps>> settleAll(
-      long indexId, WriteOp.Arrival arrival, Permit permit);
+      long indexId, WriteOp.Arrival arrival, @Nullable DeleteQuery deleting, Permit permit);
 
   /**
    * Reads, and gives one result per id, in order, by the timeout at the latest. It fails with a 413

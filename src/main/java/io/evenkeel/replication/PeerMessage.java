@@ -13,6 +13,7 @@ import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.wire.Since;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the members of a group send each other. Any of it may be lost, repeated or overtaken. */
@@ -119,6 +120,7 @@ public sealed interface PeerMessage extends Message {
    * @param cleared no member answers a search from a version that was overwritten up to here
    * @param rollCall rises whenever the leader wants to know that the follower still follows it
    * @param wantsAnswer whether to report even what was reported before, which may have been lost
+   * @param deletes sent until the follower has answered in this epoch, and the last roll call
    */
   record Append(
       int group,
@@ -134,13 +136,21 @@ public sealed interface PeerMessage extends Message {
       @Nullable Pledge pledge,
       boolean wantsSearchable,
       long rollCall,
-      boolean wantsAnswer)
+      boolean wantsAnswer,
+      @Since(16) List<DeleteAge> deletes)
       implements GroupMessage {
+    public Append {
+      deletes = Objects.requireNonNullElse(deletes, List.of());
+    }
+
     @Override
     public boolean bulky() {
       return true;
     }
   }
+
+  /** How long ago the last delete by query in an index was asked for. */
+  record DeleteAge(long indexId, long nanos) {}
 
   /**
    * Makes commits and leases need a joiner, for the rest of the epoch.

@@ -30,6 +30,7 @@ public record ReplicationParts(
     ChangeListener listener,
     IndexProgress index,
     Placer placer,
+    DeleteQuery.Matcher matcher,
     Executor readers,
     Headroom headroom,
     Limits limits) {

@@ -1,5 +1,6 @@
 package io.evenkeel.rest;
 
+import io.evenkeel.replication.DeleteQuery;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.index.OpenIndex;
@@ -14,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
 /** Makes acknowledged writes searchable, and brings the scoring statistics up to date with them. */
 public record Refresher(
     DocumentClient documents, SearchService searches, Coordination coordination) {
+  /** What a request is to delete from one index. */
+  public record Delete(long indexId, DeleteQuery query) {}
+
   /** Every write, now. It waits for an index that is being rebuilt if that is named, or none is. */
   public CompletableFuture<Shards> all(List<String> indexes) {
     return finish(documents.refreshAll(indexes));
@@ -27,15 +31,18 @@ public record Refresher(
   /**
    * Makes every earlier write searchable, or sure never to be applied. Blocks, and throws if it
    * cannot. Returns the request's {@linkplain DocumentClient#settleAll start} in each group.
+   *
+   * @param deletes none unless the request is a delete by query
    */
   public Map<Integer, Stamps> showEarlierWrites(
-      List<OpenIndex> indexes, WriteOp.Arrival arrival, Permit permit) {
+      List<OpenIndex> indexes, List<Delete> deletes, WriteOp.Arrival arrival, Permit permit) {
     Map<Integer, Stamps> starts =
-        documents.settleAll(indexes.getFirst().id(), arrival, permit).join();
-    // Leaders note the request by index, for the writes that must give way to it.
-    indexes.stream()
-        .skip(1)
-        .forEach(each -> documents.settleAll(each.id(), arrival, permit).join());
+        deletes.isEmpty()
+            ? documents.settleAll(indexes.getFirst().id(), arrival, null, permit).join()
+            : deletes.stream()
+                .map(each -> documents.settleAll(each.indexId, arrival, each.query, permit).join())
+                .toList()
+                .getFirst();
     List<String> missing =
         documents.refreshAll(indexes.stream().map(OpenIndex::name).toList()).join();
     if (!missing.isEmpty()) {

@@ -4,6 +4,7 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
+import io.evenkeel.index.DeleteQueries;
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
@@ -141,6 +142,7 @@ public final class ServerWiring implements AutoCloseable {
                 new Both(index.listener, placement),
                 index.progress,
                 placement,
+                DeleteQueries::firstMatches,
                 host.threads.pool("reads", 4),
                 host.headroom,
                 host.limits));

@@ -420,7 +420,7 @@ class HeldUpWritesTest {
     }
     rig.run(1);
     var query = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), false);
-    rig.await(rig.otherRouter.settleAll(rig.indexId(), query, Permit.ALWAYS));
+    rig.await(rig.otherRouter.settleAll(rig.indexId(), query, DeleteQuery.ANY, Permit.ALWAYS));
     rig.node(rig.router).resume();
     var _ = rig.write(put);
 
@@ -440,14 +440,36 @@ class HeldUpWritesTest {
   }
 
   @Test
+  void aNewLeaderKnowsOfAnEarlierDeleteByQuery() {
+    assertADeleteByQueryOutlasts(() -> rig.kill(rig.leader()));
+  }
+
+  @Test
+  void soDoesOneThatHasJoinedSince() {
+    assertADeleteByQueryOutlasts(
+        () -> {
+          for (int server = 0; server < 3; server++) {
+            rig.kill(server);
+            rig.run(3);
+            rig.start(server);
+            rig.settle();
+          }
+        });
+  }
+
+  @Test
   @KnownBug(value = "given-up-write-follows-delete-by-query", failsAt = "the given-up listing")
-  void aNewLeaderKnowsOfAnEarlierWriteByQuery() {
+  void andOneWhoseMembersAllRestartedAtOnce() {
+    assertADeleteByQueryOutlasts(() -> rig.restartAll(1));
+  }
+
+  private void assertADeleteByQueryOutlasts(Runnable fault) {
     WriteOp put = arrived(rig.router, rig.op("c", "new"));
     rig.node(rig.router).pause();
     rig.run(1);
     var query = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), false);
-    rig.await(rig.otherRouter.settleAll(rig.indexId(), query, Permit.ALWAYS));
-    rig.kill(rig.leader());
+    rig.await(rig.otherRouter.settleAll(rig.indexId(), query, DeleteQuery.ANY, Permit.ALWAYS));
+    fault.run();
     rig.run(5);
     rig.node(rig.router).resume();
     var _ = rig.write(put);

@@ -1,6 +1,7 @@
 package io.evenkeel.replication;
 
 import static io.evenkeel.replication.Rig.written;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,10 +56,64 @@ class ReachOfHoldupsTest {
     long logs = rig.map().indexes().getLast().id();
     rig.node(rig.router).pause();
     rig.run(1);
-    rig.await(rig.otherRouter.settleAll(logs, now(rig.otherRouter), Permit.ALWAYS));
+    rig.await(
+        rig.otherRouter.settleAll(logs, now(rig.otherRouter), DeleteQuery.ANY, Permit.ALWAYS));
     rig.node(rig.router).resume();
 
     written(rig.write(put));
+  }
+
+  @Test
+  void aHeldUpWriteGivesWayOnlyToALaterDeleteThatMatchesIt() {
+    startWriteByQuery("earlier");
+    rig.run(0.5);
+    WriteOp.Arrival request = now(rig.router);
+    rig.node(rig.router).pause();
+    rig.run(1);
+    startWriteByQuery("expired");
+    startWriteByQuery("filled");
+    startWriteByQuery(null);
+    rig.node(rig.router).resume();
+
+    assertThat(put(request, "earlier", "expired", "open", "filled"))
+        .containsExactly(200, 429, 200, 429);
+  }
+
+  @Test
+  void noNumberOfOtherQueriesMakesADeleteForgotten() {
+    WriteOp.Arrival request = now(rig.router);
+    rig.node(rig.router).pause();
+    rig.run(1);
+    startWriteByQuery("expired");
+    IntStream.range(0, 30).forEach(_ -> startWriteByQuery("long".repeat(1_000)));
+    rig.node(rig.router).resume();
+
+    assertThat(put(request, "expired")).containsExactly(429);
+  }
+
+  @Test
+  void aWriteThatWaitsOutAFailoverGivesWayToNoEarlierDelete() {
+    startWriteByQuery("expired");
+    rig.run(0.5);
+    rig.server(rig.leader()).node().pause();
+
+    assertThat(put(now(rig.router), "expired")).containsExactly(200);
+  }
+
+  @Test
+  void aRequestIsNotHeldUpForSharingAPartWithOneThatIs() {
+    WriteOp heldUp = rig.op("a", "held up").arrived(now(rig.router));
+    rig.node(rig.router).pause();
+    rig.run(0.5);
+    rig.node(rig.router).resume();
+    rig.run(0.2);
+    WriteOp racing = rig.op("a", "racing").arrived(now(rig.router));
+    rig.run(0.1);
+    writeLater("a");
+
+    assertThat(rig.await(rig.router.write(List.of(heldUp, racing))))
+        .extracting(Rig::status)
+        .containsExactly(429, 200);
   }
 
   @Test
@@ -120,12 +176,26 @@ class ReachOfHoldupsTest {
     written(rig.await(rig.otherRouter.write(List.of(later))).getFirst());
   }
 
+  /** Takes the text of the listings to delete, or null for a request that deletes none. */
+  private void startWriteByQuery(@Nullable String deleted) {
+    DeleteQuery query = deleted == null ? null : new DeleteQuery(1, deleted.getBytes(UTF_8));
+    rig.await(rig.otherRouter.settleAll(rig.indexId(), now(rig.otherRouter), query, Permit.ALWAYS));
+  }
+
+  private List<Integer> put(WriteOp.Arrival request, String... texts) {
+    return statuses(Stream.of(texts).map(text -> rig.op(text, text).arrived(request)).toList());
+  }
+
+  private List<Integer> statuses(List<WriteOp> ops) {
+    return rig.await(rig.router.write(ops)).stream().map(Rig::status).toList();
+  }
+
   private List<Integer> ask(long index, WriteOp.Arrival request, String... ids) {
     List<WriteOp> questions =
         Stream.of(ids)
             .map(id -> WriteOp.delete(index, 0, id, Condition.MOVED).arrived(request))
             .toList();
-    return rig.await(rig.router.write(questions)).stream().map(Rig::status).toList();
+    return statuses(questions);
   }
 
   private void writeLater(String id) {

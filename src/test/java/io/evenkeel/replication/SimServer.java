@@ -9,6 +9,10 @@ import io.evenkeel.runtime.Headroom;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.store.MemoryDisk;
 import io.evenkeel.store.RecordStore;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** One run of a simulated server: the real replication and record store, on a simulated disk. */
 public record SimServer(
@@ -48,10 +52,26 @@ public record SimServer(
                 index,
                 index,
                 placer,
+                (_, queries, writes) -> firstMatches(queries, writes),
                 node,
                 new Headroom(),
                 LIMITS));
     replication.start();
     return new SimServer(node, self, store, index, replication, placer);
+  }
+
+  /** A simulated query matches the listings that have just its bytes. */
+  private static Map<String, Integer> firstMatches(
+      List<DeleteQuery> queries, List<WriteOp> writes) {
+    var first = new HashMap<String, Integer>();
+    for (int place = 0; place < queries.size(); place++) {
+      byte[] plan = queries.get(place).plan();
+      for (WriteOp write : writes) {
+        if (plan.length == 0 || Arrays.equals(plan, write.source())) {
+          first.putIfAbsent(write.id(), place);
+        }
+      }
+    }
+    return first;
   }
 }

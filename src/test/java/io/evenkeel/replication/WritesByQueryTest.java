@@ -230,7 +230,7 @@ class WritesByQueryTest {
   }
 
   private static CompletableFuture<Map<Integer, Stamps>> start(Rig rig, WriteOp.Arrival request) {
-    return rig.router.settleAll(rig.indexId(), request, Permit.ALWAYS);
+    return rig.router.settleAll(rig.indexId(), request, DeleteQuery.ANY, Permit.ALWAYS);
   }
 
   private Stamps start(WriteOp.Arrival request) {

@@ -26,6 +26,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
+import io.evenkeel.replication.DeleteQuery;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.ScanPage;
@@ -254,7 +255,7 @@ abstract class LopsidedCluster {
 
     @Override
     public CompletableFuture<Map<Integer, Stamps>> settleAll(
-        long indexId, WriteOp.Arrival arrival, Permit permit) {
+        long indexId, WriteOp.Arrival arrival, DeleteQuery deleting, Permit permit) {
       throw new UnsupportedOperationException();
     }
 

@@ -2,7 +2,6 @@ package io.evenkeel.replication.client;
 
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Timing;
-import io.evenkeel.replication.WriteOp;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Lateness;
 import io.evenkeel.runtime.Loop;
@@ -72,16 +71,11 @@ final class Holdups {
     }
   }
 
-  boolean isHeldUp(Part part) {
+  /** The part with the time of the last stall on its way. */
+  Part marked(Part part) {
     noteAwake();
-    Long blocked = blockedNanos.get(new Way(part));
-    return cameBefore(part, resumedNanos) || (blocked != null && cameBefore(part, blocked));
-  }
-
-  private static boolean cameBefore(Part part, long nanos) {
-    return part.ops().stream()
-        .map(WriteOp::arrival)
-        .anyMatch(arrival -> arrival != null && arrival.earliestNanos() - nanos < 0);
+    long blocked = blockedNanos.getOrDefault(new Way(part), resumedNanos);
+    return part.stalledAt(blocked - resumedNanos > 0 ? blocked : resumedNanos);
   }
 
   private void noteAwake() {

@@ -9,6 +9,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
+import io.evenkeel.replication.DeleteQuery;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.ScanPage;
@@ -111,13 +112,13 @@ public final class RemoteDocuments implements DocumentClient {
       Map<Integer, List<String>> idsByGroup,
       WriteOp.@Nullable Arrival arrival,
       Permit permit) {
-    return new Settlement(loop, writes, turns, indexId, arrival, permit).of(idsByGroup);
+    return new Settlement(loop, writes, turns, indexId, arrival, null, permit).of(idsByGroup);
   }
 
   @Override
   public CompletableFuture<Map<Integer, Stamps>> settleAll(
-      long indexId, WriteOp.Arrival arrival, Permit permit) {
-    return new Settlement(loop, writes, turns, indexId, arrival, permit).ofAll();
+      long indexId, WriteOp.Arrival arrival, @Nullable DeleteQuery deleting, Permit permit) {
+    return new Settlement(loop, writes, turns, indexId, arrival, deleting, permit).ofAll();
   }
 
   @Override

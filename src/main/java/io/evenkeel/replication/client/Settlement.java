@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.Ranges;
 import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.replication.DeleteQuery;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
@@ -30,6 +31,7 @@ final class Settlement {
   private final Turns turns;
   private final long indexId;
   private final WriteOp.@Nullable Arrival arrival;
+  private final @Nullable DeleteQuery deleting;
   private final Permit permit;
   private final Ranges first;
   private final Map<Integer, WriteResult.Failed> failures = new TreeMap<>();
@@ -41,12 +43,14 @@ final class Settlement {
       Turns turns,
       long indexId,
       WriteOp.@Nullable Arrival arrival,
+      @Nullable DeleteQuery deleting,
       Permit permit) {
     this.loop = loop;
     this.writes = writes;
     this.turns = turns;
     this.indexId = indexId;
     this.arrival = arrival;
+    this.deleting = deleting;
     this.permit = permit;
     first = writes.ranges();
   }
@@ -109,7 +113,7 @@ final class Settlement {
         .thenCompose(
             inTime ->
                 inTime
-                    ? writes.settle(group, depth, indexId, ids, arrival, permit)
+                    ? writes.settle(group, depth, indexId, ids, arrival, deleting, permit)
                     : completedFuture(
                         new Settled(WriteErrors.refused(group, Obstacle.OVERLOADED), null)))
         .thenCompose(

@@ -11,6 +11,7 @@ import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
+import io.evenkeel.replication.DeleteQuery;
 import io.evenkeel.replication.SlowWrites;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteErrors;
@@ -169,7 +170,8 @@ final class WriteSender {
             bulk,
             Stage.FRESH,
             request,
-            false);
+            null,
+            null);
     return send(part, ops.stream().mapToLong(WriteOp::bytes).sum(), permit, history).results;
   }
 
@@ -183,6 +185,7 @@ final class WriteSender {
       long indexId,
       List<String> ids,
       WriteOp.@Nullable Arrival arrival,
+      @Nullable DeleteQuery deleting,
       Permit permit) {
     var request = new RequestId(router, nextNumber++);
     long bytes = ids.stream().mapToLong(String::length).sum();
@@ -200,7 +203,8 @@ final class WriteSender {
                 false,
                 Stage.FRESH,
                 request,
-                false),
+                null,
+                deleting),
             bytes,
             permit,
             new History(false, 0, loop.nowNanos(), loop.nowNanos()));
@@ -335,7 +339,7 @@ final class WriteSender {
         Part part = pending.due(now, epoch);
         if (part != null) {
           pending.sent(attempt.number(), epoch, now);
-          parts.add(holdups.isHeldUp(pending.part) ? part.asHeldUp() : part);
+          parts.add(holdups.marked(part));
           bytes += pending.bytes;
         }
       }

@@ -12,6 +12,7 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.ReadAhead;
+import io.evenkeel.replication.member.RecentDeletes.Delete;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
@@ -196,6 +197,7 @@ public final class Admissions {
       if (!part.isBarrier()) {
         ReadAhead.of(host.store, part.group(), part.indexId(), part.settled());
       }
+      offer.deletes.runQueries();
       List<Listing> replaced = offer.stored.readAhead();
       if (few) {
         replaced.forEach(listing -> host.parts.placer().foresee(part.group(), listing));
@@ -259,7 +261,10 @@ public final class Admissions {
       obstacle = raiseBarrier(leader, part, dates, offer::tell);
     } else {
       obstacle =
-          log(leader, offer, new Sequencer(leader, candidates, part, offer.stored, dates, waiter));
+          log(
+              leader,
+              offer,
+              new Sequencer(leader, candidates, part, offer.stored, offer.deletes, dates, waiter));
       host.parts.placer().tried(waiter);
     }
     if (obstacle == Obstacle.OVERTAKEN || (obstacle == Obstacle.VAGUE && !part.isBarrier())) {
@@ -308,8 +313,11 @@ public final class Admissions {
       return Obstacle.VAGUE;
     }
     if (part.settlesAll()) {
-      leader.barriers.raiseAll(
-          part.indexId(), dates.now(), dates.written(part.settler(), null).askedAt());
+      leader.barriers.raiseAll(dates.now());
+    }
+    if (part.deleting() != null) {
+      long askedNanos = leader.serverNanos(dates.written(part.settler(), null).askedAt());
+      leader.member.deletes.add(new Delete(part.indexId(), askedNanos, part.deleting()));
     }
     part.settled()
         .forEach(id -> leader.barriers.raise(new ListingId(part.indexId(), id), dates.now()));
@@ -378,6 +386,7 @@ public final class Admissions {
     private final long sentByNanos;
     private final Part part;
     private final StoredVersions stored;
+    private final LaterDeletes deletes;
     private final ActiveParts workload;
     private final ActiveParts.Job job;
     private final long progressBefore = progress();
@@ -395,6 +404,7 @@ public final class Admissions {
       this.part = part;
       this.leader = leader;
       stored = new StoredVersions(leader, part);
+      deletes = new LaterDeletes(leader, part, leader.datesOf(attempt, sentByNanos, cameAt));
       workload = leader.workload;
       job = workload.begin(part, host.now());
     }

@@ -2,9 +2,7 @@ package io.evenkeel.replication.log;
 
 import io.evenkeel.replication.Timing;
 import io.evenkeel.store.ListingId;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.Map;
 
 /**
  * Bars the attempts that a write, a refusal or the start of a write by query has <b>overtaken</b>:
@@ -21,9 +19,6 @@ final class Barriers {
 
   private long allRaisedAt;
 
-  /** For each index, by when the request of the last write by query had reached its router. */
-  private final Map<Long, Long> queryAskedAt = new HashMap<>();
-
   /** An earlier leader may have raised any barrier up to that time. */
   Barriers(long leadsSince) {
     this.leadsSince = leadsSince;
@@ -34,8 +29,7 @@ final class Barriers {
     raisedAt.putLast(id, Math.max(cameAt, raisedAt.getOrDefault(id, cameAt)));
   }
 
-  void raiseAll(long indexId, long cameAt, long askedAt) {
-    queryAskedAt.merge(indexId, askedAt, Math::max);
+  void raiseAll(long cameAt) {
     allRaisedAt = Math.max(allRaisedAt, cameAt);
   }
 
@@ -43,15 +37,9 @@ final class Barriers {
     return allRaisedAt > sentAt || raisedAt.getOrDefault(id, sentAt) > sentAt;
   }
 
-  /** Such a write leaves no stamps on the ids that it did not find. */
-  boolean hasQueryAskedAfter(long indexId, long time) {
-    return queryAskedAt.getOrDefault(indexId, time) > time;
-  }
-
   void forgetOld(long now) {
     while (!raisedAt.isEmpty() && now - raisedAt.firstEntry().getValue() > Timing.ADMISSION) {
       raisedAt.pollFirstEntry();
     }
-    queryAskedAt.values().removeIf(time -> now - time > Timing.LONGEST_REQUEST);
   }
 }

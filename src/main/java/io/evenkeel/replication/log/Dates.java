@@ -33,7 +33,7 @@ record Dates(WriteAttempt attempt, long epoch, long sentAt, long sentBy, long no
    */
   Verdict judge(Arrival request, Stamps stored, Part part, boolean revives) {
     boolean own = stored.router() == router() && stored.routerNanos() == request.nanos();
-    long allowed = revives ? Timing.ARRIVAL_TICK : tolerance(part);
+    long allowed = revives ? Timing.ARRIVAL_TICK : tolerance(request, part);
     long atWorst = stored.nanosAskedAfter(earliest(request.earliestNanos()));
     if (own || atWorst <= allowed) {
       return Verdict.IN_TIME;
@@ -49,11 +49,11 @@ record Dates(WriteAttempt attempt, long epoch, long sentAt, long sentBy, long no
 
   /** Any request that this one must give way to came after this time. */
   long laterFrom(Arrival request, Part part) {
-    return earliest(request.earliestNanos()).askedAt() + tolerance(part);
+    return earliest(request.earliestNanos()).askedAt() + tolerance(request, part);
   }
 
-  private static long tolerance(Part part) {
-    return part.heldUp() ? Timing.ARRIVAL_TICK : Timing.SIMULTANEOUS;
+  private static long tolerance(Arrival request, Part part) {
+    return part.isHeldUp(request) ? Timing.ARRIVAL_TICK : Timing.SIMULTANEOUS;
   }
 
   /** The stamps of a request that came then, if {@code sentBy} is exact and the clocks agree. */

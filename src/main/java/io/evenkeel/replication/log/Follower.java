@@ -36,6 +36,7 @@ public final class Follower {
 
   public void receive(Append append) {
     member.host.loop.requireInLoop();
+    member.deletes.learn(append.deletes(), member.host.now());
     GroupLog log = member.log();
     long position = append.previous().position();
     if (log.flaw() != Flaw.NONE) {

@@ -18,6 +18,7 @@ import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's view of one follower, and the sending of the log or of a copy to it. */
@@ -184,7 +185,8 @@ final class FollowerLink {
             member.pledge(),
             wantsSearchable,
             rollCall,
-            entries.isEmpty() && purpose != Purpose.NOTICE));
+            entries.isEmpty() && purpose != Purpose.NOTICE,
+            answeredCall < rollCall || durable < 0 ? member.deletes.ages(host.now()) : List.of()));
   }
 
   void receive(GroupMessage message) {

@@ -257,6 +257,11 @@ public final class Leader implements Leading {
     return Math.max(host.now() + clockOffset, log.lastMarks().clockNanos() + 1);
   }
 
+  /** What this server's clock read at that time on the group's. */
+  long serverNanos(long time) {
+    return time - clockOffset;
+  }
+
   /** Sends after the tasks that are already waiting, so that what they log travels together. */
   private void flushSoon() {
     if (!flushDue) {
@@ -387,6 +392,7 @@ public final class Leader implements Leading {
     retries.forgetOld(clockNanos());
     barriers.forgetOld(clockNanos());
     recent.forgetOld(clockNanos());
+    member.deletes.forgetOld(host.now());
     if (established()) {
       reassure();
       noteSlowCommit();

@@ -56,6 +56,7 @@ final class Sequencer {
   private final int[] candidates;
   private final Part part;
   private final StoredVersions versions;
+  private final LaterDeletes deletes;
   private final Dates dates;
   private final Placer.Waiter waiter;
   private final Map<String, Listing> written = new HashMap<>();
@@ -79,9 +80,11 @@ final class Sequencer {
       int[] candidates,
       Part part,
       StoredVersions versions,
+      LaterDeletes deletes,
       Dates dates,
       Placer.Waiter waiter) {
     this.versions = versions;
+    this.deletes = deletes;
     this.waiter = waiter;
     this.part = part;
     this.dates = dates;
@@ -275,7 +278,8 @@ final class Sequencer {
 
   private Verdict judge(WriteOp op, @Nullable Listing before) {
     WriteOp.Arrival arrival = op.arrival();
-    if (arrival == null || !(part.heldUp() ? arrival.yieldsIfHeldUp() : arrival.yields())) {
+    if (arrival == null
+        || !(part.isHeldUp(arrival) ? arrival.yieldsIfHeldUp() : arrival.yields())) {
       return Verdict.IN_TIME;
     }
     if (mayFollowUnstamped(op, dates.laterFrom(arrival, part))) {
@@ -291,10 +295,11 @@ final class Sequencer {
 
   /** Whether a request that came after that time may have dealt with the id, and left no stamps. */
   private boolean mayFollowUnstamped(WriteOp op, long time) {
-    if (part.heldUp() && leader.barriers.hasQueryAskedAfter(op.indexId(), time)) {
+    boolean heldUp = part.isHeldUp(op.arrival());
+    if (heldUp && deletes.mayMatch(op, leader.serverNanos(time))) {
       return true;
     }
-    boolean undoesDeletion = part.heldUp() && !op.condition().equals(Condition.MOVED);
+    boolean undoesDeletion = heldUp && !op.condition().equals(Condition.MOVED);
     return asksAboutDeletedIndex(op)
         && (undoesDeletion || leader.recent.mayLack(op.indexId(), time, dates.now()));
   }

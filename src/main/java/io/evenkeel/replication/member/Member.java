@@ -25,6 +25,7 @@ public final class Member implements GroupLog.Observer {
   public final Fence fence;
   public final Settling settling;
   public final Proposer proposer;
+  public final RecentDeletes deletes = new RecentDeletes();
   private final Runnable onAdvance;
   private Group group;
   // Worked out when the map or the pledge changes, because every write asks.
@@ -71,6 +72,7 @@ public final class Member implements GroupLog.Observer {
     this(whole.host, whole.group.withId(id), onAdvance);
     use(whole.log.half(id, this));
     bind(whole.pledge);
+    deletes.inherit(whole.deletes);
     fence.inherit(whole.fence);
     settling.inherit(whole.settling);
     witnesses.inherit(whole.witnesses);

@@ -7,6 +7,7 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
+import io.evenkeel.index.DeleteQueries;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.parse.Circumstances.Purpose;
@@ -175,7 +176,7 @@ public final class ByQuery implements TaskWork {
     List<OpenIndex> read = sources.stream().map(MatchPages::index).toList();
     try {
       if (!sources.isEmpty()) {
-        starts = refresher.showEarlierWrites(read, arrival, permit(task));
+        starts = refresher.showEarlierWrites(read, deletes(), arrival, permit(task));
       }
       for (MatchPages matches : sources) {
         doing = matches.index().name();
@@ -198,6 +199,18 @@ public final class ByQuery implements TaskWork {
       }
     }
     return tally.result().toString();
+  }
+
+  private List<Refresher.Delete> deletes() {
+    if (request.kind() != Kind.DELETE) {
+      return List.of();
+    }
+    return sources.stream()
+        .map(
+            source ->
+                new Refresher.Delete(
+                    source.index().id(), DeleteQueries.of(source.index().info(), source.check())))
+        .toList();
   }
 
   private Permit permit(Task task) {

@@ -69,6 +69,7 @@ class ActivePartsTest {
         bulk,
         Stage.FRESH,
         request,
-        false);
+        null,
+        null);
   }
 }

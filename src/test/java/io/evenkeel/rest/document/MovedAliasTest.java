@@ -95,6 +95,17 @@ class MovedAliasTest {
     assertThat(applied).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"next, true", "old, false", "jobs, false"})
+  void aDeletionCountsAsALaterWriteUnlessTheAliasHasMovedOn(String successor, boolean moved) {
+    cluster.deleteIndex("old");
+    cluster.createIndexUnseen(successor, successor.equals("jobs") ? "{}" : ALIAS);
+
+    cluster.apply(List.of(put("jobs", "{}")));
+
+    assertThat(cluster.asked()).containsExactly(moved ? Condition.MOVED : Condition.NEVER);
+  }
+
   @Test
   void writesToTheAliasAndToItsNewIndexKeepTheirOrder() {
     moveAlias();

@@ -12,6 +12,8 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.MapHistory;
 import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.DeleteQuery;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Timing;
@@ -62,6 +64,7 @@ final class PlayedCluster {
   private final Function<String, ReadResult> reads;
   private Supplier<Map<Integer, WriteResult.Failed>> settling = Map::of;
   private final List<Object> touched = new ArrayList<>();
+  private final List<Condition> asked = new ArrayList<>();
   private final List<Object> queried = new ArrayList<>();
   private final Set<ListingId> writtenLater = new HashSet<>();
   private List<String> unrefreshed = List.of();
@@ -93,6 +96,11 @@ final class PlayedCluster {
 
   /** The router hears of it at once. */
   void createIndex(String name, String aliases) {
+    createIndexUnseen(name, aliases);
+    maps.fetch();
+  }
+
+  void createIndexUnseen(String name, String aliases) {
     String definition = Schema.parse(Schema.define(new byte[0])).withAliases(json(aliases));
     coordinator.apply(
         new Command.ChangeIndexes(
@@ -101,7 +109,6 @@ final class PlayedCluster {
             new Command.ChangeIndexes.NewIndex(name, definition, 0),
             Map.of(),
             List.of()));
-    maps.fetch();
   }
 
   /** The router does not hear of it. */
@@ -220,6 +227,11 @@ final class PlayedCluster {
     showEarlierWrites(List.of(name));
   }
 
+  /** The conditions of the questions that leaders were asked. */
+  List<Condition> asked() {
+    return asked;
+  }
+
   /** The indexes whose leaders were told of a write by query. */
   List<Object> queried() {
     return queried;
@@ -228,7 +240,12 @@ final class PlayedCluster {
   void showEarlierWrites(List<String> names) {
     new Refresher(documents(), null, coordination())
         .showEarlierWrites(
-            names.stream().map(name -> rewrites(name).index()).toList(), TASK, Permit.ALWAYS);
+            names.stream().map(name -> rewrites(name).index()).toList(),
+            names.stream()
+                .map(name -> new Refresher.Delete(index(name).id(), DeleteQuery.ANY))
+                .toList(),
+            TASK,
+            Permit.ALWAYS);
   }
 
   Indexes indexes() {
@@ -283,7 +300,9 @@ final class PlayedCluster {
   }
 
   private WriteResult admit(WriteOp op) {
-    if (!op.onlyAsks()) {
+    if (op.onlyAsks()) {
+      asked.add(op.condition());
+    } else {
       arriving.run();
     }
     IndexInfo index = map().index(op.indexId());

@@ -1,0 +1,86 @@
+package io.evenkeel.replication.member;
+
+import io.evenkeel.replication.DeleteQuery;
+import io.evenkeel.replication.PeerMessage.DeleteAge;
+import io.evenkeel.replication.Timing;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The deletes by query that a member knows of. They leave no stamps on the ids that they did not
+ * find, so held-up writes are judged by this. Times are on the server's clock.
+ */
+public final class RecentDeletes {
+  private static final int MOST_BYTES = 64 << 10;
+
+  /** A delete whose request had reached its router by that time. */
+  public record Delete(long indexId, long askedNanos, DeleteQuery query) {
+    private int bytes() {
+      return 80 + query.plan().length;
+    }
+  }
+
+  private final ArrayDeque<Delete> kept = new ArrayDeque<>();
+  private int keptBytes;
+
+  /** By index, the latest of those whose query is not kept. */
+  private final Map<Long, Delete> others = new TreeMap<>();
+
+  public void add(Delete delete) {
+    kept.add(delete);
+    keptBytes += delete.bytes();
+    while (keptBytes > MOST_BYTES) {
+      dropOldestQuery();
+    }
+  }
+
+  private void dropOldestQuery() {
+    Delete oldest = kept.remove();
+    keptBytes -= oldest.bytes();
+    putLatest(others, new Delete(oldest.indexId, oldest.askedNanos, DeleteQuery.ANY));
+  }
+
+  /** Those in the index that were asked for after that time, the latest first. */
+  public List<Delete> after(long indexId, long nanos) {
+    return Stream.concat(kept.stream(), others.values().stream())
+        .filter(delete -> delete.indexId == indexId && delete.askedNanos - nanos > 0)
+        .sorted(Comparator.comparingLong(delete -> nanos - delete.askedNanos))
+        .toList();
+  }
+
+  /** What a follower is told: the age of each index's latest. */
+  public List<DeleteAge> ages(long nowNanos) {
+    var latest = new TreeMap<>(others);
+    kept.forEach(delete -> putLatest(latest, delete));
+    return latest.values().stream()
+        .map(delete -> new DeleteAge(delete.indexId, nowNanos - delete.askedNanos))
+        .toList();
+  }
+
+  public void learn(List<DeleteAge> ages, long nowNanos) {
+    for (DeleteAge age : ages) {
+      putLatest(others, new Delete(age.indexId(), nowNanos - age.nanos(), DeleteQuery.ANY));
+    }
+    forgetOld(nowNanos);
+  }
+
+  void inherit(RecentDeletes whole) {
+    others.putAll(whole.others);
+    whole.kept.forEach(this::add);
+  }
+
+  public void forgetOld(long nowNanos) {
+    while (!kept.isEmpty() && nowNanos - kept.getFirst().askedNanos > Timing.LONGEST_REQUEST) {
+      dropOldestQuery();
+    }
+    others.values().removeIf(delete -> nowNanos - delete.askedNanos > Timing.LONGEST_REQUEST);
+  }
+
+  private static void putLatest(Map<Long, Delete> byIndex, Delete delete) {
+    byIndex.merge(delete.indexId, delete, (a, b) -> a.askedNanos - b.askedNanos > 0 ? a : b);
+  }
+}
