@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One id that many routers write at once, or one request many times. */
 class BusyIdTest {
@@ -67,6 +69,32 @@ class BusyIdTest {
 
     results.forEach(result -> written(rig.await(result)));
     assertThat(rig.get("a")).isEqualTo("v2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "edit, true, replaced",
+    "edit, false, replaced",
+    "delete, true, absent",
+    "delete, false, absent"
+  })
+  void aRequestThatReplacesAListingGivesWayToALaterDeleteButNotToItsOwn(
+      String later, boolean inOnePart, String found) {
+    rig.put("a", "first");
+    WriteOp delete = WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE);
+    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
+    List<WriteOp> both = List.of(delete.arrived(request), rig.op("a", "replaced").arrived(request));
+    rig.run(0.1);
+    WriteOp rival = later.equals("edit") ? rig.op("a", "edited") : delete;
+    written(rig.write(rival.arrived(new WriteOp.Arrival(rig.nowNanos(rig.router), true))));
+
+    if (inOnePart) {
+      rig.await(rig.router.write(both));
+    } else {
+      both.forEach(rig::write);
+    }
+
+    assertThat(rig.get("a")).isEqualTo(found);
   }
 
   @Test

@@ -50,6 +50,7 @@ public final class Leader implements Leading {
 
   final Member member;
   final RetryQueue retries = new RetryQueue();
+  final RacedDeletes raced = new RacedDeletes();
   final ActiveParts workload;
   final Barriers barriers;
   final RecentStamps recent;

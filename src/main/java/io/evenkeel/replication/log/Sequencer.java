@@ -216,6 +216,7 @@ final class Sequencer {
     edits.add(new Edit.Write(after, first));
     analyses.add(op.analysis());
     leader.recent.add(op.indexId(), hash, after.stamps());
+    leader.raced.note(part.request().router(), op.arrival(), before, after);
     leader.barriers.raise(id, dates.cameAt());
     return new Receipt.Item(
         Versions.fate(op, before), after.version(), after.seqNo(), after.term());
@@ -290,7 +291,13 @@ final class Sequencer {
       stamps = leader.recent.last(op.indexId(), Hashes.of(op.id()));
     }
     boolean revives = before != null && before.deleted() && op.source() != null;
-    return stamps == null ? Verdict.IN_TIME : dates.judge(arrival, stamps, part, revives);
+    if (stamps == null
+        || (before != null
+            && revives
+            && leader.raced.isOwn(part.request().router(), arrival, before))) {
+      return Verdict.IN_TIME;
+    }
+    return dates.judge(arrival, stamps, part, revives);
   }
 
   /** Whether a request that came after that time may have dealt with the id, and left no stamps. */
