@@ -4,7 +4,7 @@ Behind a proxy, a router cannot see that a client has given up. So a leader refu
 
 One tolerance cannot serve both. We had come to have four: 75 ms, 10 ms after a delete, 0.25 s for each race that an update lost, and nothing for a conflict over its own fields. They [refused ordinary races](bugs/retried-updates-get-429.md).
 
-**The rule.** The router tells the two apart, in `Holdups`, and marks the part.
+**The rule.** The router tells the two apart, in `Holdups`, and gives each part the time of the last stall on its way.
 
 | | Racing | Held up |
 |---|---|---|

@@ -9,10 +9,11 @@ Kind: lost data
 
 **Cause.** A delete by query stamps only the ids that it finds, and its barrier stops only the attempts that have been sent.
 
-**Fix.** Each leader remembers when the last write by query was asked for, and refuses the [held-up](../held-up-writes.md) writes of earlier requests.
+**Fix.** Each leader remembers the deletes by query, and refuses the [held-up](../held-up-writes.md) writes of earlier requests [that they match](unrelated-query-refuses-new-listings.md).
+Followers learn the date of each index's last one with the delete's roll call, and joiners with their first entries. So a new leader knows it too.
 
-**Limit.** A new leader does not know of it, since a barrier [logs nothing](../stamps.md#barriers). If it assumed one, every write that waits out a frozen leader would get a 429. So the followers would have to learn of it. `HeldUpWritesTest.aNewLeaderKnowsOfAnEarlierWriteByQuery` is the `@KnownBug`.
+**Limit.** A barrier [logs nothing](../stamps.md#barriers), so the date is lost if all of a group's members restart at once while the router stays frozen. Assuming a delete after each start would refuse the writes that wait for that start. `HeldUpWritesTest.andOneWhoseMembersAllRestartedAtOnce` is the `@KnownBug`.
 
-**Test.** `HeldUpWritesTest.aNewIdGivesWayToALaterWriteByQueryIfItIsHeldUp`.
+**Test.** In `HeldUpWritesTest`: `aNewIdGivesWayToALaterWriteByQueryIfItIsHeldUp`, `aNewLeaderKnowsOfAnEarlierDeleteByQuery` and `soDoesOneThatHasJoinedSince`.
 
-**Cost.** Those writes get a 429 even if the query would not have matched them.
+**Cost.** A new leader refuses those writes even if the query would not have matched them.

@@ -1,6 +1,6 @@
 # Writes to one busy id get 429s on starved cores
 
-Status: open
+Status: partly fixed
 Kind: other
 
 **Found by** [runs on 288 servers](../busy-ids.md).
@@ -9,15 +9,22 @@ Kind: other
 
 **Result.** In one run, 91 of 173 single writes got a 429, and so did items in 19 of 39 bulks. The slowest took 7.1 s. No outcome was unknown, and nobody was evicted.
 
-It was run again after [racing writes got back their 0.25 s](../held-up-writes.md), with other tests on the same cores. Each figure is from one run, and the other load differed.
-
-| Single writes with a 429 | After that change | On `2e4dda70` |
-|---|---|---|
-| One core, 40 s | 108 of 170, and two got a 503 | 157 of 297 |
-| Four cores, 20 s | 88 of 964 | 24 of 1,648 |
-
 **Cause.** The writes were [late](../../docs/replication.md#late-writes): a request that came over 0.25 s after them had written the id, or 10 ms if their router had stalled. That refusal keeps a write from undoing a later one. A starved router cannot tell a client that waits from one whose close a proxy hides.
 
-**Fix.** None. A wider tolerance would let given-up writes undo later ones. Acknowledging a late write without applying it would leave it no version.
+**Fix.** Three kinds of refusal were needless, and are gone.
 
-**Test.** `BusyIdTest.aWriteThatIsOnlySlowIsAcknowledgedThoughAnotherOvertakesIt` is the `@KnownBug`.
+- A slow attempt made [its request look later than it was](later-write-is-refused-as-earlier.md).
+- Requests that shared a part all counted as held up if one did. Each is now judged by when it came.
+- They went in the order in which the router's threads had got to them. They now go in the order in which they came.
+
+Three clusters of three servers and three routers then took turns on four busy cores, for six rounds of 7 s each.
+
+| | Single writes with a 429 | In each round |
+|---|---|---|
+| `2e4dda70` | 213 of 1,849 | 0 to 29% |
+| Before | 250 of 1,571 | 4 to 28% |
+| After | 107 of 1,741 | 0 to 17% |
+
+**Limit.** A write that a later request has really passed is still refused. A wider tolerance would let given-up writes undo later ones. Acknowledging a late write without applying it would leave it no version.
+
+**Test.** `ReachOfHoldupsTest.aRequestIsNotHeldUpForSharingAPartWithOneThatIs` and `BusyIdTest.requestsThatWaitTogetherInOneRouterGoInTheOrderInWhichTheyCame`. `BusyIdTest.aWriteThatIsOnlySlowIsAcknowledgedThoughAnotherOvertakesIt` is the `@KnownBug`.

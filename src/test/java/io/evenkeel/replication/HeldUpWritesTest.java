@@ -463,6 +463,19 @@ class HeldUpWritesTest {
     assertADeleteByQueryOutlasts(() -> rig.restartAll(1));
   }
 
+  @Test
+  @KnownBug(value = "write-waiting-for-a-field-follows-a-delete", failsAt = "the given-up listing")
+  void aNewIdThatWaitsInARunningRouterGivesWayToADeleteByQuery() {
+    WriteOp put = arrived(rig.router, rig.op("c", "new"));
+    rig.run(1);
+    var query = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), false);
+    rig.await(rig.otherRouter.settleAll(rig.indexId(), query, DeleteQuery.ANY, Permit.ALWAYS));
+    rig.run(2);
+    var _ = rig.write(put);
+
+    assertThat(rig.get("c")).as("the given-up listing").isEqualTo("absent");
+  }
+
   private void assertADeleteByQueryOutlasts(Runnable fault) {
     WriteOp put = arrived(rig.router, rig.op("c", "new"));
     rig.node(rig.router).pause();
