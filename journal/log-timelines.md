@@ -30,4 +30,5 @@ A whole cluster that is put back from old disks uses map versions, index numbers
 
 - A return is noticed once the given-up history has written to the repository at feature level 16. Before that, only a falling mark shows it.
 - Disks from before the log was turned on, or from `2e4dda70`, do not prove that they dated their writes. `latest` is then refused until the next write, and the error names the end of the given-up branch.
+- A snapshot that begins while no server answers takes the last branch. If the disks turn out to be old, it fails and says so.
 - Two running copies of one cluster pass for each other's past, so they must not share a repository.

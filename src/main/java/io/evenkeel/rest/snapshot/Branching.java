@@ -62,6 +62,21 @@ record Branching(SnapshotParts parts, Archive archive) {
     return newest.getFirst();
   }
 
+  /** The same, or the last one while the servers are out, for work that joins again at its end. */
+  Branch presume() {
+    try {
+      return join();
+    } catch (ApiException e) {
+      ClusterMap map = parts.coordination().map();
+      if (e.status() != 503 || map.featureLevel() < Branch.LEVEL) {
+        throw e;
+      }
+      return Branches.in(archive.blobs()).newest(map).stream()
+          .findFirst()
+          .orElse(Branch.UNLABELLED);
+    }
+  }
+
   /** Ends a branch at its last file, and returns the next. */
   Branch giveUp(Branch branch, long knownMillis, long lastMillis) {
     LOG.warn("The cluster's disks are older than a repository's log, which begins a new branch");
@@ -89,8 +104,7 @@ record Branching(SnapshotParts parts, Archive archive) {
 
   private static long announcedFor(Archive.Snapshot snapshot) {
     Archive.End end = snapshot.end();
-    return Math.max(
-        snapshot.startMillis(), end == null || end.manifest() == null ? 0 : end.millis());
+    return end == null || end.manifest() == null ? 0 : end.millis();
   }
 
   /** Has the servers note a file of that time. Call it before the file is written. */

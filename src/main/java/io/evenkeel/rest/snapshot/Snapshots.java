@@ -74,8 +74,7 @@ record Snapshots(SnapshotParts parts, Repositories repositories) {
     SnapshotId id = SnapshotId.create(name);
     Archive archive = parts.archive(repository);
     Archive.Start start = plan(request.json(), archive);
-    var branching = new Branching(parts, archive);
-    Branch branch = branching.join();
+    Branch branch = new Branching(parts, archive).presume();
     RepositoryJob job = RepositoryJob.of(RepositoryJob.Kind.SNAPSHOT, repository, id.on(branch));
     var taken =
         new ApiException(
@@ -93,7 +92,6 @@ record Snapshots(SnapshotParts parts, Repositories repositories) {
                   if (archive.ids().stream().anyMatch(other -> other.name().equals(name))) {
                     throw taken;
                   }
-                  branching.announce(branch, start.millis());
                   archive.begin(job.snapshot(), start);
                 });
     if (turn == null) {

@@ -54,7 +54,6 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
       Branch branch, Archive.Start start, SnapshotId base, Supplier<Map<String, String>> notes) {
     Archive archive = parts.archive(repository);
     SnapshotId id = SnapshotId.create(SnapshotId.SCRATCH).on(branch);
-    turn.persistIn(() -> new Branching(parts, archive).announce(branch, start.millis()));
     turn.persistIn(() -> archive.begin(id, start));
     Manifest manifest;
     try {

@@ -13,6 +13,21 @@ import org.junit.jupiter.api.Test;
 /** A log reaches back to every snapshot, however that falls among the rounds. */
 class LogBeginningsTest {
   @Test
+  void aSnapshotThatBeginsWhileEveryServerIsDownWaitsAndHasALog() {
+    play(
+        run -> {
+          run.register("1s");
+          run.ok("PUT", "/_snapshot/r/older?wait_for_completion", "");
+          run.cluster.servers.forEach(ServerProcess::kill);
+          run.pass(10);
+          run.ok("PUT", "/_snapshot/r/s", "");
+          run.cluster.servers.forEach(ServerProcess::start);
+          run.pass(20);
+          assertThat(run.restoredUntil(run.add(2))).isEqualTo(2);
+        });
+  }
+
+  @Test
   void aLogGoesOnFromWhereAnOlderCopyOfItsRepositoryEnds() {
     play(
         run -> {
