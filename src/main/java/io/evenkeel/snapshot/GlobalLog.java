@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * The changes of templates, pipelines and pinned words. They are stored ahead of the round that
- * reaches their time, in files of their own, which earlier releases pass over.
+ * The changes of templates, pipelines, pinned words and the holders of names. They are stored ahead
+ * of the round that reaches their time, in files of their own, which earlier releases pass over.
  */
 public record GlobalLog(Blobs blobs) {
   private static final String FOLDER = "global/";

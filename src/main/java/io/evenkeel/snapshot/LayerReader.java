@@ -19,18 +19,30 @@ public final class LayerReader {
           .executor(Runnable::run)
           .build();
 
-  /** Takes the lowest layer first. */
+  /** Takes the lowest layer first. Items that a higher one replaces are dropped block by block. */
   public List<Item> read(Blobs blobs, List<Layer> layers, HashRange range) {
     var byId = new LinkedHashMap<String, Item>();
-    for (Layer layer : layers) {
+    for (Layer layer : layers.reversed()) {
       Block.read(
           blobs,
           layer.name(),
           contentsOf(layer, blobs).in(range),
           Layer.ITEMS,
-          block -> block.items().forEach(item -> byId.put(item.id(), item)));
+          block ->
+              block.items().stream()
+                  .filter(item -> range.contains(item.hash()))
+                  .forEach(item -> byId.putIfAbsent(item.id(), item)));
     }
-    return byId.values().stream().filter(item -> range.contains(item.hash())).toList();
+    return List.copyOf(byId.values());
+  }
+
+  /** The most stored bytes that {@link #read} fetches from any one of the layers. */
+  public long mostFetchedBytes(Blobs blobs, List<Layer> layers, HashRange range) {
+    return layers.stream()
+        .mapToLong(
+            layer -> contentsOf(layer, blobs).in(range).stream().mapToLong(Block::length).sum())
+        .max()
+        .orElse(0);
   }
 
   private Layer.Contents contentsOf(Layer layer, Blobs blobs) {

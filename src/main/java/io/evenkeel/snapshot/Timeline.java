@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -18,10 +20,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What users had defined at each time: indexes, templates, pipelines and pinned words, each under a
- * key. At any moment the highest version of the map counts that some server had by then. So the
- * accounts of several servers can be added in any order, and one that heard late changes nothing.
- * Not thread-safe.
+ * What users had defined at each time: indexes, which of them had each name, templates, pipelines
+ * and pinned words, each under a key. At any moment the highest version of the map counts that some
+ * server had by then. So the accounts of several servers can be added in any order, and one that
+ * heard late changes nothing. Not thread-safe.
  */
 public final class Timeline {
   /** How the keys of templates and pipelines start, which are their paths. */
@@ -31,7 +33,13 @@ public final class Timeline {
   public static final String PINS = "pins";
 
   private static final String INDEXES = "index/";
-  private static final int MOST_PAST = 1_000;
+
+  /** The text of such a key is the key of the index that is open under that name. */
+  private static final String NAMES = "name/";
+
+  /** Creating or deleting an index makes two. */
+  private static final int MOST_PAST = 2_000;
+
   private static final int MOST_PAST_CHARS = 4 << 20;
 
   /** A key's text, or null once it is gone, in a version that a server first had at that time. */
@@ -42,6 +50,11 @@ public final class Timeline {
 
     public boolean isGlobal() {
       return !key.startsWith(INDEXES);
+    }
+
+    /** The name whose holder it gives, if it is of that kind. */
+    public Optional<String> indexName() {
+      return key.startsWith(NAMES) ? Optional.of(key.substring(NAMES.length())) : Optional.empty();
     }
 
     private int chars() {
@@ -76,7 +89,13 @@ public final class Timeline {
   public void note(ClusterMap map, long millis) {
     var texts = new TreeMap<String, @Nullable String>();
     byKey.keySet().forEach(key -> texts.put(key, null));
-    map.indexes().forEach(index -> texts.put(keyOf(IndexId.of(index)), index.definition()));
+    for (IndexInfo index : map.indexes()) {
+      String key = keyOf(IndexId.of(index));
+      texts.put(key, index.definition());
+      if (Schema.parse(index.definition()).restore() == null) {
+        texts.put(NAMES + index.name(), key);
+      }
+    }
     map.registry().entrySet().stream()
         .filter(entry -> entry.getKey().startsWith(PATHS))
         .forEach(entry -> texts.put(entry.getKey(), entry.getValue()));
@@ -100,6 +119,14 @@ public final class Timeline {
   /** The one that counted at that time, if one is known. */
   public Optional<Revision> at(String key, long millis) {
     return of(key).reversed().stream().filter(each -> each.millis <= millis).findFirst();
+  }
+
+  /** The index that was open under a name at that time, if one is known. */
+  public Optional<IndexId> holderOf(String name, long millis) {
+    return at(NAMES + name, millis)
+        .map(Revision::text)
+        .map(key -> key.split("/", 3))
+        .map(parts -> new IndexId(name, Long.parseLong(parts[1]), Long.parseLong(parts[2])));
   }
 
   /** A key's revisions, the oldest first. */

@@ -17,6 +17,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +28,27 @@ import org.jspecify.annotations.Nullable;
  */
 public record RestoredIndexes(Indexes indexes) {
   /**
-   * An alias to give at the end, unless an index has it by then which is not among the {@code
-   * sharers}.
+   * An alias to give at the end, unless an index has it by then which did not share it.
+   *
+   * @param sharers those that did, unless its note has an {@link Origin}
+   * @param was its name in the snapshot, if that is another
    */
-  public record Alias(String name, ObjectNode options, List<String> sharers) {}
+  public record Alias(
+      String name,
+      ObjectNode options,
+      List<String> sharers,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String was) {
+    public String storedName() {
+      return was == null ? name : was;
+    }
+  }
+
+  /**
+   * What it takes, beside the snapshot, to tell which indexes shared an alias with this one.
+   *
+   * @param deletedMillis equal for the indexes whose definitions are from the same time
+   */
+  public record Origin(Renaming renaming, long deletedMillis) {}
 
   /**
    * Where an index comes from.
@@ -47,10 +67,21 @@ public record RestoredIndexes(Indexes indexes) {
       String index,
       long untilMillis,
       List<Alias> aliases,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Origin origin,
       int together,
       @Nullable String failure) {
     private Note with(int count, @Nullable String why) {
-      return new Note(job, repository, snapshot, sequel, index, untilMillis, aliases, count, why);
+      return new Note(
+          job, repository, snapshot, sequel, index, untilMillis, aliases, origin, count, why);
+    }
+
+    /** The same with each alias's sharers in place of an origin. */
+    public Note listing(Function<Alias, List<String>> sharers) {
+      List<Alias> listed =
+          Lists.map(
+              aliases, alias -> new Alias(alias.name, alias.options, sharers.apply(alias), null));
+      return new Note(
+          job, repository, snapshot, sequel, index, untilMillis, listed, null, together, failure);
     }
   }
 
@@ -176,7 +207,8 @@ public record RestoredIndexes(Indexes indexes) {
    * Opens those indexes and gives them their aliases, in one step, or throws a 404 if one is gone.
    * Of two that cannot share an alias, the first gets it.
    */
-  public void open(List<OpenIndex> filled, Permit permit) {
+  public void open(
+      List<OpenIndex> filled, BiFunction<Note, Alias, Set<String>> sharers, Permit permit) {
     indexes.change(
         permit,
         change -> {
@@ -184,21 +216,22 @@ public record RestoredIndexes(Indexes indexes) {
           for (OpenIndex index : current(filled, change.before())) {
             if (!index.isWhole()) { // Or else an earlier try has opened it.
               change.redefine(index, Schema.parse(index.schema().withRestore(null)));
-              noteOf(index).aliases.forEach(alias -> give(alias, index, change));
+              Note note = noteOf(index);
+              note.aliases.forEach(alias -> give(alias, sharers.apply(note, alias), index, change));
             }
           }
         });
   }
 
   /** As with an export, an index joins an alias only if no search can then find a listing twice. */
-  private static void give(Alias alias, OpenIndex index, CatalogChange change) {
-
+  private static void give(
+      Alias alias, Set<String> sharers, OpenIndex index, CatalogChange change) {
     List<OpenIndex> holders =
         change.before().all().stream()
             .filter(
                 other -> other.name().equals(alias.name) || change.aliasesOf(other).has(alias.name))
             .toList();
-    if (alias.sharers.containsAll(OpenIndex.names(holders))) {
+    if (sharers.containsAll(OpenIndex.names(holders))) {
       ObjectNode options = alias.options.deepCopy();
       if (holders.stream()
           .anyMatch(

@@ -113,7 +113,7 @@ final class Definitions {
     return definitionAt(deleted, Long.MAX_VALUE);
   }
 
-  /** Those of templates, pipelines and pinned words. */
+  /** Those of templates, pipelines, pinned words and the holders of names. */
   synchronized List<Revision> global() {
     return timeline.all().stream().filter(Revision::isGlobal).toList();
   }

@@ -43,7 +43,7 @@ record GlobalState(SnapshotParts parts) {
         }
         if (change.key().equals(Timeline.PINS)) {
           words = Timeline.pinsIn(change);
-        } else {
+        } else if (change.key().startsWith(Timeline.PATHS)) {
           byPath.compute(change.key(), (_, _) -> change.text());
         }
       }

@@ -13,6 +13,7 @@ import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.snapshot.Timeline.Revision;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -124,30 +125,49 @@ final class LogTarget {
     long lastMillis = firstMillis + pieces.size() - 1;
     branching.announce(branch, lastMillis);
     announcedMillis = lastMillis;
-    appendGlobal(archive, global, firstMillis);
+    store(archive, wantedOf(global), firstMillis);
     for (int i = 0; i < pieces.size(); i++) {
       turn.require();
       lastRound = new Log(archive.blobs()).append(branch, firstMillis + i, pieces.get(i));
     }
   }
 
-  /** It is shipped if one of this cluster's snapshots has the global state. */
-  private void appendGlobal(Archive archive, List<Revision> global, long millis) {
-    List<Revision> news = global.stream().filter(each -> !shippedGlobal.contains(each)).toList();
-    if (news.isEmpty()) {
-      return;
+  /** Stores whatever is new in the global state, at a time when no index has a round. */
+  void appendGlobal(Archive archive, List<Revision> global, long millis) {
+    List<Revision> wanted = wantedOf(global);
+    if (!shippedGlobal.containsAll(wanted)) {
+      if (new Branching(parts, archive).wentBackTo(branch, announcedMillis).isPresent()) {
+        throw new Outdated();
+      }
+      store(archive, wanted, millis);
     }
-    List<IndexId> stored =
+  }
+
+  /** Those of the names in this cluster's snapshots, and the rest if one has the global state. */
+  private List<Revision> wantedOf(List<Revision> global) {
+    Set<String> names = storedIndexes().map(IndexId::name).collect(Collectors.toSet());
+    boolean hasState =
         own.stream()
-            .filter(each -> each.problem() == null && requireNonNull(each.start()).globalState())
-            .flatMap(each -> each.indexes().stream())
-            .toList();
-    if (!stored.isEmpty()) {
+            .anyMatch(each -> each.problem() == null && requireNonNull(each.start()).globalState());
+    return global.stream()
+        .filter(each -> each.indexName().map(names::contains).orElse(hasState))
+        .toList();
+  }
+
+  private Stream<IndexId> storedIndexes() {
+    return own.stream()
+        .filter(each -> each.problem() == null)
+        .flatMap(each -> each.indexes().stream());
+  }
+
+  private void store(Archive archive, List<Revision> wanted, long millis) {
+    List<Revision> news = wanted.stream().filter(each -> !shippedGlobal.contains(each)).toList();
+    if (!news.isEmpty()) {
       Stream<IndexId> live = parts.coordination().map().indexes().stream().map(IndexId::of);
       turn.require();
       new GlobalLog(archive.blobs())
-          .append(branch, millis, Stream.concat(stored.stream(), live).distinct().toList(), news);
-      shippedGlobal = Set.copyOf(global);
+          .append(branch, millis, Stream.concat(storedIndexes(), live).distinct().toList(), news);
+      shippedGlobal = Set.copyOf(wanted);
     }
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Hold;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.ApiException;
@@ -144,8 +143,12 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
           : shortfall;
     }
 
-    if (!latest) {
-      sources.forEach(source -> refuseIfReplaced(source.index().id(), millis, heirs));
+    var successors = new Successors(parts, archive, snapshot(archive));
+    for (int i = 0; i < sources.size(); i++) {
+      // If all were deleted, `latest` names no moment.
+      if (millis != Long.MAX_VALUE && replays.all().get(i).deletedMillis() != Long.MAX_VALUE) {
+        refuseIfReplaced(sources.get(i), millis, heirs, successors);
+      }
     }
     return IntStream.range(0, indexes.size())
         .mapToObj(
@@ -275,19 +278,18 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
   }
 
   /** A deleted index has none of the writes that its name has taken since. */
-  private void refuseIfReplaced(IndexId index, long millis, Heirs heirs) {
-    ClusterMap map = parts.coordination().map();
-    for (IndexInfo live : map.indexes()) {
-      if (live.name().equals(index.name())
-          && live.id() != index.number()
-          && live.createdMillis() < millis
-          && !heirs.include(IndexId.of(live))
-          && RestoredIndexes.isWhole(live.definition())
-          && index.isOf(map)) {
-        throw ApiException.badRequest(
-            "the snapshot's [%s] was deleted, and another index had its name from %s. Choose a moment before that, or a snapshot of the new index"
-                .formatted(index.name(), Instant.ofEpochMilli(live.createdMillis())));
-      }
+  private static void refuseIfReplaced(
+      Heirs.Source source, long millis, Heirs heirs, Successors successors) {
+    int branch =
+        heirs.branchesAfter(source).stream()
+            .filter(later -> later.givenUpMillis() < millis)
+            .mapToInt(Branch::number)
+            .reduce(source.branch(), Math::max);
+    IndexId other = successors.of(source.index().id(), branch, millis).orElse(null);
+    if (other != null && !heirs.include(other)) {
+      throw ApiException.badRequest(
+          "the snapshot's [%s] was deleted, and another index had its name from %s. Choose a moment before that, or a snapshot of the new index. Restored alone to [latest], the old one is as it was when deleted"
+              .formatted(other.name(), Instant.ofEpochMilli(other.createdMillis())));
     }
   }
 

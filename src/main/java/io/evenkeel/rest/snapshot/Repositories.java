@@ -42,7 +42,7 @@ final class Repositories {
   }
 
   static Registry<Repository> registryIn(Coordination coordination) {
-    return new Registry<>(coordination, "repository/", Repository.class);
+    return new Registry<>(coordination, Repository.KEYS, Repository.class);
   }
 
   List<Route> routes() {

@@ -35,6 +35,7 @@ record RestoreWriter(
   /** Analysis can make a hundred times a listing's size. */
   private static final long WRITE_BYTES = 8 << 20;
 
+  private static final long FETCH_BYTES = 4 << 20;
   private static final Duration MAP_WAIT = Duration.ofSeconds(1);
   private static final int TRIES = 10;
   private static final Duration PAUSE = Duration.ofMillis(100);
@@ -50,14 +51,7 @@ record RestoreWriter(
     if (index.isWhole()) {
       throw ApiException.badRequest("[" + index.name() + "] is restored already");
     }
-    List<Item> items =
-        SideBySide.map(
-                load.slices(),
-                SideBySide.REQUESTS,
-                slice -> reader.read(blobs, slice.layers(), slice.range()))
-            .stream()
-            .flatMap(List::stream)
-            .toList();
+    List<Item> items = read(load.slices(), blobs);
     for (Iterator<Item> rest = items.iterator(); rest.hasNext(); ) {
       var ops = new ArrayList<WriteOp>();
       for (long bytes = 0; bytes < WRITE_BYTES && rest.hasNext(); bytes += ops.getLast().bytes()) {
@@ -66,6 +60,24 @@ record RestoreWriter(
       write(ops, permit, TRIES);
     }
     return new Work.Counted(items.size());
+  }
+
+  /** A batch is sized by its own listings, and those that they replaced may be far larger. */
+  private List<Item> read(List<Work.Slice> slices, Blobs blobs) {
+    long mostBytes =
+        SideBySide.map(
+                slices,
+                SideBySide.REQUESTS,
+                slice -> reader.mostFetchedBytes(blobs, slice.layers(), slice.range()))
+            .stream()
+            .reduce(1L, Math::max);
+    return SideBySide.map(
+            slices,
+            Math.clamp(FETCH_BYTES / mostBytes, 1, SideBySide.REQUESTS),
+            slice -> reader.read(blobs, slice.layers(), slice.range()))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   private void write(List<WriteOp> ops, Permit permit, int tries) {

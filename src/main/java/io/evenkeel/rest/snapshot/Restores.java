@@ -14,6 +14,7 @@ import io.evenkeel.http.Route;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.rest.index.Renaming;
 import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
@@ -31,7 +32,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The endpoints that start a restore and show how far it has got. */
@@ -116,11 +116,15 @@ record Restores(SnapshotParts parts, Repositories repositories) {
       throw refusal(job, Snapshots.whyUnrestored(parts, job, damage));
     }
     // An alias goes to the first that had it, so an index comes before any that it outlived.
-    List<RestoredIndexes.Plan> plans =
+    List<RestoredIndexes.Plan> unlisted =
         moments.stream()
             .sorted(Comparator.comparingLong(Moments.Moment::deletedMillis).reversed())
-            .map(moment -> plan(job, moment, moments, manifest, options))
+            .map(moment -> plan(job, moment, options))
             .toList();
+    List<RestoredIndexes.Plan> plans =
+        parts.coordination().map().featureLevel() >= Sharers.LEVEL
+            ? unlisted
+            : Sharers.listedIn(unlisted, manifest);
     Permit client = request.permit();
     var created = new ArrayList<OpenIndex>();
     var leftOut = new TreeMap<String, String>();
@@ -196,11 +200,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
   }
 
   private static RestoredIndexes.Plan plan(
-      RepositoryJob job,
-      Moments.Moment moment,
-      List<Moments.Moment> all,
-      Manifest manifest,
-      Params options) {
+      RepositoryJob job, Moments.Moment moment, Params options) {
     Manifest.Index index = moment.index();
     ObjectNode definition = parse(moment.definition());
     var aliases = new ArrayList<RestoredIndexes.Alias>();
@@ -208,13 +208,14 @@ record Restores(SnapshotParts parts, Repositories repositories) {
       definition
           .path("aliases")
           .forEachEntry(
-              (alias, settings) ->
-                  aliases.add(
-                      new RestoredIndexes.Alias(
-                          renamed(alias, "rename_alias", options),
-                          (ObjectNode) settings,
-                          sharers(alias, moment, all, manifest, options))));
+              (alias, settings) -> {
+                String name = Renaming.of("rename_alias", options).apply(alias);
+                aliases.add(
+                    new RestoredIndexes.Alias(
+                        name, (ObjectNode) settings, List.of(), name.equals(alias) ? null : alias));
+              });
     }
+    Renaming renaming = Renaming.of("rename", options);
     var note =
         new RestoredIndexes.Note(
             job.id(),
@@ -224,57 +225,14 @@ record Restores(SnapshotParts parts, Repositories repositories) {
             index.id().name(),
             moment.millis(),
             aliases,
+            new RestoredIndexes.Origin(renaming, moment.deletedMillis()),
             0,
             null);
-    return new RestoredIndexes.Plan(
-        renamed(index.id().name(), "rename", options), definition, note);
-  }
-
-  /**
-   * The other indexes that had an alias at the same time as this one, by any name they may have.
-   */
-  private static List<String> sharers(
-      String alias,
-      Moments.Moment own,
-      List<Moments.Moment> all,
-      Manifest manifest,
-      Params options) {
-    Predicate<String> hasAlias = definition -> parse(definition).path("aliases").has(alias);
-    Stream<String> inSnapshot =
-        manifest.indexes().stream()
-            .filter(
-                other ->
-                    !other.id().equals(own.index().id())
-                        && hasAlias.test(other.definition())
-                        && hasAlias.test(own.index().definition()))
-            .map(other -> other.id().name())
-            .flatMap(name -> Stream.of(name, renamed(name, "rename", options)));
-    Stream<String> atMoment =
-        all.stream()
-            .filter(
-                other ->
-                    !other.index().id().equals(own.index().id())
-                        && other.deletedMillis() == own.deletedMillis()
-                        && hasAlias.test(other.definition()))
-            .map(other -> renamed(other.index().id().name(), "rename", options));
-    return Stream.concat(inSnapshot, atMoment).distinct().toList();
+    return new RestoredIndexes.Plan(renaming.apply(index.id().name()), definition, note);
   }
 
   private static ObjectNode parse(String json) {
     return StrictJson.stored(json);
-  }
-
-  private static String renamed(String name, String option, Params options) {
-    if (!options.has(option + "_pattern") && !options.has(option + "_replacement")) {
-      return name;
-    }
-    try {
-      return name.replaceAll(
-          options.require(option + "_pattern"), options.require(option + "_replacement"));
-    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      throw ApiException.badRequest(
-          "[%s_pattern] or its replacement is wrong: %s".formatted(option, e.getMessage()));
-    }
   }
 
   /** A client that is told of a failure needs no index to be left behind as a sign of it. */

@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The job that fills the indexes which a restore has created, through all the routers, and then
@@ -64,7 +66,10 @@ final class Restoring {
     try {
       requireAllCreated();
       Map<SnapshotId, Manifest> manifests = new HashMap<>();
-      for (SnapshotId id : targets.stream().map(this::snapshotOf).distinct().toList()) {
+      for (SnapshotId id :
+          Stream.concat(Stream.of(job.snapshot()), targets.stream().map(this::snapshotOf))
+              .distinct()
+              .toList()) {
         manifests.put(id, turn.persist(() -> parts.archive(job.repository()).manifest(id)));
       }
       allItems = targets.stream().mapToLong(target -> sourceOf(target, manifests).items()).sum();
@@ -79,7 +84,11 @@ final class Restoring {
       new Sequels(parts, turn).begin(targets);
       turn.giveUpWhen(stopped);
       turn.persistIn(() -> refresh(OpenIndex.names(targets)));
-      turn.persistIn(() -> restored.open(targets, turn));
+      var sharers =
+          new Sharers(
+              requireNonNull(manifests.get(job.snapshot())),
+              targets.stream().collect(Collectors.toMap(OpenIndex::name, RestoredIndexes::noteOf)));
+      turn.persistIn(() -> restored.open(targets, sharers::of, turn));
       var _ = parts.coordination().spread();
     } catch (RuntimeException e) {
       String reason = Snapshots.whyUnrestored(parts, job, e);

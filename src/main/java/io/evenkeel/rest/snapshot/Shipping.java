@@ -251,7 +251,9 @@ final class Shipping {
       return round(archive);
     }
     earlier.learn(atEnd);
-    if (!round.isEmpty()) {
+    if (round.isEmpty()) {
+      target.appendGlobal(archive, earlier.global(), millis);
+    } else {
       long nameMillis = Math.max(millis, parts.time().millis());
 
       long afterMillis =

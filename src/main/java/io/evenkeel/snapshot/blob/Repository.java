@@ -6,6 +6,9 @@ import java.util.Map;
 
 /** A repository as it was registered, with OpenSearch's settings. They hold no secret. */
 public record Repository(String name, String type, Map<String, String> settings) {
+  /** How the keys start under which the map's registry lists them. */
+  public static final String KEYS = "repository/";
+
   public static final String LOG_INTERVAL = "log_interval";
 
   private static final List<String> FLAGS = List.of("readonly", "compress");

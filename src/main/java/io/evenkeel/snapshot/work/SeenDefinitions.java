@@ -7,6 +7,7 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.snapshot.Timeline;
 import io.evenkeel.snapshot.Timeline.Revision;
+import io.evenkeel.snapshot.blob.Repository;
 import io.evenkeel.store.KeptRevisions;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.wire.Hashes;
@@ -17,9 +18,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A server's own {@link Timeline}, which it keeps in its record store while some repository takes a
- * log. Its clock is one of those that date writes, and it runs whether or not a router does.
- * Thread-safe.
+ * A server's own {@link Timeline}, which it keeps in its record store once a repository has been
+ * registered, since a log that is turned on later reaches back to the snapshots. Its clock is one
+ * of those that date writes, and it runs whether or not a router does. Thread-safe.
  */
 public final class SeenDefinitions {
   public static final int LEVEL = 16;
@@ -42,7 +43,7 @@ public final class SeenDefinitions {
   public record Revisions(List<Revision> all) {}
 
   private final KeptRevisions<Revision> kept;
-  private Timeline timeline = new Timeline();
+  private final Timeline timeline = new Timeline();
   private ClusterMap noted = ClusterMap.EMPTY;
   private long version;
 
@@ -79,11 +80,10 @@ public final class SeenDefinitions {
   private synchronized void note(ClusterMap map, long nowMillis) {
     if (map.version() > version && map.featureLevel() >= LEVEL && Timeline.mayDiffer(noted, map)) {
       var before = new LinkedHashSet<>(timeline.all());
-      if (Shipper.isNeededBy(map)) {
+      if (!before.isEmpty()
+          || map.registry().keySet().stream().anyMatch(key -> key.startsWith(Repository.KEYS))) {
         timeline.note(map, nowMillis);
         timeline.trim();
-      } else {
-        timeline = new Timeline();
       }
       kept.replace(before, new LinkedHashSet<>(timeline.all()));
       noted = map;

@@ -73,6 +73,30 @@ class RestoreInPlaceTest {
   }
 
   @Test
+  void aTakeoverOfTheLogIsNoWriteToARestoredIndex() {
+    play(
+        run -> {
+          run.begin("1s");
+          run.add(2);
+          run.ok("PUT", "/clicks", "");
+          run.ok("DELETE", "/jobs", "");
+          run.ok("POST", REPOSITORY + "/s/_restore?wait_for_completion", "");
+          run.pass(3);
+          run.unmounted(
+              () -> {
+                run.pass(3);
+                for (int id = 0; id < 40; id++) {
+                  assertThat(run.send("PUT", "/clicks/_doc/" + id, "{}").status()).isEqualTo(201);
+                }
+                run.restartRouters(_ -> {});
+              });
+          run.pass(10);
+          run.ok("DELETE", "/jobs", "");
+          assertThat(run.restoredUntil("latest")).isEqualTo(2);
+        });
+  }
+
+  @Test
   void latestHasWhatTheMomentThatItNamesHas() {
     play(
         run -> {

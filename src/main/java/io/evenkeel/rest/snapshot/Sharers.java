@@ -1,0 +1,89 @@
+package io.evenkeel.rest.snapshot;
+
+import io.evenkeel.rest.index.RestoredIndexes.Alias;
+import io.evenkeel.rest.index.RestoredIndexes.Note;
+import io.evenkeel.rest.index.RestoredIndexes.Origin;
+import io.evenkeel.rest.index.RestoredIndexes.Plan;
+import io.evenkeel.runtime.Lists;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.snapshot.Manifest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Which indexes had an alias at the same time as one that is being restored, by any name that they
+ * may have. Confined to one thread.
+ */
+final class Sharers {
+  /** A router of an earlier level, which may take a restore over, needs them {@link #listedIn}. */
+  static final int LEVEL = 16;
+
+  private record AtMoment(String alias, long deletedMillis) {}
+
+  private final Map<String, List<String>> inSnapshot = new HashMap<>();
+  private final Map<AtMoment, List<String>> atMoment = new HashMap<>();
+  private final Map<String, String> newNames = new HashMap<>();
+
+  /** Takes the notes of all of one restore's indexes, by their new names. */
+  Sharers(Manifest manifest, Map<String, Note> notes) {
+    for (Manifest.Index index : manifest.indexes()) {
+      StrictJson.stored(index.definition())
+          .path("aliases")
+          .forEachEntry((alias, _) -> add(inSnapshot, alias, index.id().name()));
+    }
+    notes.forEach(
+        (name, note) -> {
+          if (note.origin() instanceof Origin origin) {
+            for (Alias alias : note.aliases()) {
+              add(atMoment, new AtMoment(alias.storedName(), origin.deletedMillis()), name);
+            }
+          }
+        });
+  }
+
+  private static <K> void add(Map<K, List<String>> holders, K key, String name) {
+    holders.computeIfAbsent(key, _ -> new ArrayList<>()).add(name);
+  }
+
+  Set<String> of(Note note, Alias alias) {
+    if (!(note.origin() instanceof Origin origin)) {
+      return Set.copyOf(alias.sharers());
+    }
+    var key = new AtMoment(alias.storedName(), origin.deletedMillis());
+    var all = new LinkedHashSet<>(atMoment.getOrDefault(key, List.of()));
+    List<String> stored = inSnapshot.getOrDefault(alias.storedName(), List.of());
+    if (stored.contains(note.index())) {
+      for (String other : stored) {
+        if (!other.equals(note.index())) {
+          all.add(other);
+          all.add(newNames.computeIfAbsent(other, origin.renaming()::apply));
+        }
+      }
+    }
+    return all;
+  }
+
+  /** The same plans with each alias's sharers listed, which may make them too long for the map. */
+  static List<Plan> listedIn(List<Plan> plans, Manifest manifest) {
+    var notes = new LinkedHashMap<String, Note>();
+    plans.forEach(plan -> notes.put(plan.name(), plan.note()));
+    var sharers = new Sharers(manifest, notes);
+    return Lists.map(
+        plans,
+        plan ->
+            new Plan(
+                plan.name(),
+                plan.definition(),
+                plan.note()
+                    .listing(
+                        alias ->
+                            sharers.of(plan.note(), alias).stream()
+                                .filter(other -> !other.equals(plan.name()))
+                                .toList())));
+  }
+}
