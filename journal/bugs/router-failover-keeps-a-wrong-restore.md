@@ -9,6 +9,6 @@ Kind: lost data
 
 **Fix.** That bug's. A takeover ships only the writes after the last round.
 
-**Test.** `LogBeginningsTest.aQuietIndexLosesNoMomentWhenAnotherRouterTakesOver` shows the cause.
+**Test.** `LogBeginningsTest.aQuietIndexLosesNoMomentWhenAnotherRouterTakesOver` shows the cause. `RestoreInPlaceTest.aTakeoverOfTheLogIsNoWriteToARestoredIndex` has the whole case.
 
 **Cost.** That [of branches](../log-timelines.md#cost).

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** A repository in memory. */
-public final class MemoryBlobs implements Blobs {
+public class MemoryBlobs implements Blobs {
   public final NavigableMap<String, byte[]> files = new ConcurrentSkipListMap<>();
 
   @Override

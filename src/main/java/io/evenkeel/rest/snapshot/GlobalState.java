@@ -90,15 +90,18 @@ record GlobalState(SnapshotParts parts) {
    */
   record Options(boolean templates, boolean overwrites) {}
 
-  /** Adds them to the cluster's. Returns why any was left out, by its path. */
+  /** Adds them to the cluster's. Returns why any was left out, by its key in a timeline. */
   Map<String, String> restore(Stored stored, Options options, Permit permit) {
-    parts.coordination().apply(new Command.ChangePins(stored.pins, List.of()), permit);
     var left = new TreeMap<>(stored.bodies);
     Map<String, String> refusals;
     // A template may clash with a live one that is yet to be replaced.
     do {
       refusals = putAll(left, options, permit);
     } while (left.keySet().retainAll(refusals.keySet()));
+    attempt(
+        Timeline.PINS,
+        refusals,
+        () -> parts.coordination().apply(new Command.ChangePins(stored.pins, List.of()), permit));
     return refusals;
   }
 
@@ -110,20 +113,27 @@ record GlobalState(SnapshotParts parts) {
         if (each.getKey().startsWith(prefix)) {
           String name = each.getKey().substring(prefix.length());
           ObjectNode body = StrictJson.stored(each.getValue());
-          try {
-            if (!body.equals(kind.known().get(name))) {
-              kind.put(name, body::deepCopy, options.overwrites, permit);
-            }
-          } catch (ApiException e) {
-            if (e.status() != 400) {
-              throw e;
-            }
-            refusals.put(each.getKey(), e.reason());
+          if (!body.equals(kind.known().get(name))) {
+            attempt(
+                each.getKey(),
+                refusals,
+                () -> kind.put(name, body::deepCopy, options.overwrites, permit));
           }
         }
       }
     }
     return refusals;
+  }
+
+  private static void attempt(String key, Map<String, String> refusals, Runnable step) {
+    try {
+      step.run();
+    } catch (ApiException e) {
+      if (e.status() != 400) {
+        throw e;
+      }
+      refusals.put(key, e.reason());
+    }
   }
 
   private List<NamedBodies> kinds(boolean templates) {

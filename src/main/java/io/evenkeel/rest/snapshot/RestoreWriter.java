@@ -51,7 +51,7 @@ record RestoreWriter(
     if (index.isWhole()) {
       throw ApiException.badRequest("[" + index.name() + "] is restored already");
     }
-    List<Item> items = read(load.slices(), blobs);
+    List<Item> items = read(load.slices(), reader, blobs);
     for (Iterator<Item> rest = items.iterator(); rest.hasNext(); ) {
       var ops = new ArrayList<WriteOp>();
       for (long bytes = 0; bytes < WRITE_BYTES && rest.hasNext(); bytes += ops.getLast().bytes()) {
@@ -63,7 +63,7 @@ record RestoreWriter(
   }
 
   /** A batch is sized by its own listings, and those that they replaced may be far larger. */
-  private List<Item> read(List<Work.Slice> slices, Blobs blobs) {
+  static List<Item> read(List<Work.Slice> slices, LayerReader reader, Blobs blobs) {
     long mostBytes =
         SideBySide.map(
                 slices,

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -55,7 +56,13 @@ final class S3Blobs implements Blobs {
                 AwsBasicCredentials.create(account.accessKey(), account.secretKey())))
         .forcePathStyle(account.pathStyle())
         .defaultsMode(DefaultsMode.STANDARD)
-        .overrideConfiguration(all -> all.defaultProfileFile(ProfileFile.aggregator().build()))
+        .overrideConfiguration(
+            all ->
+                all.defaultProfileFile(ProfileFile.aggregator().build())
+                    // A listing that is cut short shows only as broken XML.
+                    .retryStrategy(
+                        retries ->
+                            retries.retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)))
         // Files carry their own checksums, and many S3 servers lack the SDK's newer ones.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.Lists;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GlobalStateTest {
@@ -133,6 +134,24 @@ class GlobalStateTest {
               "POST",
               "/_snapshot/r/s/_restore?wait_for_completion",
               "{'include_global_state': true, 'until': 'latest', 'rename_pattern': '^', 'rename_replacement': 'x'}");
+          assertThat(run.get("/_search/pipeline")).contains("blend");
+        });
+  }
+
+  @Test
+  void pinsThatDoNotFitAreLeftOut() {
+    play(
+        run -> {
+          run.ok("PUT", "/jobs/_mapping", "{'properties': {'city': {'type': 'keyword'}}}");
+          run.ok("PUT", "/_evenkeel/pinned", "{'words': ['city=old']}");
+          defineAndSnapshot(run);
+          run.ok("DELETE", "/_evenkeel/pinned", "{'words': ['city=old']}");
+          run.ok("DELETE", "/_search/pipeline/blend", "");
+          List<String> words = IntStream.range(0, 1000).mapToObj("'city=c%d'"::formatted).toList();
+          run.ok("PUT", "/_evenkeel/pinned", "{'words': %s}".formatted(words));
+          assertThat(restore(run, "").path("left_out").fieldNames())
+              .toIterable()
+              .containsExactly("pins");
           assertThat(run.get("/_search/pipeline")).contains("blend");
         });
   }

@@ -3,14 +3,19 @@ package io.evenkeel.snapshot.blob;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.snapshot.SideBySide;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +48,40 @@ class BlobsTest {
       SideBySide.each(
           IntStream.range(0, 1010).boxed().toList(), 16, i -> many.write("many/" + i, new byte[1]));
       assertThat(many.list("many/")).hasSize(1010);
+    }
+  }
+
+  @Test
+  void aListingThatIsCutShortIsAskedForAgain() throws IOException {
+    byte[] listing =
+        "<ListBucketResult><Contents><Key>a/b</Key><Size>4</Size></Contents></ListBucketResult>"
+            .getBytes(StandardCharsets.UTF_8);
+    var asked = new AtomicInteger();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, listing.length);
+            exchange
+                .getResponseBody()
+                .write(
+                    listing, 0, asked.incrementAndGet() == 1 ? listing.length / 2 : listing.length);
+            exchange.getResponseBody().flush();
+          }
+        });
+    server.start();
+    try {
+      var account =
+          new Storage.S3Account(
+              "http://127.0.0.1:" + server.getAddress().getPort(),
+              "eu-west-1",
+              "key",
+              "secret",
+              true);
+      assertThat(new S3Blobs(account, "backups", "").list("a/")).isEqualTo(Map.of("a/b", 4L));
+    } finally {
+      server.stop(0);
     }
   }
 
