@@ -7,7 +7,7 @@ Kind: lost data
 
 **Cause.** The restored index is a new one, with no snapshot. The deleted one's last round stood for it by name.
 
-**Fix.** Before the index opens, the restore takes a [sequel](../sequels.md), at which its log begins. `_log` names any index that has no log, and a moment at which such an index had the name is refused while it exists.
+**Fix.** Before the index opens, the restore takes a [sequel](../sequels.md), at which its log begins. `_log` names any index that has no log, and a moment at which such an index had the name is [refused](old-snapshot-hides-a-deleted-successor.md).
 
 **Test.** `ShippedLogTest`: `anIndexThatIsRestoredInPlaceIsLogged` and the tests beside it.
 
