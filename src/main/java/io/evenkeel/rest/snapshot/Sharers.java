@@ -38,7 +38,8 @@ final class Sharers {
     }
     notes.forEach(
         (name, note) -> {
-          if (note.origin() instanceof Origin origin) {
+          Origin origin = note.origin();
+          if (origin != null) {
             for (Alias alias : note.aliases()) {
               add(atMoment, new AtMoment(alias.storedName(), origin.deletedMillis()), name);
             }
@@ -51,7 +52,8 @@ final class Sharers {
   }
 
   Set<String> of(Note note, Alias alias) {
-    if (!(note.origin() instanceof Origin origin)) {
+    Origin origin = note.origin();
+    if (origin == null) {
       return Set.copyOf(alias.sharers());
     }
     var key = new AtMoment(alias.storedName(), origin.deletedMillis());
