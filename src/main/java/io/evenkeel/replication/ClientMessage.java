@@ -50,6 +50,11 @@ public sealed interface ClientMessage extends Message {
       return request != null && stalledNanos != null && request.earliestNanos() - stalledNanos < 0;
     }
 
+    /** Whether a later delete by query that matches the request's write gets it refused. */
+    public boolean yieldsToDeletes(WriteOp.@Nullable Arrival request) {
+      return request != null && request.yieldsIfHeldUp() && (request.waited() || isHeldUp(request));
+    }
+
     /** A part that names no id settles every id of the group, in every index. */
     public boolean settlesAll() {
       return numbers.length == 0 && settled.isEmpty() && stage != Stage.WITHDRAWN;

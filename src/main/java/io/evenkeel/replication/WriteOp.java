@@ -36,15 +36,21 @@ public record WriteOp(
    * @param yields whether it must not replace what a later request wrote
    * @param heldNanos see {@link Arrived}
    * @param yieldsIfHeldUp the same as {@code yields}, for a part that has been held up
+   * @param waited whether it has waited so long for the coordinators that its client may be gone
    */
   public record Arrival(
-      long nanos, boolean yields, long heldNanos, @Since(16) Boolean yieldsIfHeldUp) {
+      long nanos,
+      boolean yields,
+      long heldNanos,
+      @Since(16) Boolean yieldsIfHeldUp,
+      @Since(16) Boolean waited) {
     public Arrival {
       yieldsIfHeldUp = Objects.requireNonNullElse(yieldsIfHeldUp, yields);
+      waited = Boolean.TRUE.equals(waited);
     }
 
     public Arrival(long nanos, boolean yields, long heldNanos) {
-      this(nanos, yields, heldNanos, yields);
+      this(nanos, yields, heldNanos, yields, false);
     }
 
     public Arrival(long nanos, boolean yields) {
@@ -57,7 +63,11 @@ public record WriteOp(
 
     /** That of a write that is merged into what later requests wrote, unless it is held up. */
     public Arrival merging() {
-      return new Arrival(nanos, false, heldNanos, yieldsIfHeldUp);
+      return new Arrival(nanos, false, heldNanos, yieldsIfHeldUp, waited);
+    }
+
+    public Arrival afterLongWait() {
+      return new Arrival(nanos, yields, heldNanos, yieldsIfHeldUp, true);
     }
 
     /** When its client may have made it, if the router kept that waiting. */

@@ -464,9 +464,9 @@ class HeldUpWritesTest {
   }
 
   @Test
-  @KnownBug(value = "write-waiting-for-a-field-follows-a-delete", failsAt = "the given-up listing")
-  void aNewIdThatWaitsInARunningRouterGivesWayToADeleteByQuery() {
-    WriteOp put = arrived(rig.router, rig.op("c", "new"));
+  void aNewIdThatHasWaitedForTheCoordinatorsGivesWayToADeleteByQuery() {
+    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
+    WriteOp put = rig.op("c", "new").arrived(request.afterLongWait());
     rig.run(1);
     var query = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), false);
     rig.await(rig.otherRouter.settleAll(rig.indexId(), query, DeleteQuery.ANY, Permit.ALWAYS));

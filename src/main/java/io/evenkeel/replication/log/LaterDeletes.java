@@ -33,7 +33,7 @@ final class LaterDeletes {
     OptionalLong from =
         part.ops().stream()
             .map(WriteOp::arrival)
-            .filter(part::isHeldUp)
+            .filter(part::yieldsToDeletes)
             .mapToLong(arrival -> dates.laterFrom(arrival, part))
             .min();
     deletes =

@@ -279,12 +279,17 @@ final class Sequencer {
 
   private Verdict judge(WriteOp op, @Nullable Listing before) {
     WriteOp.Arrival arrival = op.arrival();
-    if (arrival == null
-        || !(part.isHeldUp(arrival) ? arrival.yieldsIfHeldUp() : arrival.yields())) {
+    if (arrival == null) {
       return Verdict.IN_TIME;
     }
-    if (mayFollowUnstamped(op, dates.laterFrom(arrival, part))) {
+    long time = dates.laterFrom(arrival, part);
+    boolean yields = part.isHeldUp(arrival) ? arrival.yieldsIfHeldUp() : arrival.yields();
+    if ((part.yieldsToDeletes(arrival) && deletes.mayMatch(op, leader.serverNanos(time)))
+        || (yields && mayFollowUnstamped(op, time))) {
       return part.stage() == Stage.FRESH ? Verdict.VAGUE : Verdict.LATE;
+    }
+    if (!yields) {
+      return Verdict.IN_TIME;
     }
     Stamps stamps = before == null ? null : before.stamps();
     if (asksAboutDeletedIndex(op)) {
@@ -302,11 +307,7 @@ final class Sequencer {
 
   /** Whether a request that came after that time may have dealt with the id, and left no stamps. */
   private boolean mayFollowUnstamped(WriteOp op, long time) {
-    boolean heldUp = part.isHeldUp(op.arrival());
-    if (heldUp && deletes.mayMatch(op, leader.serverNanos(time))) {
-      return true;
-    }
-    boolean undoesDeletion = heldUp && !op.condition().equals(Condition.MOVED);
+    boolean undoesDeletion = part.isHeldUp(op.arrival()) && !op.condition().equals(Condition.MOVED);
     return asksAboutDeletedIndex(op)
         && (undoesDeletion || leader.recent.mayLack(op.indexId(), time, dates.now()));
   }

@@ -5,6 +5,7 @@ import io.evenkeel.http.Errors;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.index.Catalog;
@@ -13,6 +14,7 @@ import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.runtime.Platform;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -48,11 +50,14 @@ final class Writer {
 
   private static final int MOST_FRUITLESS_PASSES = 40;
 
+  /** A change of the map takes longer only if the coordinators have stalled. */
+  private static final long LONG_WAIT_NANOS = Timing.SECOND;
+
   private final Indexes indexes;
   private final DocumentClient documents;
   private final @Nullable OpenIndex only;
   private final Permit permit;
-  private final WriteOp.Arrival arrival;
+  private WriteOp.Arrival arrival;
   private final MemoryBudget.Claim memory;
   private final Bases bases;
   private final List<PendingAction> slice = new ArrayList<>();
@@ -224,12 +229,17 @@ final class Writer {
       throw uncoordinated;
     }
     permit.require(); // Or it could create an index that was deleted after its client left.
+    long startNanos = Platform.nanoTime();
     try {
       step.run();
     } catch (RuntimeException e) {
       ApiException error = Errors.explain(e);
       uncoordinated = error.status() >= 500 ? error : null;
       throw error;
+    } finally {
+      if (Platform.nanoTime() - startNanos > LONG_WAIT_NANOS) {
+        arrival = arrival.afterLongWait();
+      }
     }
   }
 

@@ -201,12 +201,16 @@ final class PlayedCluster {
   }
 
   List<ActionResult> apply(List<Action> actions) {
+    return apply(actions, 0);
+  }
+
+  List<ActionResult> apply(List<Action> actions, long arrivedNanos) {
     return new Writer(
             indexes(),
             documents(),
             null,
             Permit.ALWAYS,
-            new WriteOp.Arrival(0, true),
+            new WriteOp.Arrival(arrivedNanos, true),
             memory.new Claim())
         .apply(actions, null);
   }
