@@ -1,0 +1,18 @@
+# A drain beside a dead machine was accepted, and never ended
+
+Status: fixed
+Kind: other promise
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** Of four machines one was dead. Another was drained, and the dead one declared lost. Half of the groups stayed at two copies though three machines ran.
+
+**Cause.** The coordinators' rule for a drain counts machines that are down.
+
+**Fix.** The router first checks on a confirmed map that enough running machines remain, and names the servers that are down. The coordinators' rule is unchanged, so the check also applies below feature level 16.
+
+**Test.** Two cases of `DrainBesideADownServerTest` failed without it.
+
+**Cost.** Such a drain must wait until the machine is back or another is added.
+
+**Left.** A machine can still die after the check, and two drains sent at once can both pass it. The drain then waits for a server to be added, as health says.
