@@ -109,7 +109,7 @@ final class UpCommand implements Callable<Integer> {
     if (settings.isSecure()) {
       System.out.printf(
           "Connect with: --ca %s --credentials %s%n",
-          settings.authority(), settings.credentials("admin"));
+          settings.authority(), settings.adminCredentials());
     }
     System.out.println("Stop it with: evenkeel down --dir " + dir);
   }

@@ -217,7 +217,7 @@ public final class LocalCluster implements AutoCloseable {
     return settings;
   }
 
-  /** All the routers, with the admin's credentials if the cluster is secure. */
+  /** All the routers, with an admin's credentials if the cluster is secure. */
   public Endpoint endpoint() {
     NodeLayout layout = layout();
     String scheme = settings.isSecure() ? "https://" : "http://";
@@ -226,7 +226,7 @@ public final class LocalCluster implements AutoCloseable {
             .mapToObj(i -> URI.create(scheme + HOST + ":" + layout.httpPort(i)))
             .toList();
     return settings.isSecure()
-        ? Endpoint.of(urls, settings.credentials("admin"), settings.authority())
+        ? Endpoint.of(urls, settings.adminCredentials(), settings.authority())
         : Endpoint.of(urls);
   }
 

@@ -6,10 +6,12 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.TlsFiles;
 import io.evenkeel.http.Credentials;
 import io.evenkeel.http.HttpSecurity;
+import io.evenkeel.http.Role;
 import io.evenkeel.runtime.DurableFiles;
 import io.evenkeel.tools.client.CommandException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -174,6 +177,21 @@ public record SettingsFolder(Path dir) {
   /** The file with {@code user:password} for a user. */
   public Path credentials(String user) {
     return privateFolder().resolve(user + ".credentials");
+  }
+
+  /** The file of the user {@code admin}, or once that is removed, of another with its role. */
+  public Path adminCredentials() {
+    try {
+      return Credentials.read(users()).roles().entrySet().stream()
+          .filter(user -> user.getValue() == Role.ADMIN)
+          .map(user -> credentials(user.getKey()))
+          .filter(Files::exists)
+          .max(Comparator.comparing(credentials("admin")::equals))
+          .orElseThrow(
+              () -> new CommandException(privateFolder() + " has the credentials of no admin."));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void createFolder() throws IOException {

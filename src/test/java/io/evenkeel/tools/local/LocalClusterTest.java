@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.config.ClusterConfig.Placement;
+import io.evenkeel.http.Credentials;
+import io.evenkeel.http.Role;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -26,6 +28,18 @@ class LocalClusterTest {
 
   private LocalCluster create() {
     return LocalCluster.create(dir, layout, Placement.TWO_CHOICE, false, Lifetime.BRIEF);
+  }
+
+  @Test
+  void anyAdminWillDoOnceTheFirstIsRemoved() throws IOException {
+    var cluster = LocalCluster.create(dir, layout, Placement.TWO_CHOICE, true, Lifetime.BRIEF);
+    SettingsFolder settings = cluster.settings();
+    var zoe = Credentials.Login.random("zoe", Role.ADMIN);
+    settings.keep(zoe);
+    Credentials.read(settings.users()).with(zoe).without("admin").write(settings.users());
+    Files.delete(settings.credentials("admin"));
+
+    assertThat(cluster.endpoint().credentials()).isEqualTo("zoe:" + zoe.password());
   }
 
   @Test
