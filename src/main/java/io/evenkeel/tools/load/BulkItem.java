@@ -3,6 +3,7 @@ package io.evenkeel.tools.load;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.tools.client.ClientJson;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the number that an {@code EXTERNAL} or {@code EXPORTED} guard compares
  * @param source null for a delete
- * @param formerId see {@link FormerIds}; null if it is the same, or the id is not from the content
+ * @param formerIds the other ids that its content may have given: see {@link FormerIds}
  */
 record BulkItem(
     long line,
@@ -18,9 +19,9 @@ record BulkItem(
     Guard guard,
     long version,
     byte @Nullable [] source,
-    @Nullable String formerId) {
+    List<String> formerIds) {
   BulkItem(long line, String id, Guard guard, long version, byte @Nullable [] source) {
-    this(line, id, guard, version, source, null);
+    this(line, id, guard, version, source, List.of());
   }
 
   /** What the write may replace. */

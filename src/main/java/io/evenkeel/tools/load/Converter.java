@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.FieldNames;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isFormer whether it respells as release ed300521 did
  */
-record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isFormer) {
+record Converter(Map<String, Field> fields, boolean isFormer) {
   static final Set<String> WHOLE_NUMBERS = Set.of("long", "integer", "short", "byte");
   private static final Set<String> FRACTIONS =
       Set.of("double", "float", "half_float", "scaled_float");
@@ -33,8 +34,19 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isForme
       Set.of("", "object", "nested", FieldSurvey.UNINDEXED);
   private static final Pattern UNGROUPED = Pattern.compile("[-+.\\deE]+");
 
-  /** With {@code codes}, the field's digits are postcodes or the like, whatever its type. */
-  record Field(String type, DecimalMark mark, @Nullable MixedFormat format, boolean codes) {}
+  /**
+   * How one field is read.
+   *
+   * @param codes whether its digits are postcodes or the like, whatever its type
+   * @param geohashes whether text that reads as a geohash is meant as one
+   */
+  record Field(
+      String type,
+      DecimalMark mark,
+      DateOrder order,
+      @Nullable MixedFormat format,
+      boolean codes,
+      boolean geohashes) {}
 
   /** A value that the cluster would take, as something that it is unlikely to mean. */
   static final class Misread extends Exception {
@@ -58,9 +70,16 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isForme
     fields.forEach(
         (path, field) -> {
           String type = field.type().equals(FieldSurvey.UNINDEXED) ? "object" : field.type();
-          former.put(path, new Field(type, field.mark(), field.format(), false));
+          former.put(
+              path, new Field(type, field.mark(), field.order(), field.format(), false, true));
         });
-    return new Converter(former, dateOrder, true);
+    return new Converter(former, true);
+  }
+
+  Converter with(List<FormerTypes.Change> changes) {
+    var changed = new HashMap<>(fields);
+    changes.forEach(change -> changed.put(change.path(), change.field()));
+    return new Converter(changed, isFormer);
   }
 
   void convert(ObjectNode listing) throws Misread {
@@ -110,9 +129,14 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isForme
     if (Values.isPlaceholder(text)) {
       return NullNode.instance;
     }
+    if (field.type().equals("geo_point") && !field.geohashes() && Values.readsAsGeohash(text)) {
+      throw new Misread(
+          "%s in %s would be read as a geohash; write it as \"lat,lon\", or as {\"geohash\": ...} if it is one"
+              .formatted(Quote.of(text), Quote.of(path)));
+    }
     Object value =
         switch (field.type()) {
-          case "date" -> date(path, text);
+          case "date" -> date(path, field.order(), text);
           case "boolean" -> Values.asBoolean(text);
           default -> isNumber(field.type()) ? number(field, text) : null;
         };
@@ -136,7 +160,7 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isForme
     return kept ? null : number;
   }
 
-  private String date(String path, String text) throws Misread {
+  private String date(String path, DateOrder dateOrder, String text) throws Misread {
     String iso = dateOrder.toIso(text);
     if (iso == null) { // Only the other order can read it, so it is not ambiguous.
       iso = (dateOrder == DateOrder.DMY ? DateOrder.MDY : DateOrder.DMY).toIso(text);

@@ -26,7 +26,7 @@ final class Definitions {
           "That name stands for " + all.size() + " indexes; name one of them.");
     }
     JsonNode found = all.elements().next();
-    String uuid = found.at("/settings/index/uuid").asText();
+    String uuid = uuid(found);
     ObjectNode definition = ClientJson.object().set("mappings", found.required("mappings"));
     if (found.path("settings").path("index") instanceof ObjectNode settings) {
       settings.remove(List.of("uuid", "creation_date", "provided_name", "version"));
@@ -36,6 +36,10 @@ final class Definitions {
       definition.set("aliases", found.get("aliases"));
     }
     return new Found(all.fieldNames().next(), uuid, definition);
+  }
+
+  static String uuid(JsonNode index) {
+    return index.at("/settings/index/uuid").asText();
   }
 
   /**

@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 /**
  * Tells whether a JSON file's objects are listings, or wrap them as an API's reply does: {@code
  * {"total": 3, "jobs": [...]}}. The first object with a list, an id or a title decides, but until
- * one has a title, a later one can put that in question: the first may be an error or an empty
- * page.
+ * one has a title and no list like listings, a later one can put that in question: the first may be
+ * an error or a short page.
  */
 final class Envelope {
   /** The value of {@code --rows} for objects that are the listings themselves. */
@@ -135,7 +135,9 @@ final class Envelope {
   /** Reads the objects after this one, until one is plainly a listing or plainly wraps some. */
   private List<String> listsOfLaterWrapper() throws IOException {
     Envelope last = this;
-    while (!last.titled && !last.isFromCluster() && parser.nextToken() == JsonToken.START_OBJECT) {
+    while ((!last.titled || last.hasListLikeListings())
+        && !last.isFromCluster()
+        && parser.nextToken() == JsonToken.START_OBJECT) {
       last = new Envelope(parser);
       last.readObject(List.of());
       if (last.signsOfWrapping() == BOTH_SIGNS) {
@@ -208,8 +210,11 @@ final class Envelope {
    * Counts these: a list has the name or the titles of listings, and lists are most of the text.
    */
   private int signsOfWrapping() {
-    boolean named = candidates.stream().anyMatch(list -> list.namedLikeList() || list.titled());
-    return isFromCluster() ? 0 : (named ? 1 : 0) + (isMostlyLists() ? 1 : 0);
+    return isFromCluster() ? 0 : (hasListLikeListings() ? 1 : 0) + (isMostlyLists() ? 1 : 0);
+  }
+
+  private boolean hasListLikeListings() {
+    return candidates.stream().anyMatch(list -> list.namedLikeList() || list.titled());
   }
 
   private List<String> paths() {

@@ -2,10 +2,13 @@ package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +73,9 @@ final class FieldSurvey {
   private final Set<DateOrder> onlyInOrder = EnumSet.noneOf(DateOrder.class);
   private final MarkEvidence marks = new MarkEvidence();
   private final ShiftHours shiftHours = new ShiftHours();
+  private final RowSample withPlaceholder = new RowSample();
+  private final RowSample withText = new RowSample();
+  private final RowSample withOtherValue = new RowSample();
   private @Nullable Example ambiguousDate;
   private @Nullable Example storedNumericDate;
   private long ambiguousDates;
@@ -84,6 +90,10 @@ final class FieldSurvey {
   private @Nullable Example leadingZero;
   private @Nullable Example pastDouble;
   private long amounts;
+
+  /** Of the values that read as geohashes, how many more are likely ones than are not. */
+  private long geohashLead;
+
   private boolean digitsAreCodes;
   private boolean spaces;
 
@@ -113,9 +123,11 @@ final class FieldSurvey {
     var example = new Example(row.line(), text);
     if (respelled && text.length() <= Values.SHORT && Values.isPlaceholder(text)) {
       placeholder = placeholder == null && !text.isEmpty() ? example : placeholder;
+      withPlaceholder.offer(row);
       return;
     }
     values++;
+    (value.isTextual() ? withText : withOtherValue).offer(row);
     if (value.isObject()) {
       object = object == null ? example : object;
     } else {
@@ -133,6 +145,9 @@ final class FieldSurvey {
       storedNumericDate = misread ? example : null;
     }
     amounts += isShort && Values.isAmount(text) ? 1 : 0;
+    if (isShort && value.isTextual() && Values.readsAsGeohash(text)) {
+      geohashLead += Values.isLikelyGeohash(text) ? 1 : -1;
+    }
     booleans.add(
         respelled ? isShort && Values.asBoolean(text) != null : value.isBoolean(), example);
     booleanSpelled = booleanSpelled || text.length() > 1 || text.equals("t");
@@ -186,6 +201,33 @@ final class FieldSurvey {
       return "keyword";
     }
     return 10 * longValues > values ? "text" : SHORT_TEXT;
+  }
+
+  /** A type for each way in which an index may have had these values respelled. */
+  List<String> possibleTypes() {
+    var types = new ArrayList<String>();
+    if (pointNumbers.count + commaNumbers.count > 0) {
+      types.add("double");
+    }
+    if (dates.count > 0 || numericDate != null) {
+      types.add("date");
+    }
+    // Every type makes a placeholder null.
+    if (booleans.count > 0 || (types.isEmpty() && withPlaceholder.rows().findAny().isPresent())) {
+      types.add("boolean");
+    }
+    return types;
+  }
+
+  /** Up to that many rows with each kind of value. */
+  Stream<FileRow.Listing> sample(int size) {
+    return Stream.of(withPlaceholder, withText, withOtherValue)
+        .flatMap(each -> each.rows().limit(size));
+  }
+
+  /** Whether its places are written as geohashes at least as often as otherwise. */
+  boolean holdsGeohashes() {
+    return geohashLead > 0 && geohashLead >= points.count;
   }
 
   boolean hasFractions(@Nullable DecimalMark given) {

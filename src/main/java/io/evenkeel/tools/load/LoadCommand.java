@@ -177,13 +177,14 @@ public final class LoadCommand implements Callable<Integer> {
     FieldPlan plan = plan(survey, definition(survey).path("mappings"));
     Converter converter = plan.converter();
     show(survey, plan);
-    pass("Checking", file, survey, loader(survey, converter, _ -> {}, tally));
+    pass("Checking", file, survey, loader(survey, converter, List.of(), _ -> {}, tally));
   }
 
   private void load(ClusterClient client, RowTally tally) throws IOException {
     long startNanos = System.nanoTime();
     var target = new TargetIndex(client, index);
     Definitions.Found there = target.find();
+    Definitions.Found filled = there;
     JsonNode found = there == null ? null : there.definition();
     ListingFile file = file(found == null ? givenDefinition() : found);
     FileSurvey survey = survey(file);
@@ -196,8 +197,8 @@ public final class LoadCommand implements Callable<Integer> {
       defined = target.resolve(wanted).orElse(null);
       if (defined
           == null) { // With an earlier router, only the index shows what its templates give.
-        client.send(Request.put(target.path(), wanted)).orThrow();
-        found = Definitions.of(client.send(Request.get(target.path()))).definition();
+        filled = target.create(wanted, false);
+        found = filled.definition();
         defined = found;
       }
       file = file(defined);
@@ -206,22 +207,24 @@ public final class LoadCommand implements Callable<Integer> {
     FieldPlan plan = plan(survey, defined.path("mappings"));
     Converter converter = plan.converter();
     show(survey, plan);
+    List<Converter> former =
+        there == null
+            ? List.of()
+            : FormerTypes.find(target, converter, plan.otherTypes(), survey, ids(survey));
     var namesakes = new Namesakes(sameFeed);
     String guessed = guessedField(survey);
     if (found != null && guessed != null) {
       var reads = new Lanes(namesakes.new Matching(target, guessed)::match, 1);
       var unheard = new RowTally(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
-      pass("Matching", file, survey, loader(survey, converter, reads::add, unheard));
+      pass("Matching", file, survey, loader(survey, converter, List.of(), reads::add, unheard));
       reads.finish();
     }
     ObjectNode additions = plan.addedMappings();
-    if (found == null) {
+    if (filled == null) {
       JsonRows.EXACT
           .withValueToUpdate(wanted)
           .readValue(ClientJson.object().<JsonNode>set("mappings", additions));
-      client
-          .send(Request.put(target.path() + (restored ? "?restored=true" : ""), wanted))
-          .orThrow();
+      filled = target.create(wanted, restored);
     } else if (!plan.additions().isEmpty()) {
       client.send(Request.put(target.path() + "/_mapping", additions)).orThrow();
     }
@@ -229,15 +232,16 @@ public final class LoadCommand implements Callable<Integer> {
     ExportFormat.Index exported = survey.exported();
     if (exported == null) {
       Consumer<BulkItem> send = item -> lanes.add(namesakes.place(item));
-      pass("Loading ", file, survey, loader(survey, converter, send, tally));
+      pass("Loading ", file, survey, loader(survey, converter, former, send, tally));
     } else {
       try (var mixer = new Mixer(path, survey.rows())) {
-        pass("Mixing  ", file, survey, loader(survey, converter, mixer::add, tally));
+        pass("Mixing  ", file, survey, loader(survey, converter, former, mixer::add, tally));
         mixer.drainTo(lanes::add);
       }
     }
     lanes.finish();
     target.refresh();
+    target.requireStill(filled);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     System.out.printf(
         "Loaded %,d rows into %s in %.1f s: %s.%n",
@@ -315,12 +319,17 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private Loader loader(
-      FileSurvey survey, Converter converter, Consumer<BulkItem> sink, RowTally tally) {
+      FileSurvey survey,
+      Converter converter,
+      List<Converter> former,
+      Consumer<BulkItem> sink,
+      RowTally tally) {
     Loader.Versions ofHits = externalVersions ? Loader.Versions.EXTERNAL : Loader.Versions.MARKED;
     Loader.Versions versions = survey.exported() == null ? ofHits : Loader.Versions.EXPORTED;
     boolean keepsIds = idField == null || idField.equals(Ids.OWN);
     Origins origins = keepsIds && survey.mixesOrigins() ? new Origins() : null;
-    return new Loader(converter, ids(survey), origins, versions, sink, tally);
+    return new Loader(
+        converter, ids(survey), new FormerIds(converter, former), origins, versions, sink, tally);
   }
 
   private Ids ids(FileSurvey survey) {

@@ -9,10 +9,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** The index that a file is loaded into. A reply with a part missing is asked for again. */
 record TargetIndex(ClusterClient client, String name) {
+  private static final int IDS_PER_READ = 2000;
+
   String path() {
     return "/" + Request.escape(name);
   }
@@ -21,6 +24,28 @@ record TargetIndex(ClusterClient client, String name) {
   Definitions.@Nullable Found find() {
     Response reply = client.send(Request.get(path()));
     return reply.status() == 404 ? null : Definitions.of(reply);
+  }
+
+  /** Creates the index, and returns it. */
+  Definitions.Found create(JsonNode definition, boolean restored) {
+    client.send(Request.put(path() + (restored ? "?restored=true" : ""), definition)).orThrow();
+    return Definitions.of(new Retry().send(client, Request.get(path())));
+  }
+
+  /** A write to a deleted index creates another, so that no write's reply tells of the loss. */
+  void requireStill(Definitions.Found first) {
+    Response reply = new Retry().send(client, Request.get(path()));
+    if (reply.status() == 404
+        || reply
+            .orThrow()
+            .json()
+            .valueStream()
+            .map(Definitions::uuid)
+            .noneMatch(first.uuid()::equals)) {
+      throw new CommandException(
+          "%s was deleted or replaced during the load, so it may lack rows and have a guessed mapping; check or delete it, and load the file again."
+              .formatted(Quote.of(name)));
+    }
   }
 
   /**
@@ -41,6 +66,14 @@ record TargetIndex(ClusterClient client, String name) {
 
   /** What the index has confirmed to be under each id. */
   Map<String, Stored> read(List<String> ids, boolean sources) {
+    var found = new HashMap<String, Stored>();
+    ids.stream()
+        .gather(Gatherers.windowFixed(IDS_PER_READ))
+        .forEach(some -> found.putAll(readAtOnce(some, sources)));
+    return found;
+  }
+
+  private Map<String, Stored> readAtOnce(List<String> ids, boolean sources) {
     var found = new HashMap<String, Stored>();
     var retry = new Retry();
     String path = path() + "/_mget?_source=" + sources;

@@ -25,6 +25,8 @@ final class Values {
   private static final Pattern LAT_LON =
       Pattern.compile("-?[0-8]?\\d\\.\\d{2,}, ?-?(1[0-7]|\\d)?\\d\\.\\d{2,}");
 
+  private static final Pattern GEOHASH = Pattern.compile("[0-9b-hjkmnp-z]+");
+
   private Values() {}
 
   /** Whether this is how people write "no value" where a number or a date belongs. */
@@ -35,6 +37,16 @@ final class Values {
   /** Whether this is a number with a currency or a unit. */
   static boolean isAmount(String text) {
     return !startsWithLetter(text) && AMOUNT.matcher(text).matches();
+  }
+
+  /** Whether a cluster would read this as a geohash, as it would many postcodes. */
+  static boolean readsAsGeohash(String text) {
+    return GEOHASH.matcher(text).matches();
+  }
+
+  /** Whether such text has a letter and is as exact as a town. */
+  static boolean isLikelyGeohash(String text) {
+    return text.length() >= 4 && text.chars().anyMatch(Character::isLetter);
   }
 
   /** PostgreSQL writes only the first letter. */

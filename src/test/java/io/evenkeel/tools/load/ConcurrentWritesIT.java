@@ -81,9 +81,7 @@ class ConcurrentWritesIT {
     if (state.equals("deleted")) {
       Stream.of("1", "2", "3").forEach(this::delete);
     } else if (state.equals("exported")) {
-      String url = "--url=" + cluster.url();
-      InProcess.run(
-          new ExportCommand(), folder.resolve("feed"), url, "--index=jobs", "--overwrite");
+      exportOverFeed();
     }
     next.set(
         bulk -> {
@@ -111,6 +109,35 @@ class ConcurrentWritesIT {
 
     assertThat(source("1").text()).contains("Nurse");
     assertThat(source("2").text()).contains("Cook");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new", "loaded", "exported"})
+  void aLoadFailsAndGivesNoAliasIfItsIndexIsDeletedMeanwhile(String state) throws Exception {
+    if (!state.equals("new")) {
+      load();
+    }
+    if (state.equals("exported")) {
+      cluster.send("PUT", "/jobs/_alias/live", "").orThrow();
+      exportOverFeed();
+      cluster.send("DELETE", "/jobs", "").orThrow();
+    }
+    next.set(
+        bulk -> {
+          Response reply = bulk.get();
+          cluster.send("DELETE", "/jobs", "").orThrow();
+          put("9");
+          return reply;
+        });
+
+    assertThatThrownBy(this::load).hasMessageContaining("during the load");
+
+    assertThat(cluster.send("GET", "/_alias/live", "").status()).isEqualTo(404);
+  }
+
+  private void exportOverFeed() throws Exception {
+    String url = "--url=" + cluster.url();
+    InProcess.run(new ExportCommand(), folder.resolve("feed"), url, "--index=jobs", "--overwrite");
   }
 
   private void load(String... options) throws Exception {

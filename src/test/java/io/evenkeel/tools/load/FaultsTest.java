@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
@@ -121,6 +122,7 @@ class FaultsTest {
                     "{'evenkeel_export_listings':3000}\n"));
     Path file = Files.writeString(folder.resolve("backup"), export.replace('\'', '"'));
     var sent = new CopyOnWriteArrayList<Integer>();
+    var created = new AtomicBoolean();
     var sentBeforeAlias = new CopyOnWriteArrayList<Integer>();
 
     try (var server =
@@ -131,6 +133,10 @@ class FaultsTest {
               }
               if (path.endsWith("/_mget")) {
                 return docs(body, "{'found':false}");
+              }
+              if (path.equals("/new") && (created.get() || !body.isEmpty())) {
+                created.set(true);
+                return json("{'new':{'mappings':{}}}");
               }
               if (!path.endsWith("/_bulk")) {
                 return Reply.json(body.isEmpty() && !path.endsWith("/_refresh") ? 404 : 200, "{}");

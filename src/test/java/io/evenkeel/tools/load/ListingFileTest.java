@@ -179,6 +179,8 @@ class ListingFileTest {
         "{'stellen':%1$s,'seite':1}\n{'stellen':%1$s,'seite':2}",
         "{'message':'try again'}\n{'items':%1$s,'found':4}",
         "{'errors':[{'code':429}],'message':'Too many requests'}\n{'items':%1$s,'found':2}",
+        "{'id':1,'title':'Jobs in Leeds, page 1','jobs':[{'title':'Vet'}]}\n{'id':2,'title':'2','jobs':%1$s}",
+        "{'id':1,'title':'1','jobs':[]}\n{'id':2,'title':'2','jobs':%1$s}",
         "{'id':'r1','items':[]}\n{'id':'r2','items':%1$s}",
         "{'data':[{'id':1,'jobs':[]},{'id':2,'jobs':%1$s}]}",
         "{'data':[{'firm':'Acme','jobs':%1$s},{'firm':'Initech','jobs':%1$s}]}"

@@ -1,6 +1,7 @@
 package io.evenkeel.tools.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,6 +117,25 @@ class TwoReadingsTest {
       })
   void anObjectThatMayHoldSeveralListingsIsAskedAbout(String file) {
     assertThatThrownBy(() -> read(file)).hasMessageContaining("--rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10115", "e1", "bern"})
+  void aPostcodeOrATownIsNotTakenForAGeohash(String place) throws IOException {
+    assertThat(places("52.52,13.40", "48.14,11.58", place).getLast()).contains("as a geohash");
+  }
+
+  @Test
+  void digitsAreAGeohashOnlyAmongGeohashes() throws IOException {
+    assertThat(places("10115", "80331")).allMatch(row -> row.contains("as a geohash"));
+    assertThat(places("u33db", "gcpvj", "66989"))
+        .containsExactly("1: {'at':'u33db'}", "2: {'at':'gcpvj'}", "3: {'at':'66989'}");
+  }
+
+  private List<String> places(String... values) throws IOException {
+    String file = Stream.of(values).map("{\"at\":\"%s\"}\n"::formatted).collect(joining());
+    var asPoints = new FieldPlan.Choices(Map.of("at", "geo_point"), null, null);
+    return Sample.read(folder, file.getBytes(UTF_8), asPoints).rows();
   }
 
   private Sample read(String text) throws IOException {

@@ -1,0 +1,112 @@
+package io.evenkeel.tools.load;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.testing.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ids from content outlast a change of the index's types. */
+class RetypedFieldsIT {
+  private static final String HEADINGS = "title,grade,posted,open,hours\n";
+  private static final int ROWS = 200;
+
+  /** Only one row has hours, and one has no date. */
+  private static final String FEED =
+      HEADINGS
+          + repeat(ROWS - 2, "Nurse %1$d,%1$d,1/31/2024,t,\n"::formatted)
+          + "Cook,1,2/1/2024,f,38.5\nPorter,2,n/a,f,\n";
+
+  private final TestCluster cluster = TestCluster.shared();
+
+  @TempDir Path folder;
+
+  @Test
+  void fieldsLoseTheirTypesOneAfterAnother() throws Exception {
+    List<String> ids = load(FEED);
+    assertThat(ids).hasSize(ROWS);
+
+    String fields = "'title':{'type':'text'}";
+    for (String name : List.of("hours", "grade", "posted", "open")) {
+      fields += ",'%s':{'type':'keyword'}".formatted(name);
+      retype("{'properties':{" + fields + "}}");
+
+      assertThat(load(FEED)).as(name).hasSameSizeAs(ids).hasSameElementsAs(ids);
+    }
+  }
+
+  @Test
+  void rowsOfBeforeAndAfterAFieldGainedItsTypeAreBothFound() throws Exception {
+    cluster.send("PUT", "/jobs", "{\"mappings\":{\"dynamic\":false}}").orThrow();
+    load(FEED);
+    addField("grade", "long");
+
+    assertThat(load(FEED + "Vet,3,1/31/2024,t,\n")).hasSize(ROWS + 1);
+    addField("posted", "date");
+    assertThat(load(FEED + "Vet,3,1/31/2024,t,\n")).hasSize(ROWS + 1);
+  }
+
+  @Test
+  void aFileInAnotherSpellingIsFoundToo() throws Exception {
+    load(FEED);
+    retype("{'properties':{'grade':{'type':'keyword'}}}");
+
+    assertThat(load(FEED.replace("1/31/2024", "01/31/2024").replace(",t,", ",TRUE,")))
+        .hasSize(ROWS);
+  }
+
+  @Test
+  void twoChangesAreFoundAmongManyTypedFields() throws Exception {
+    String wide =
+        "title"
+            + repeat(40, ",n%d"::formatted)
+            + repeat(ROWS, row -> "\nNurse" + ("," + row).repeat(40));
+    load(wide);
+    retype("{'properties':{'n38':{'type':'keyword'},'n39':{'type':'keyword'}}}");
+
+    assertThat(load(wide)).hasSize(ROWS);
+  }
+
+  @Test
+  void aDateWithItsDayAndMonthSwappedIsAnotherListing() throws Exception {
+    load(FEED);
+
+    assertThat(load(FEED.replace("2/1/2024", "1/2/2024"))).hasSize(ROWS + 1);
+  }
+
+  private static String repeat(int times, IntFunction<String> text) {
+    return IntStream.range(0, times).mapToObj(text).collect(joining());
+  }
+
+  private void addField(String name, String type) {
+    String mapping = "{\"properties\":{\"%s\":{\"type\":\"%s\"}}}".formatted(name, type);
+    cluster.send("PUT", "/jobs/_mapping", mapping).orThrow();
+  }
+
+  /** Keeps the ids and the sources, as a redefinition does. */
+  private void retype(String mappings) throws Exception {
+    Path export = folder.resolve("export");
+    String url = "--url=" + cluster.url();
+    InProcess.run(new ExportCommand(), export, url, "--index=jobs", "--overwrite");
+    cluster.send("DELETE", "/jobs", "").orThrow();
+    cluster.send("PUT", "/jobs", ("{'mappings':" + mappings + "}").replace('\'', '"')).orThrow();
+    InProcess.run(new LoadCommand(), export, url, "--index=jobs", "--keep-definition");
+  }
+
+  /** Returns the index's ids. */
+  private List<String> load(String text) throws Exception {
+    Path file = Files.writeString(folder.resolve("feed"), text);
+    InProcess.run(new LoadCommand(), file, "--url=" + cluster.url(), "--index=jobs");
+    return cluster
+        .send("GET", "/jobs/_export?size=1000", "")
+        .orThrow()
+        .json()
+        .findValuesAsText("_id");
+  }
+}
