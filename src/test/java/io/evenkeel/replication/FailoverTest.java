@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failures while some member of each group keeps running. */
@@ -248,6 +249,48 @@ class FailoverTest {
     assertThat(rig.time(() -> rig.put("a", "one"))).isLessThan(Duration.ofSeconds(3));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 6.5, 0.3", "1, 6.5, 0.3", "2, 5.5, 0.7", "0, 3, 2", "1, 2.2, 0.5", "2, 4, 0.3"})
+  void patienceRunsOutForAServerThatKeepsFreezing(int server, double frozen, double running) {
+    stutter(server, 4);
+    for (double spent = 0; spent < 6 + frozen; spent += frozen - 1.5) {
+      stall(server, frozen, running);
+    }
+
+    for (int round = 0; round < 20; round++) {
+      rig.server(server).node().pause();
+      var write = rig.send(rig.op("id" + round, "one"));
+      rig.run(2.2);
+      assertThat(rig.group().inSyncServers()).hasSize(2).doesNotContain(server);
+      rig.run(frozen - 2.2);
+      rig.server(server).node().resume();
+      rig.run(running);
+      assertThat(write).isCompletedWithValueMatching(result -> status(result) == 200);
+    }
+  }
+
+  @Test
+  void patienceThatWasSpentIsBackAfterAMinuteOfShortStalls() {
+    for (int round = 0; round < 3; round++) {
+      stutter(0, 31);
+      stall(0, 6.5);
+    }
+
+    assertThat(rig.group().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void stallsSpendNoPatienceWhileServersAreSlowAllRound() {
+    for (int round = 0; round < 20; round++) {
+      stall(1, 1.1);
+      stall(2, 1.1);
+      stall(0, 2.5);
+    }
+    stall(0, 6.5);
+
+    assertThat(rig.group().epoch()).isEqualTo(1);
+  }
+
   @Test
   void aFollowerThatKeepsStallingHasLongerToTakeEntries() {
     int starved = rig.follower(0);
@@ -290,10 +333,14 @@ class FailoverTest {
   }
 
   private void stall(int server, double seconds) {
+    stall(server, seconds, 1.3);
+  }
+
+  private void stall(int server, double seconds, double secondsAfter) {
     rig.server(server).node().pause();
     rig.run(seconds);
     rig.server(server).node().resume();
-    rig.run(1.3);
+    rig.run(secondsAfter);
   }
 
   @Test

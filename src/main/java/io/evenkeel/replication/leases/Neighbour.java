@@ -121,8 +121,12 @@ final class Neighbour {
     }
   }
 
-  /** Takes a grant, and returns how much later than usual it came. An old one is not late. */
-  long granted(LeaseRequest request, long grantorsMap, long nowNanos) {
+  /**
+   * Takes a grant, and returns how much later than usual it came. An old one is not late.
+   *
+   * @param sharedPatienceNanos the patience that all peers have earned
+   */
+  long granted(LeaseRequest request, long grantorsMap, long sharedPatienceNanos, long nowNanos) {
     if (lastGranted != null && request.nanos() - lastGranted.nanos() <= 0) {
       return 0;
     }
@@ -131,8 +135,9 @@ final class Neighbour {
     if (!hasAnswered() || request.nanos() - answeredNanos > 0) {
       answeredNanos = hasAnswered() ? request.nanos() : nowNanos;
     }
+    long usualLimit = hasAnswered() ? Timing.SILENCE : Timing.FIRST_CONTACT;
+    stutter.answered(nowNanos, usualLimit + Math.max(excusedNanos, sharedPatienceNanos));
     lastGranted = request;
-    stutter.answered(nowNanos);
     lagNanos = nowNanos - request.nanos() - Timing.HEARTBEAT;
     if (lagNanos <= HARMLESS_LAG) {
       promptNanos = nowNanos;

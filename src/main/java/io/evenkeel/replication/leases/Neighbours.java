@@ -173,7 +173,8 @@ public final class Neighbours {
     peer.heard(beat, clock.nowNanos());
     LeaseRequest granted = beat.granted();
     if (granted != null) {
-      patience.late(peer, peer.granted(granted, beat.mapVersion(), clock.nowNanos()));
+      long shared = patience.sharedNanos();
+      patience.late(peer, peer.granted(granted, beat.mapVersion(), shared, clock.nowNanos()));
       peer.useGrants(mapVersion);
     }
     // A new pair of neighbours need not wait two rounds for their first leases.

@@ -54,6 +54,7 @@ final class Patience {
   private long manyLateNanos;
   private long firstDelayNanos;
   private long lastDelayNanos;
+  private long sharedNanos;
   private long extraNanos;
 
   Patience(Clock clock) {
@@ -67,10 +68,13 @@ final class Patience {
   long extraNanos(Neighbour peer) {
     boolean mayCatchUp = clock.nowNanos() - peer.promptNanos < LONGEST_LAG;
     long own =
-        peer.stutter.goesOn()
-            ? Timing.MOST_PATIENCE
-            : earnedBy(peer.lagNanos, Timing.MOST_PATIENCE);
+        Math.max(peer.stutter.patienceNanos(), earnedBy(peer.lagNanos, Timing.MOST_PATIENCE));
     return Math.max(extraNanos, mayCatchUp ? own : 0);
+  }
+
+  /** The part of that which all peers get for delays here, or on several machines. */
+  long sharedNanos() {
+    return sharedNanos;
   }
 
   private static long earnedBy(long delayNanos, long mostNanos) {
@@ -104,7 +108,8 @@ final class Patience {
     delays.values().removeIf(delay -> now - delay.seenNanos > MEMORY);
     List<Neighbour> late = lateFor(Timing.STALL, peers);
     // A server that is cut off must not evict a sound peer while it waits for one that stutters.
-    boolean besideAStutter = late.size() > 1 && late.stream().anyMatch(it -> it.stutter.goesOn());
+    boolean besideAStutter =
+        late.size() > 1 && late.stream().anyMatch(it -> it.stutter.patienceNanos() > 0);
     if (besideAStutter
         || (count(late, ServerInfo::machine) >= 3 && count(late, ServerInfo::zone) >= 2)) {
       manyLateNanos = now;
@@ -154,6 +159,7 @@ final class Patience {
     // The slowest of many are still silent when the rest have answered.
     boolean manyWereLate = clock.nowNanos() - manyLateNanos < Timing.MOST_PATIENCE;
     long most = isCalm() ? FREE : Timing.MOST_PATIENCE;
-    extraNanos = manyWereLate ? Timing.MOST_PATIENCE : earnedBy(usual, most);
+    sharedNanos = earnedBy(usual, most);
+    extraNanos = manyWereLate ? Timing.MOST_PATIENCE : sharedNanos;
   }
 }
