@@ -18,5 +18,6 @@ Kind: other
 **Fix.** A group waits for its split only if it and all the groups before it take writes. The round itself still waits, since linear hashing splits in order.
 
 **Test.** `SplitsTest.aNewServerGetsGroupsWhileARoundWaitsForOneThatIsDown` failed without it.
+On real processes, eight new servers got their even share of listings while a round waited for three dead ones. The round ended when those returned.
 
 **Cost.** Groups that are handed over meanwhile go whole, so their servers get fewer partners.

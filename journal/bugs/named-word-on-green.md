@@ -18,4 +18,6 @@ We suspected the greedy search. But on 400 random words in that layout, it level
 With this fix, `BalanceIT` changed from green to yellow, and gained a wait of up to 2 minutes for the word to be in `problems`. The wait is gone.
 As before, it judges the first reply after the writes: that one must name the word, be yellow, and have no problem that is about anything else.
 
+A reader of the fix saw that a yellow reply waited only 250 ms for the words' names, so a busy machine could leave `unlevelable_words` empty. One that is yellow for words now waits 3 s, as green does. `BalancesTest` checks that.
+
 **Cost.** Health stays yellow until writes spread such a word or make it rare, so other waits for green time out.

@@ -11,6 +11,7 @@ import io.evenkeel.http.Route;
 import io.evenkeel.map.Health;
 import io.evenkeel.placement.Balance;
 import io.evenkeel.placement.BalanceClient;
+import io.evenkeel.placement.bank.Lapse;
 import io.evenkeel.placement.report.History;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.rest.Coordination;
@@ -47,9 +48,7 @@ public final class Balances {
 
   /** Adds what is wrong with the cluster to a reply, with the words that no move can level. */
   static void putProblems(ObjectNode body, Health health, Coordination coordination) {
-    // A green that names no word says that all are level. Otherwise the server may be silent.
-    Duration patience = Duration.ofMillis(health.status() == Health.Status.GREEN ? 3_000 : 250);
-    List<String> unlevelable = coordination.unlevelable(patience).join();
+    List<String> unlevelable = coordination.unlevelable(patienceForWords(health)).join();
     ArrayNode all = body.putArray("problems");
     health.problems().forEach(all::add);
     if (!unlevelable.isEmpty()) {
@@ -60,6 +59,14 @@ public final class Balances {
     }
     ArrayNode words = body.putArray("unlevelable_words");
     unlevelable.forEach(words::add);
+  }
+
+  /** An empty list says that all words are level, so only a root that may be silent is hurried. */
+  static Duration patienceForWords(Health health) {
+    boolean rootAnswered =
+        health.status() == Health.Status.GREEN
+            || health.problems().stream().anyMatch(each -> each.startsWith(Lapse.OF_WORDS));
+    return Duration.ofMillis(rootAnswered ? 3_000 : 250);
   }
 
   private RestResponse balance(RestRequest request) {
