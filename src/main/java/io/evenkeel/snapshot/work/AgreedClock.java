@@ -142,7 +142,11 @@ public final class AgreedClock implements InstantSource {
     polling = map.featureLevel() >= LEVEL && Shipper.isNeededBy(map);
     List<Address> peers = new ArrayList<>(polling ? panel() : List.of());
     votes = peers.remove(calls.self());
-    readings.keySet().retainAll(peers);
+    // Those that have left the panel vote until enough of its members can.
+    long heard = peers.stream().filter(readings::containsKey).count();
+    if (heard == peers.size() || heard + (votes ? 1 : 0) > FEWEST_TO_OUTVOTE) {
+      readings.keySet().retainAll(peers);
+    }
     peers.forEach(this::read);
     if (polling) {
       loop.schedule(PERIOD, this::poll);

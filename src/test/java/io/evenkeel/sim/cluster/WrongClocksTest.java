@@ -55,6 +55,30 @@ class WrongClocksTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"2, 3", "3, 2"})
+  void aWrongClockStaysOutvotedAsSoundMachinesDie(int first, int second) {
+    new BackupScript(
+            _ -> new SimCluster.Shape(1, 4, 1, 16, 3, 1),
+            run -> {
+              var servers = run.cluster.servers;
+              run.cluster.whole.clockErrors.put(servers.getFirst().address, Duration.ofMinutes(10));
+              run.register("1s");
+              run.pass(3);
+              run.snapshot();
+              for (int dying : new int[] {first, second}) {
+                servers.get(dying).kill();
+                run.pass(17);
+              }
+              IntStream.range(2, 40).forEach(run::add);
+              long moment = run.add(40) + 100;
+              servers.forEach(ServerProcess::startIfDown);
+              run.pass(20);
+              assertThat(run.restoredUntil(moment)).as("writes before the moment").isEqualTo(40);
+            })
+        .run();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {600, -600})
   void theRoutersWrongClocksDoNotMoveASnapshot(int seconds) {
     play(
