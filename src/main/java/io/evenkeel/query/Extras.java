@@ -3,6 +3,7 @@ package io.evenkeel.query;
 import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.suggest.Suggestions;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.schema.Schema;
 import java.util.List;
 import java.util.Map;
@@ -31,4 +32,23 @@ public record Extras(
     @Nullable Integer bestScore,
     @Nullable Suggestions suggestions,
     Preliminaries.@Nullable Wanted preliminary,
-    List<Preliminaries.Premise> premises) {}
+    List<Preliminaries.Premise> premises) {
+  /** The same for a search that is narrowed to a filter, which its preliminaries must share. */
+  public Extras within(Node filter) {
+    return new Extras(
+        schema,
+        topHits,
+        collapse,
+        named,
+        nestedHits,
+        needsPreview,
+        bestScore,
+        suggestions,
+        preliminary == null || preliminary.expands() || preliminary.everywhere()
+            ? preliminary
+            : new Preliminaries.Wanted(
+                preliminary.plan().within(filter), preliminary.fetches(), false, false),
+        Lists.map(
+            premises, each -> new Preliminaries.Premise(each.plan().within(filter), each.holds())));
+  }
+}

@@ -1,7 +1,6 @@
 package io.evenkeel.query.aggs;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.query.parse.Circumstances;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.parse.QueryParser;
 import io.evenkeel.query.plan.AggPlan;
@@ -63,10 +62,8 @@ public final class AggregationParser {
     }
     exactValues = shownKeys != null || termsLevels(all) > MOST_EXACT_LEVELS ? 0 : exactValues;
     Aggregations outermost = children(search, 0);
-    // A scroll, or a search of several indexes, is run again as a whole instead.
-    if (shownKeys != null
-        && !context.isAmongOthers()
-        && context.circumstances().purpose() == Circumstances.Purpose.SEARCH) {
+    // A search of several indexes is run again as a whole instead.
+    if (shownKeys != null && !context.isAmongOthers()) {
       shownKeys.findFirst(context.preliminaries(), query, outermost.plans());
     }
     return outermost;

@@ -76,4 +76,8 @@ public record Plan(
     }
     return 0;
   }
+
+  public Plan within(Node filter) {
+    return new Plan(Nodes.filtered(query, filter), postFilter, sort, after, topN, scored, aggs);
+  }
 }

@@ -68,14 +68,7 @@ record ScrollMatches(MatchPages matches, @Nullable Statistics weights, @Nullable
         search -> {
           Plan plan = change.apply(search.plan());
           return new SearchRequest(
-              new Plan(
-                  Nodes.filtered(plan.query(), filter),
-                  plan.postFilter(),
-                  plan.sort(),
-                  plan.after(),
-                  plan.topN(),
-                  plan.scored(),
-                  plan.aggs()),
+              plan.within(filter),
               fetches ? 0 : plan.topN(), // A page after the last hit has no listing to fetch.
               plan.topN(),
               search.source(),
@@ -84,7 +77,7 @@ record ScrollMatches(MatchPages matches, @Nullable Statistics weights, @Nullable
               search.highlighter(),
               search.aggregations(),
               search.timeout(),
-              search.extras(),
+              search.extras() == null ? null : search.extras().within(filter),
               search.basis());
         });
   }

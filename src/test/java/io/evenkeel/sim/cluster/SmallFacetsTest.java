@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +67,39 @@ class SmallFacetsTest {
           assertThat(firmsShown(run, SEARCH + "?scroll=1m", FIRMS))
               .containsExactly("f2999", "f2998", "f2997");
         });
+  }
+
+  @Test
+  void aScrollHasItWhileWritesKeepChangingTheTopKeys() {
+    play(
+        run -> {
+          fill(run, "new", 1);
+          var over = new AtomicBoolean();
+          var pay = new AtomicInteger(3_000);
+          run.cluster.routers.forEach(
+              router -> run.world.queue(router.address, Duration.ofMillis(20)));
+          keepRaising(run, pay, over);
+          run.pass(1);
+          JsonNode answer = search(run, SEARCH + "?scroll=1m", FIRMS, BANDS);
+          over.set(true);
+
+          assertThat(answer.findValues("most")).hasSize(3);
+          assertThat(answer.findValue("most").path("value").asInt()).isGreaterThan(3_000);
+          assertThat(answer.findValues("bands"))
+              .extracting(bands -> bands.path("buckets").size())
+              .containsExactly(BANDS, BANDS, BANDS);
+        });
+  }
+
+  /** Edits and new listings take turns. A scroll sees only the former. */
+  private static void keepRaising(BackupScript run, AtomicInteger pay, AtomicBoolean over) {
+    if (!over.get()) {
+      int next = pay.incrementAndGet();
+      int id = next % 2 == 0 ? next % 3_000 : next;
+      String listing = "{'firm': 'f%d', 'pay': %d}".formatted(id, next);
+      run.client.send(SnapshotRun.call("PUT", "/new/_doc/" + id, listing), _ -> {}, () -> {});
+      run.world.after(Duration.ofMillis(4), () -> keepRaising(run, pay, over));
+    }
   }
 
   @Test
