@@ -30,10 +30,10 @@ public record GlobalLog(Blobs blobs) {
   }
 
   /**
-   * What a snapshot's cluster changed on one branch until a moment, the oldest first. On the
-   * snapshot's own, that is from its start. A later one tells of all that it has.
+   * What a snapshot's cluster changed on one branch, the oldest first. On the snapshot's own, that
+   * is from its start. A later one tells of all that it has.
    */
-  public List<Revision> after(Archive.Snapshot snapshot, int branch, long untilMillis) {
+  public List<Revision> after(Archive.Snapshot snapshot, int branch) {
     Set<String> files = files().tailMap(firstFor(snapshot.startMillis())).keySet();
     Branches branches = Branches.in(blobs);
     long fromMillis = branches.numberOf(snapshot.id()) == branch ? snapshot.startMillis() : 0;
@@ -47,7 +47,7 @@ public record GlobalLog(Blobs blobs) {
       }
     }
     return all.stream()
-        .filter(each -> each.millis() >= fromMillis && each.millis() <= untilMillis)
+        .filter(each -> each.millis() >= fromMillis)
         .sorted(Comparator.comparingLong(Revision::millis).thenComparingLong(Revision::mapVersion))
         .toList();
   }

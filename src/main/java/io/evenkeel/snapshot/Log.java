@@ -4,6 +4,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.blob.Blobs;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,7 +29,21 @@ public record Log(Blobs blobs) {
   /** If routers' clocks differ by more, a restore may find a gap and be refused. */
   static final long SKEW_MILLIS = Duration.ofMinutes(1).toMillis();
 
-  /** One index's part of a round, with its stretches in order of range. */
+  private static final String FORGOTTEN = "forgotten until ";
+
+  /** What a part has in place of a definition that is known only from that time. */
+  public static String forgotten(long untilMillis) {
+    return FORGOTTEN + Instant.ofEpochMilli(untilMillis);
+  }
+
+  public static boolean isForgotten(String definition) {
+    return definition.startsWith(FORGOTTEN);
+  }
+
+  /**
+   * One index's part of a round, with its stretches in order of range. Its definition may be {@link
+   * #forgotten}.
+   */
   public record Part(IndexId index, String definition, List<Stretch> stretches) {
     public Part {
       HashRange.requireAll(Lists.map(stretches, Stretch::range));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Hold;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
@@ -15,15 +16,18 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedCollection;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What users had defined at each time: indexes, which of them had each name, templates, pipelines
  * and pinned words, each under a key. At any moment the highest version of the map counts that some
  * server had by then. So the accounts of several servers can be added in any order, and one that
- * heard late changes nothing. Not thread-safe.
+ * heard late changes nothing. The oldest changes are forgotten, up to a <em>horizon</em>. What
+ * counted from then on is known. Not thread-safe.
  */
 public final class Timeline {
   /** How the keys of templates and pipelines start, which are their paths. */
@@ -37,6 +41,12 @@ public final class Timeline {
   /** The text of such a key is the key of the index that is open under that name. */
   private static final String NAMES = "name/";
 
+  /** Its one revision has the version and time of the last change that was forgotten. */
+  private static final String HORIZON = "horizon";
+
+  /** The same among those of templates, pipelines and pinned words. */
+  private static final String STATE_HORIZON = HORIZON + "/state";
+
   /** Creating or deleting an index makes two. */
   private static final int MOST_PAST = 2_000;
 
@@ -49,7 +59,11 @@ public final class Timeline {
     }
 
     public boolean isGlobal() {
-      return !key.startsWith(INDEXES);
+      return isOfState() || key.startsWith(NAMES);
+    }
+
+    private boolean isOfState() {
+      return key.startsWith(PATHS) || key.equals(PINS);
     }
 
     /** The name whose holder it gives, if it is of that kind. */
@@ -88,7 +102,9 @@ public final class Timeline {
   /** Adds whatever a newer map has changed. */
   public void note(ClusterMap map, long millis) {
     var texts = new TreeMap<String, @Nullable String>();
-    byKey.keySet().forEach(key -> texts.put(key, null));
+    byKey.keySet().stream()
+        .filter(key -> !key.startsWith(HORIZON))
+        .forEach(key -> texts.put(key, null));
     for (IndexInfo index : map.indexes()) {
       String key = keyOf(IndexId.of(index));
       texts.put(key, index.definition());
@@ -114,6 +130,46 @@ public final class Timeline {
       line.headMap(next.mapVersion).values().removeIf(earlier -> earlier.millis > next.millis);
       line.put(next.mapVersion, next);
     }
+  }
+
+  /** What to tell one who has heard up to that version: all, if it has missed what is forgotten. */
+  public Stream<Revision> accountAfter(long version) {
+    boolean whole = horizonVersion() > version;
+    return all().stream().filter(each -> whole || each.mapVersion > version);
+  }
+
+  /**
+   * Adds a server's account. Up to the later of the two horizons, only its owner is believed, since
+   * the other may have missed the changes that are forgotten.
+   */
+  public void addAccount(List<Revision> account) {
+    long ours = horizonVersion();
+    long theirs = horizonVersionIn(account);
+    if (theirs > ours) {
+      byKey.values().forEach(line -> line.headMap(theirs, true).clear());
+    }
+    account.stream().filter(each -> theirs >= ours || each.mapVersion > ours).forEach(this::add);
+  }
+
+  /** From when a key's texts are known, if that of an earlier time has been forgotten. */
+  public OptionalLong forgottenUntil(String key, long millis) {
+    return of(key).stream()
+        .limit(1)
+        .filter(first -> first.millis > millis && first.mapVersion <= horizonVersion())
+        .mapToLong(Revision::millis)
+        .findAny();
+  }
+
+  /** From when every change of templates, pipelines and pinned words is known, or 0. */
+  public long stateHorizonMillis() {
+    return at(STATE_HORIZON, Long.MAX_VALUE).map(Revision::millis).orElse(0L);
+  }
+
+  /** Those of the templates and pipelines that there were at that time. */
+  public List<String> pathsAt(long millis) {
+    return byKey.keySet().stream()
+        .filter(key -> key.startsWith(PATHS) && at(key, millis).map(Revision::text).isPresent())
+        .toList();
   }
 
   /** The one that counted at that time, if one is known. */
@@ -142,16 +198,77 @@ public final class Timeline {
         .toList();
   }
 
-  /** Drops the oldest while the past takes too much memory. The present texts always stay. */
-  public void trim() {
-    var past = new ArrayDeque<>(all());
-    past.removeIf(each -> each.text != null && of(each.key).getLast().equals(each));
-    long chars = past.stream().mapToLong(Revision::chars).sum();
-    while (past.size() > MOST_PAST || chars > MOST_PAST_CHARS) {
-      Revision oldest = past.removeFirst();
-      chars -= oldest.chars();
-      of(oldest.key).removeFirst();
+  /**
+   * Forgets the oldest changes while the past takes too much memory. The present texts always stay,
+   * and so does the last of a deleted index that has writes to ship.
+   */
+  public void trim(ClusterMap map) {
+    var changes = new ArrayDeque<>(all());
+    changes.removeIf(each -> !isChange(each) || isUnshippedDeletion(each, map));
+    long chars = changes.stream().mapToLong(this::replacedChars).sum();
+    while (changes.size() > MOST_PAST || chars > MOST_PAST_CHARS) {
+      Revision oldest = changes.removeFirst();
+      chars -= replacedChars(oldest);
+      forget(oldest);
+    }
+    for (String key : List.of(HORIZON, STATE_HORIZON)) {
+      while (of(key).size() > 1) {
+        of(key).removeFirst();
+      }
     }
     byKey.values().removeIf(Map::isEmpty);
+  }
+
+  private boolean isChange(Revision revision) {
+    return !revision.key.startsWith(HORIZON)
+        && (revision.text == null || before(revision).isPresent());
+  }
+
+  private static boolean isUnshippedDeletion(Revision change, ClusterMap map) {
+    return change.text == null
+        && Hold.in(map).stream()
+            .anyMatch(hold -> change.key.startsWith(INDEXES + hold.indexId() + "/"));
+  }
+
+  private void forget(Revision change) {
+    Optional<Revision> replaced = before(change);
+    // That of a server which heard late repeats the one before it.
+    boolean repeats = Objects.equals(replaced.map(Revision::text).orElse(null), change.text);
+    if (repeats || change.text == null) {
+      of(change.key).remove(change);
+    }
+    if (!repeats && replaced.isPresent()) {
+      of(change.key).remove(replaced.get());
+      moveHorizon(HORIZON, change);
+      if (change.isOfState()) {
+        moveHorizon(STATE_HORIZON, change);
+      }
+    }
+  }
+
+  private void moveHorizon(String key, Revision to) {
+    add(new Revision(key, to.mapVersion, to.millis, Long.toString(to.mapVersion)));
+  }
+
+  private int replacedChars(Revision change) {
+    return before(change).map(Revision::chars).orElse(0);
+  }
+
+  private Optional<Revision> before(Revision revision) {
+    return Optional.ofNullable(byKey.get(revision.key))
+        .map(line -> line.lowerEntry(revision.mapVersion))
+        .map(Map.Entry::getValue);
+  }
+
+  private long horizonVersion() {
+    return horizonVersionIn(of(HORIZON));
+  }
+
+  private static long horizonVersionIn(SequencedCollection<Revision> revisions) {
+    return revisions.stream()
+        .filter(each -> each.key.equals(HORIZON))
+        .mapToLong(Revision::mapVersion)
+        .max()
+        .orElse(0);
   }
 }

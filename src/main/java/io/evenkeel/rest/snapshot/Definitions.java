@@ -18,7 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,16 +74,16 @@ final class Definitions {
       ServerInfo server,
       ClusterMap map,
       Map<@Nullable String, @Nullable String> texts) {
-    if (!outline.stream().allMatch(each -> texts.containsKey(each.text()))) {
-      ask(server, map, true)
-          .orElseThrow(Definitions::unanswered)
-          .forEach(each -> texts.put(SeenDefinitions.digest(each.text()), each.text()));
+    List<Revision> account;
+    if (outline.stream().allMatch(each -> texts.containsKey(each.text()))) {
+      account = Lists.map(outline, each -> each.withText(texts.get(each.text())));
+    } else {
+      account = ask(server, map, true).orElseThrow(Definitions::unanswered);
+      account.forEach(each -> texts.put(SeenDefinitions.digest(each.text()), each.text()));
     }
     synchronized (this) {
-      outline.stream()
-          .filter(each -> texts.containsKey(each.text()))
-          .forEach(each -> timeline.add(each.withText(texts.get(each.text()))));
-      timeline.trim();
+      timeline.addAccount(account);
+      timeline.trim(map);
     }
     told.put(server.id(), map);
   }
@@ -100,6 +102,9 @@ final class Definitions {
 
   /** Takes a round of that time as an account too, since the servers that gave it may be gone. */
   synchronized void wasShipped(Log.Part part, long millis) {
+    if (timeline.forgottenUntil(Timeline.keyOf(part.index()), millis).isPresent()) {
+      return; // The same text may have come back since.
+    }
     revisionsOf(part.index()).stream()
         .filter(each -> part.definition().equals(each.text()))
         .findFirst()
@@ -118,11 +123,17 @@ final class Definitions {
     return timeline.all().stream().filter(Revision::isGlobal).toList();
   }
 
+  /** The same for a log that has them up to that time, with a gap if later ones are forgotten. */
+  synchronized List<Revision> globalFor(long shippedMillis) {
+    return Stream.concat(global().stream(), StateGap.after(shippedMillis, timeline).stream())
+        .toList();
+  }
+
   /** Cuts a round wherever a definition changed after that time. The first piece has the writes. */
   synchronized List<Log.Round> cut(List<Log.Part> round, long afterMillis) {
     List<Long> ends =
         round.stream()
-            .flatMap(part -> revisionsOf(part.index()).stream().skip(1))
+            .flatMap(part -> changesOf(part.index(), afterMillis))
             .map(Revision::millis)
             .filter(end -> end > afterMillis)
             .distinct()
@@ -138,7 +149,16 @@ final class Definitions {
     return rounds;
   }
 
+  private Stream<Revision> changesOf(IndexId index, long afterMillis) {
+    boolean firstIsChange = timeline.forgottenUntil(Timeline.keyOf(index), afterMillis).isPresent();
+    return revisionsOf(index).stream().skip(firstIsChange ? 0 : 1);
+  }
+
   private Log.Part asOf(Log.Part part, long millis) {
+    OptionalLong known = timeline.forgottenUntil(Timeline.keyOf(part.index()), millis);
+    if (known.isPresent()) {
+      return part.until(millis, Log.forgotten(known.getAsLong()));
+    }
     if (revisionsOf(part.index()).stream().allMatch(each -> each.millis() <= millis)) {
       return part.isLast() ? part : part.until(millis, part.definition());
     }

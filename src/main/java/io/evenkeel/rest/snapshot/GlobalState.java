@@ -18,6 +18,7 @@ import io.evenkeel.snapshot.Timeline.Revision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** What a snapshot has beside its indexes: pinned words, templates and search pipelines. */
@@ -38,10 +39,12 @@ record GlobalState(SnapshotParts parts) {
       List<String> words = pins;
       var byPath = new TreeMap<>(bodies);
       for (Revision change : changes) {
+        Optional<StateGap> gap = StateGap.in(change);
         if (change.millis() > millis) {
-          continue;
-        }
-        if (change.key().equals(Timeline.PINS)) {
+          gap.ifPresent(later -> later.refuseIfCovers(millis));
+        } else if (gap.isPresent()) {
+          byPath.keySet().retainAll(gap.get().paths());
+        } else if (change.key().equals(Timeline.PINS)) {
           words = Timeline.pinsIn(change);
         } else if (change.key().startsWith(Timeline.PATHS)) {
           byPath.compute(change.key(), (_, _) -> change.text());
@@ -64,8 +67,7 @@ record GlobalState(SnapshotParts parts) {
     }
     int branch = moments.stream().mapToInt(Moments.Moment::branch).max().orElseThrow();
     List<Revision> changes =
-        new GlobalLog(archive.blobs())
-            .after(new Moments(parts, job).snapshot(archive), branch, millis);
+        new GlobalLog(archive.blobs()).after(new Moments(parts, job).snapshot(archive), branch);
     Stored base =
         Branches.in(archive.blobs()).numberOf(job.snapshot()) == branch
             ? own
@@ -73,11 +75,12 @@ record GlobalState(SnapshotParts parts) {
     Stored state = base.at(millis, changes);
     var bodies = new TreeMap<>(state.bodies);
     for (Moments.Moment moment : moments) {
-      String path =
-          Pipelines.of(parts.coordination()).path()
-              + "/"
-              + Schema.parse(moment.definition()).defaultPipeline();
-      bodies.computeIfAbsent(path, base.at(moment.liveMillis(), changes).bodies::get);
+      String name = Schema.parse(moment.definition()).defaultPipeline();
+      if (!name.equals("_none")) {
+        bodies.computeIfAbsent(
+            Pipelines.of(parts.coordination()).path() + "/" + name,
+            path -> base.at(moment.liveMillis(), changes).bodies.get(path));
+      }
     }
     return new Stored(state.pins, bodies);
   }

@@ -68,8 +68,10 @@ final class Heirs {
     void follow(Log.Part part) {
       tookWrite |= part.stretches().stream().anyMatch(each -> !each.blocks().isEmpty());
       if (!deleted && part.throughMillis() > liveThroughMillis) {
-        opened = opened || RestoredIndexes.isWhole(part.definition());
-        closedThroughMillis = opened ? closedThroughMillis : part.throughMillis();
+        if (!Log.isForgotten(part.definition())) {
+          opened = opened || RestoredIndexes.isWhole(part.definition());
+          closedThroughMillis = opened ? closedThroughMillis : part.throughMillis();
+        }
         deleted = part.isLast();
         liveThroughMillis = deleted ? liveThroughMillis : part.throughMillis();
       }

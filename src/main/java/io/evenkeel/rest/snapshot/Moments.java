@@ -142,6 +142,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
           ? ApiException.unanswered(shortfall.reason() + " so far. See the repository's _log")
           : shortfall;
     }
+    replays.all().forEach(Moments::refuseIfForgotten);
 
     var successors = new Successors(parts, archive, snapshot(archive));
     for (int i = 0; i < sources.size(); i++) {
@@ -274,6 +275,14 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
               .formatted(
                   replay.base().id().name(),
                   endMillis == 0 ? "the snapshot" : Instant.ofEpochMilli(endMillis)));
+    }
+  }
+
+  private static void refuseIfForgotten(Replay replay) {
+    if (Log.isForgotten(replay.definition())) {
+      throw ApiException.badRequest(
+          "too many changes were unshipped, so the definition of [%s] is %s. Choose a later moment"
+              .formatted(replay.base().id().name(), replay.definition()));
     }
   }
 

@@ -260,7 +260,7 @@ final class Shipping {
           round.stream().mapToLong(part -> reachedBy(part.index())).min().orElseThrow();
       List<Log.Round> pieces = earlier.cut(round, afterMillis);
       lastNameMillis = nameMillis + pieces.size() - 1;
-      target.append(archive, pieces, earlier.global(), nameMillis);
+      target.append(archive, pieces, earlier.globalFor(afterMillis), nameMillis);
     }
     round.forEach(this::note);
 

@@ -83,7 +83,7 @@ public final class SeenDefinitions {
       if (!before.isEmpty()
           || map.registry().keySet().stream().anyMatch(key -> key.startsWith(Repository.KEYS))) {
         timeline.note(map, nowMillis);
-        timeline.trim();
+        timeline.trim(map);
       }
       kept.replace(before, new LinkedHashSet<>(timeline.all()));
       noted = map;
@@ -93,8 +93,8 @@ public final class SeenDefinitions {
 
   private synchronized Revisions answer(AskRevisions ask) {
     return new Revisions(
-        timeline.all().stream()
-            .filter(each -> each.mapVersion() > ask.afterVersion)
+        timeline
+            .accountAfter(ask.afterVersion)
             .map(each -> ask.withTexts ? each : each.withText(digest(each.text())))
             .toList());
   }

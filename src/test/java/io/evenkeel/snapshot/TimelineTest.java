@@ -1,0 +1,60 @@
+package io.evenkeel.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.snapshot.Timeline.Revision;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TimelineTest {
+  private static final List<String> KEYS = List.of("/a", "/b", "/c", "/d", "/e", "/f", "/g", "/h");
+  private static final List<String> TEXTS = List.of("x".repeat(1 << 19), "y".repeat(1 << 19), "z");
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void aRouterThatAsksRarelyKnowsEveryMomentFromItsHorizon(int seed) {
+    var random = new Random(seed);
+    List<Timeline> servers = List.of(new Timeline(), new Timeline());
+    long[] told = new long[servers.size()];
+    var router = new Timeline();
+    List<Map<String, String>> states = new ArrayList<>(List.of(Map.of()));
+    for (int now = 1; now <= 2_000; now++) {
+      String key = KEYS.get(random.nextInt(KEYS.size()));
+      String text = random.nextInt(4) == 0 ? null : TEXTS.get(random.nextInt(TEXTS.size()));
+      var state = new HashMap<>(states.getLast());
+      state.compute(key, (_, _) -> text);
+      states.add(state);
+      for (Timeline server : servers) {
+        server.add(new Revision(key, now, now, text));
+        server.trim(ClusterMap.EMPTY);
+      }
+      if (random.nextInt(20) == 0) {
+        int asked = random.nextInt(servers.size());
+        router.addAccount(servers.get(asked).accountAfter(told[asked]).toList());
+        router.trim(ClusterMap.EMPTY);
+        told[asked] = now;
+        assertThat(router.stateHorizonMillis()).isEqualTo(servers.get(asked).stateHorizonMillis());
+        for (int millis = (int) router.stateHorizonMillis(); millis <= now; millis++) {
+          assertThat(stateAt(router, millis).equals(states.get(millis)))
+              .as("%d as known at %d", millis, now)
+              .isTrue();
+        }
+      }
+    }
+    assertThat(router.stateHorizonMillis()).isPositive();
+  }
+
+  private static Map<String, String> stateAt(Timeline timeline, long millis) {
+    var state = new HashMap<String, String>();
+    for (String key : KEYS) {
+      timeline.at(key, millis).map(Revision::text).ifPresent(text -> state.put(key, text));
+    }
+    return state;
+  }
+}
