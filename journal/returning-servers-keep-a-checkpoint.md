@@ -10,4 +10,4 @@
 | Have replication spare those copies | Copies, appends, splits and mending all change one, and a group may need this server as its second member. |
 | Write the listings to files | That needs as much free disk again, before the server can join. |
 
-**Cost.** The checkpoint shares the store's files, but keeps those that the store replaces, and has about 100 MB of reserves. If `records` is a file system of its own, the files are copied.
+**Cost.** The checkpoint shares the store's files, but keeps those that the store replaces, and has about 100 MB of reserves. If `records` is a file system of its own, the checkpoint is [kept inside it](bugs/checkpoint-keeps-the-last-copy-out.md).

@@ -11,6 +11,7 @@ import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.RecordStore;
+import io.evenkeel.store.RescuedCopy;
 import io.evenkeel.store.SetAside;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -87,6 +88,7 @@ final class Leftovers {
   }
 
   private final RecordStore store;
+  private final SetAside.DataFolder data;
   private final ClusterMap kept;
   private final @Nullable ServerInfo formerSelf;
   private final Servers servers;
@@ -96,9 +98,13 @@ final class Leftovers {
 
   private boolean foundAny;
 
-  /** Takes this server's name. The store must still have the map that it was written under. */
-  Leftovers(RecordStore store, String name, Servers servers) {
+  /**
+   * Takes this server's data folder and name. The store must still have the map that it was written
+   * under.
+   */
+  Leftovers(RecordStore store, Path data, String name, Servers servers) {
     this.store = store;
+    this.data = SetAside.in(data);
     this.servers = servers;
     kept = new KeptMap(store).read(name);
     formerSelf = kept.serverNamed(name);
@@ -114,7 +120,7 @@ final class Leftovers {
     for (int own : kept.laidOut() ? store.groups() : List.<Integer>of()) {
       Group before = kept.group(kept.ranges().ancestorOf(own));
       boolean allLost = map.holdersLeft(before).isEmpty();
-      if (allLost || (wasLostHolder(before, map) && !store.isFlawed(own))) {
+      if (allLost || wasLostHolder(before, map)) {
         for (IndexInfo index : map.indexes()) {
           for (int heir : heirsOf(own, index.id(), map)) {
             done &= compare(new Piece(own, heir, index.id()), map);
@@ -134,8 +140,10 @@ final class Leftovers {
   /** None if the copy has no listing of that index. */
   private List<Integer> heirsOf(int own, long indexId, ClusterMap map) {
     boolean noneLogged = unapplied(own, indexId).isEmpty();
-    try (RecordReader.Scan scan = store.scan(own, indexId)) {
-      return scan.depth() == RecordReader.Scan.NOT_HELD || (noneLogged && scan.next() == null)
+    try (RecordReader.Scan scan = store.scan(own, indexId);
+        Stream<Listing> spares = new RescuedCopy(store, own, indexId).spares()) {
+      return scan.depth() == RecordReader.Scan.NOT_HELD
+              || (noneLogged && scan.next() == null && spares.findAny().isEmpty())
           ? List.of()
           : map.ranges().heirsOf(own, scan.depth());
     }
@@ -174,12 +182,12 @@ final class Leftovers {
         piece,
         map,
         all -> all.filter(ofAge.and(edits)),
-        (name, listings) -> SetAside.writeEdits(store, name + suffix, listings));
+        (name, listings) -> SetAside.writeEdits(data, name + suffix, listings));
     write(
         piece,
         map,
         all -> all.filter(ofAge.and(deletes.or(edits).negate())),
-        (name, listings) -> SetAside.write(store, name + suffix, listings));
+        (name, listings) -> SetAside.write(data, name + suffix, listings));
     write(
         piece,
         map,
@@ -187,7 +195,7 @@ final class Leftovers {
             all.filter(ofAge.and(deletes))
                 .map(
                     own -> new SetAside.Delete(own, there.apply(own).term, there.apply(own).seqNo)),
-        (name, lines) -> SetAside.writeDeletes(store, name + suffix, lines));
+        (name, lines) -> SetAside.writeDeletes(data, name + suffix, lines));
   }
 
   @SuppressWarnings("NullAway") // The stream ends before the null.
@@ -197,22 +205,32 @@ final class Leftovers {
       Function<Stream<Listing>, Stream<T>> choice,
       BiFunction<String, Iterable<T>, Path> file) {
     Map<String, Listing> logged = unapplied(piece.own, piece.indexId);
-    try (RecordReader.Scan scan =
-        store.scanFrom(piece.own, piece.indexId, map.ranges().firstHash(piece.heir))) {
+    boolean flawed = store.isFlawed(piece.own);
+    var rescued = new RescuedCopy(store, piece.own, piece.indexId);
+    try (Stream<Listing> spares = rescued.spares();
+        RecordReader.Scan scan =
+            store.scanFrom(piece.own, piece.indexId, map.ranges().firstHash(piece.heir))) {
       Predicate<Listing> inHeir = listing -> map.ranges().groupOf(listing.hash()) == piece.heir;
+      Stream<Listing> applied =
+          Stream.iterate(scan.next(), Objects::nonNull, _ -> scan.next()).takeWhile(inHeir);
+      Stream<Listing> unapplied = logged.values().stream().filter(inHeir);
       Stream<Listing> all =
-          Stream.concat(
-              Stream.iterate(scan.next(), Objects::nonNull, _ -> scan.next())
-                  .takeWhile(inHeir)
-                  .filter(listing -> !logged.containsKey(listing.id())),
-              logged.values().stream().filter(inHeir));
+          flawed
+              ? rescued.newestOf(
+                  Stream.concat(Stream.concat(unapplied, applied), spares.filter(inHeir)))
+              : Stream.concat(applied.filter(each -> !logged.containsKey(each.id())), unapplied);
+      // A file from before the damage may have more, and must not be replaced.
+      String name =
+          flawed
+              ? SetAside.name(piece.indexId, piece.heir, rescued.point()) + "-rescued"
+              : SetAside.name(piece.indexId, piece.heir, scan.point());
       Iterator<T> lines = choice.apply(all).iterator();
       if (lines.hasNext()) {
         foundAny = true;
         LOG.error(
             "Group {} went on without writes that only this server has. They are in the data folder's {}",
             piece.heir,
-            file.apply(SetAside.name(piece.indexId, piece.heir, scan.point()), () -> lines));
+            file.apply(name, () -> lines));
       }
     }
   }

@@ -3,12 +3,14 @@ package io.evenkeel.server;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.rescue.Rescue;
 import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class OldCopies implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OldCopies.class);
   private static final String PREFIX = "uncompared-";
+  private static final String NAME = PREFIX + "\\d+";
 
   private record Checkpoint(RecordStore store, Leftovers leftovers) {}
 
@@ -44,12 +47,28 @@ final class OldCopies implements AutoCloseable {
 
   /** Returns once the store's copies may be replaced. */
   void compareOrKeep(RecordStore store, ClusterMap map) {
-    if (!new Leftovers(store, name, servers).compare(map)) {
-      Path folder = data.resolve(PREFIX + new KeptMap(store).read(name).version());
+    if (!new Leftovers(store, data, name, servers).compare(map)) {
+      Path folder = home().resolve(PREFIX + new KeptMap(store).read(name).version());
       if (Files.notExists(folder)) {
         store.checkpoint(folder);
       }
       LOG.warn("This server keeps its old copies in {} until their groups answer", folder);
+    }
+  }
+
+  /**
+   * A checkpoint needs no room where it can link to the store's files. It is best kept outside the
+   * store's folder, which is moved when it is damaged.
+   */
+  private Path home() {
+    Path records = data.resolve(ServerNode.RECORDS);
+    Path link = data.resolve(PREFIX + "link");
+    try {
+      Files.deleteIfExists(link);
+      Files.delete(Files.createLink(link, records.resolve("CURRENT")));
+      return data;
+    } catch (IOException _) {
+      return records;
     }
   }
 
@@ -70,15 +89,25 @@ final class OldCopies implements AutoCloseable {
   }
 
   private List<Path> folders() throws IOException {
-    try (Stream<Path> all = Files.list(data)) {
-      return all.filter(each -> each.getFileName().toString().matches(PREFIX + "\\d+")).toList();
+    var folders = new ArrayList<>(foldersIn(data, NAME));
+    for (Path store : foldersIn(data, ServerNode.RECORDS + ".*")) {
+      folders.addAll(foldersIn(store, NAME));
+    }
+    return folders;
+  }
+
+  private static List<Path> foldersIn(Path parent, String pattern) throws IOException {
+    try (Stream<Path> all = Files.list(parent)) {
+      return all.filter(each -> each.getFileName().toString().matches(pattern))
+          .filter(Files::isDirectory)
+          .toList();
     }
   }
 
   private Checkpoint open(Path folder) {
-    RecordStore store = RecordStore.open(folder, clusterId, _ -> {});
+    RecordStore store = Rescue.openStore(folder, clusterId);
     try {
-      return new Checkpoint(store, new Leftovers(store, name, servers));
+      return new Checkpoint(store, new Leftovers(store, data, name, servers));
     } catch (StoreException e) {
       store.close();
       throw e;
@@ -88,7 +117,7 @@ final class OldCopies implements AutoCloseable {
   /** It is renamed first, so that a crash leaves no part of it to be opened. */
   private void delete(Path folder) throws IOException {
     requireNonNull(open.remove(folder)).store.close();
-    Path spent = data.resolve(PREFIX + "spent");
+    Path spent = folder.resolveSibling(PREFIX + "spent");
     IOUtils.rm(spent);
     IOUtils.rm(Files.move(folder, spent));
   }

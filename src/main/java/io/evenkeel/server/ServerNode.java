@@ -52,6 +52,8 @@ import org.slf4j.LoggerFactory;
 
 /** One run of a server. If its record store fails, it leaves its groups and is of no more use. */
 public final class ServerNode implements AutoCloseable {
+  static final String RECORDS = "records";
+
   private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
   private static final Duration COMPARISON_PAUSE = Duration.ofSeconds(1);
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(5);
@@ -103,7 +105,7 @@ public final class ServerNode implements AutoCloseable {
   }
 
   static Path records(NodeConfig node) {
-    return node.data().resolve("records");
+    return node.data().resolve(RECORDS);
   }
 
   /** Returns once it listens. It joins the cluster in the background. */
@@ -201,7 +203,7 @@ public final class ServerNode implements AutoCloseable {
   /** Nobody asks a server that is gone, so health could not tell of what it has set aside. */
   private void rejoinIfNeeded() {
     try {
-      var leftovers = new Leftovers(store, node.name(), this::scan);
+      var leftovers = new Leftovers(store, node.data(), node.name(), this::scan);
       while (!closed && !leftovers.foundAny()) {
         var _ = leftovers.compare(maps.current());
         Platform.parkNanos(COMPARISON_PAUSE.toNanos());

@@ -272,7 +272,8 @@ public final class GroupRepair {
                   "Group {} goes on without the listings that no readable key confirms, since an earlier"
                       + " release may have deleted them. They are in the data folder's {}",
                   group,
-                  SetAside.write(store, SetAside.name(indexId, group, last), listings));
+                  SetAside.write(
+                      store.disk()::writeBeside, SetAside.name(indexId, group, last), listings));
             });
     return keys;
   }

@@ -44,6 +44,7 @@ public final class RocksDisk implements Disk {
   private final RocksTables tables = new RocksTables(new ArrayList<>());
   private final RocksWriter writer;
   private final RocksJanitor janitor;
+  private final Reserves reserves;
   private final RocksRoom room;
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
   private final CompletableFuture<StoreException> reopening = new CompletableFuture<>();
@@ -58,7 +59,7 @@ public final class RocksDisk implements Disk {
     long logBytes = folder.logBytes();
     mark = new SyncMark(folder.path());
     settings = new RocksSettings(mark.read().isPresent());
-    var reserves = new Reserves(folder.path());
+    reserves = new Reserves(folder.path());
     Runnable repay = () -> {};
     try {
       folder.check(settings, mark);
@@ -241,13 +242,19 @@ public final class RocksDisk implements Disk {
     }
   }
 
+  /** It is part of a start, and flushes the logs as opening does, so it borrows the same room. */
   void checkpoint(Path target) {
     var _ =
         whileOpen(
             () -> {
               try (Checkpoint checkpoint = Checkpoint.create(db)) {
-                room.makeFor(folder.bytesToOpen());
-                checkpoint.createCheckpoint(target.toString());
+                Runnable repay = reserves.lendToOpen(folder.logBytes());
+                try {
+                  checkpoint.createCheckpoint(target.toString());
+                } finally {
+                  repay.run();
+                }
+                reserves.beginRun();
                 IOUtils.fsync(
                     requireNonNull(target.toAbsolutePath().getParent()), /* isDir= */ true);
                 return target;

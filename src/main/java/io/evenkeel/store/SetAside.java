@@ -15,7 +15,26 @@ public final class SetAside {
   /** Their folder, which is beside the record store's. */
   static final String FOLDER = "unconfirmed";
 
+  /**
+   * Makes a file durable at a path in a server's data folder, or throws a {@link StoreException}.
+   */
+  public interface DataFolder {
+    void write(Path file, DurableFiles.Content content);
+  }
+
   private SetAside() {}
+
+  /** A write that fails there fails no store. */
+  public static DataFolder in(Path data) {
+    return (file, content) -> {
+      try {
+        DurableFiles.createFolder(data.resolve(FOLDER));
+        DurableFiles.write(data.resolve(file), content, true);
+      } catch (IOException e) {
+        throw new StoreException("cannot write " + data.resolve(file) + ": " + e, e);
+      }
+    };
+  }
 
   /** Whether there is such a file beside that record store's folder. */
   public static boolean anyBeside(Path records) {
@@ -35,9 +54,9 @@ public final class SetAside {
   /**
    * Writes an export's lines, and returns the file once it is durable. A second try replaces it.
    */
-  public static Path write(RecordStore store, String name, Iterable<Listing> listings) {
+  public static Path write(DataFolder data, String name, Iterable<Listing> listings) {
     return writeFile(
-        store,
+        data,
         name + ".jsonl",
         out -> {
           for (Listing listing : listings) {
@@ -58,9 +77,9 @@ public final class SetAside {
   }
 
   /** The same for the body of a bulk, since loading an export deletes nothing. */
-  public static Path writeDeletes(RecordStore store, String name, Iterable<Delete> deletes) {
+  public static Path writeDeletes(DataFolder data, String name, Iterable<Delete> deletes) {
     return writeFile(
-        store,
+        data,
         name + "-deletes.ndjson",
         out -> {
           for (Delete delete : deletes) {
@@ -70,9 +89,9 @@ public final class SetAside {
   }
 
   /** And for listings at the cluster's own external version, which a load would pass over. */
-  public static Path writeEdits(RecordStore store, String name, Iterable<Listing> listings) {
+  public static Path writeEdits(DataFolder data, String name, Iterable<Listing> listings) {
     return writeFile(
-        store,
+        data,
         name + "-edits.ndjson",
         out -> {
           for (Listing listing : listings) {
@@ -88,17 +107,15 @@ public final class SetAside {
     return "\"version_type\":\"external_gte\",\"version\":" + listing.version();
   }
 
-  private static Path writeFile(RecordStore store, String name, DurableFiles.Content content) {
+  private static Path writeFile(DataFolder data, String name, DurableFiles.Content content) {
     Path file = Path.of(FOLDER, name);
-    store
-        .disk()
-        .writeBeside(
-            file,
-            raw -> {
-              try (var out = new BufferedOutputStream(raw)) {
-                content.writeTo(out);
-              }
-            });
+    data.write(
+        file,
+        raw -> {
+          try (var out = new BufferedOutputStream(raw)) {
+            content.writeTo(out);
+          }
+        });
     return file;
   }
 

@@ -1,5 +1,6 @@
 package io.evenkeel.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,8 @@ import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.MapState;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.replication.ScanPage;
+import io.evenkeel.rescue.Rescue;
+import io.evenkeel.store.Disk;
 import io.evenkeel.store.GroupRepair;
 import io.evenkeel.store.GroupState;
 import io.evenkeel.store.KeptMap;
@@ -17,14 +20,22 @@ import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Marks;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordStore;
+import io.evenkeel.store.Tmpfs;
 import io.evenkeel.wire.Hashes;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Server 0 has one listing, of a group that it held with server 1, and was declared lost. */
 class LeftoversTest {
@@ -36,6 +47,7 @@ class LeftoversTest {
 
   @TempDir Path data;
   private RecordStore store;
+  private Disk disk;
   private Listing listing;
 
   @BeforeEach
@@ -50,7 +62,8 @@ class LeftoversTest {
         RecordStore.open(
             data.resolve("records"),
             "ours",
-            disk -> {
+            opened -> {
+              disk = opened;
               RecordStore.writeNow(disk, RecordStore.begin(0, copy));
               RecordStore.writeNow(disk, GroupRepair.rowsOf(0, listing));
             });
@@ -68,6 +81,7 @@ class LeftoversTest {
     var leftovers =
         new Leftovers(
             store,
+            data,
             "server-0",
             (server, _) -> new ScanPage(server.id() == 1 ? List.of(listing) : List.of(), null));
     assertThat(leftovers.compare(state.map())).isTrue();
@@ -103,6 +117,146 @@ class LeftoversTest {
     }
 
     assertThat(data.toFile().list()).containsExactly("records");
+  }
+
+  @Test
+  void aDamagedCheckpointIsRescued() throws IOException {
+    joinAndDeleteTheCopy();
+    try (var checkpoints = Files.newDirectoryStream(data, "uncompared-*")) {
+      Files.writeString(checkpoints.iterator().next().resolve("CURRENT"), "damaged");
+    }
+
+    assertThat(compareWithAnEmptyGroup()).containsExactly(lineOf("a", 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesThatFollowABadBitInTheLogAreSetAside(boolean allLost) throws IOException {
+    write("unreadable", 1, 2);
+    write("a", 2, 3);
+    write("b", 1, 4);
+    store.close();
+    try (var logs = Files.newDirectoryStream(data.resolve("records"), "*.log")) {
+      for (Path log : logs) {
+        String damaged = Files.readString(log, ISO_8859_1).replace("unreadable", "tnreadable");
+        Files.writeString(log, damaged, ISO_8859_1);
+      }
+    }
+    store = Rescue.openStore(data.resolve("records"), "ours");
+    if (allLost) {
+      loseTheOtherHolder();
+      goOnEmpty();
+    }
+
+    assertThat(compareWithAnEmptyGroup()).containsExactlyInAnyOrder(lineOf("a", 2), lineOf("b", 1));
+  }
+
+  @Test
+  void aStoreOnItsOwnFileSystemNeedsNoRoomInTheDataFolder(@TempDir Path small) throws Exception {
+    passesOnASmallDisk(OwnFileSystem.class, small);
+  }
+
+  static final class OwnFileSystem {
+    private OwnFileSystem() {}
+
+    public static void main(String[] args) throws IOException {
+      Path data = Path.of(args[0]);
+      Files.createSymbolicLink(
+          data.resolve("records"), Files.createDirectory(Path.of(args[1], "elsewhere")));
+      LeftoversTest test = startedIn(data);
+      Path filler = fill(data);
+      test.joinAndDeleteTheCopy();
+      Files.delete(filler);
+
+      test.expectTheListingToBeSetAside();
+      assertThat(data.resolve("records").toFile().listFiles(File::isDirectory)).isEmpty();
+      test.closeTheStore();
+    }
+  }
+
+  @Test
+  void aCheckpointIsMadeOnAFullDiskWithTheReserveSpent(@TempDir Path small) throws Exception {
+    passesOnASmallDisk(SpentReserve.class, small);
+  }
+
+  static final class SpentReserve {
+    private SpentReserve() {}
+
+    public static void main(String[] args) throws IOException {
+      Path data = Path.of(args[0]);
+      LeftoversTest test = startedIn(data);
+      Path filler = fill(data);
+      Path spent = Files.move(data.resolve("records/RESERVE"), data.resolve("spent"));
+      try (OldCopies old = test.oldCopies(SILENT)) {
+        old.compareOrKeep(test.store, test.state.map());
+      }
+      Files.delete(filler);
+      Files.delete(spent);
+      test.joinAndDeleteTheCopy();
+
+      test.expectTheListingToBeSetAside();
+      test.closeTheStore();
+    }
+  }
+
+  private void passesOnASmallDisk(Class<?> main, Path small) throws Exception {
+    Process run = Tmpfs.run(small, "size=200m", main, List.of(), small.toString(), data.toString());
+    String output = new String(run.getInputStream().readAllBytes(), UTF_8);
+    assertThat(run.waitFor()).as(output).isZero();
+  }
+
+  private static LeftoversTest startedIn(Path data) {
+    var test = new LeftoversTest();
+    test.data = data;
+    test.storeAListingAndDeclareItsServerLost();
+    return test;
+  }
+
+  private static Path fill(Path folder) {
+    Path filler = folder.resolve("filler");
+    try (OutputStream out = Files.newOutputStream(filler)) {
+      while (true) {
+        out.write(new byte[1 << 20]);
+      }
+    } catch (IOException _) {
+      return filler;
+    }
+  }
+
+  private void write(String id, long version, long seqNo) {
+    var written =
+        new Listing(
+            listing.indexId(),
+            Hashes.of(id),
+            id,
+            listing.source(),
+            version,
+            false,
+            seqNo,
+            1,
+            1,
+            Owner.of(0));
+    RecordStore.writeNow(disk, GroupRepair.rowsOf(0, written));
+  }
+
+  private static String lineOf(String id, long version) {
+    return "{\"_id\":\"" + id + "\",\"_version\":" + version + ",\"_source\":{}}";
+  }
+
+  /** Gives the lines that are set aside. */
+  private List<String> compareWithAnEmptyGroup() throws IOException {
+    try (OldCopies old = oldCopies(EMPTY)) {
+      old.compareOrKeep(store, state.map());
+      assertThat(old.compareKept(state.map())).isTrue();
+    }
+    var lines = new ArrayList<String>();
+    try (var files =
+        Files.newDirectoryStream(Files.createDirectories(data.resolve("unconfirmed")))) {
+      for (Path file : files) {
+        lines.addAll(Files.readAllLines(file));
+      }
+    }
+    return lines;
   }
 
   private void joinAndDeleteTheCopy() {

@@ -242,7 +242,8 @@ class ForgottenDeletionsTest extends FilledStore {
     byte[] source = "{\r\n\"title\": \"Infirmière\"}".getBytes(UTF_8);
     var listing = new Listing(INDEX, 1, "é\"\n", source, 5, true, 0, 1, 1, Owner.of(0));
     try (RecordStore store = open()) {
-      SetAside.write(store, SetAside.name(INDEX, 3, new LogPoint(1, 9)), List.of(listing));
+      SetAside.write(
+          store.disk()::writeBeside, SetAside.name(INDEX, 3, new LogPoint(1, 9)), List.of(listing));
     }
 
     assertThat(Files.readString(parent.resolve("unconfirmed/index-7-group-3-1-9.jsonl")))
