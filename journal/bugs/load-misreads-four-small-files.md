@@ -13,4 +13,4 @@ Kind: lost data
 
 **Test.** `FeedsIT.aFileThatWouldLoadAsOtherListingsIsReported` failed without it.
 
-**Cost.** Such tables need `--type` or `--id-field`.
+**Cost.** Such tables need `--type`, `--id-field` or `--same-feed`.

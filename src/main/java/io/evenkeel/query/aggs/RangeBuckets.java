@@ -47,7 +47,7 @@ final class RangeBuckets {
     return reader.read(
         type,
         options,
-        ranges -> plan(field, Lists.map(ranges, reader::stored), subs.plans()),
+        ranges -> reader.plan(field, Lists.map(ranges, reader::stored), subs.plans()),
         subs);
   }
 
@@ -83,12 +83,20 @@ final class RangeBuckets {
         subs);
   }
 
-  private static AggPlan plan(FacetField field, List<AggPlan.Range> ranges, List<AggPlan> subs) {
+  private AggPlan plan(FacetField field, List<AggPlan.Range> ranges, List<AggPlan> subs) {
     Long missing = field.missingNumber();
     return missing == null
         ? new AggPlan.Ranges(field.name(), ranges, subs)
         : new AggPlan.Filters(
-            ranges.stream().map(range -> range.filter(field.name(), missing)).toList(), subs);
+            ranges.stream().map(range -> range.filter(field.name(), asStored(missing))).toList(),
+            subs);
+  }
+
+  /** Rounds the stand-in for a missing float as the bounds are rounded. */
+  private long asStored(long missing) {
+    return kind == NumberKind.FLOAT
+        ? firstFrom(NumericUtils.sortableLongToDouble(missing))
+        : missing;
   }
 
   private Range range(String type, JsonNode json) {

@@ -117,15 +117,16 @@ final class FileSurvey implements Consumer<FileRow> {
     return columns.separator() == ';';
   }
 
-  /** Throws if the guess would pass over a table's {@code _id} column. */
-  Ids guessIds() {
+  /** Throws if the guess would pass over a new table's {@code _id} column. */
+  Ids guessIds(boolean sameFeed) {
     Ids ids = Ids.guessed(fields().keySet());
     int own = columns.headings().indexOf(Ids.OWN);
-    if (own >= 0
+    if (!sameFeed
+        && own >= 0
         && has(columns.fields().get(own))
         && !columns.fields().get(own).equals(ids.guessedField())) {
       throw new CommandException(
-          "The table has an _id column and another of ids; pass --id-field _id, or the other's name.");
+          "The table has an _id column and another of ids; pass --id-field _id, or --same-feed for the ids that earlier loads gave it.");
     }
     return ids;
   }

@@ -337,7 +337,7 @@ public final class LoadCommand implements Callable<Integer> {
       throw new CommandException("An export keeps its ids, so --content-ids cannot apply to it.");
     }
     if (idField == null) {
-      return contentIds ? Ids.ofContent() : survey.guessIds();
+      return contentIds ? Ids.ofContent() : survey.guessIds(sameFeed);
     }
     return idField.equals(Ids.OWN) && survey.bringsIds()
         ? Ids.own()

@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import static io.evenkeel.sim.cluster.BackupScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,6 +31,20 @@ class RangeFacetBoundsTest {
 
           assertThat(run.ok("POST", "/new/_search", search).findValuesAsText("doc_count"))
               .containsExactly("1", "1");
+        });
+  }
+
+  @Test
+  void soIsTheValueThatStandsInForAMissingFloat() {
+    play(
+        run -> {
+          run.ok("PUT", "/new", "{'mappings': {'properties': {'f': {'type': 'float'}}}}");
+          run.ok("POST", "/new/_bulk?refresh", "{'index': {}}\n{'f': 0.3}\n{'index': {}}\n{}\n");
+          String search =
+              "{'aggs': {'a': {'range': {'field': 'f', 'missing': 0.3, 'ranges': [{'to': 0.3}, {'from': 0.3}]}}}}";
+
+          assertThat(run.ok("POST", "/new/_search", search).findValuesAsText("doc_count"))
+              .containsExactly("0", "2");
         });
   }
 }

@@ -348,6 +348,13 @@ class FeedsIT {
     assertThat(source("7")).contains("Nurse");
   }
 
+  @Test
+  void aLaterCopyOfATableWithTwoColumnsOfIdsKeepsThePickedOnes() throws Exception {
+    load("id,_id,city\n7,a,Hull\n7,b,York\n", "--same-feed");
+
+    assertThat(ids()).containsExactlyInAnyOrder("7", "7~2");
+  }
+
   private static String towns(int first, int last, String title) {
     return IntStream.rangeClosed(first, last)
         .mapToObj(n -> "7," + title + ",Town " + n + "\n")
