@@ -1,6 +1,6 @@
 # A reload doubled a feed after a field's type had changed
 
-Status: fixed
+Status: open
 Kind: wrong answer
 
 **Found by** a tester of clients.
@@ -9,11 +9,17 @@ Kind: wrong answer
 
 **Cause.** An id from content is a hash of the respelled row, and the respelling depends on the mapping.
 
-**Fix.** Ids stay as they are. `FormerTypes` respells a sample of the rows under other types, and asks the index for those ids. Every row is then also looked for under the types that were found. That needs no stored record, so it covers feeds of earlier releases.
-A hash of the row as written would double a file that is saved in another spelling. One that ignores all spelling would merge keywords such as `007` and `7`.
+**Failed attempt.** `load` respelled a sample of the rows under other types, and asked the index for those ids. A tester found five faults in that within 20 minutes:
 
-**Test.** Four cases of `RetypedFieldsIT` failed without it.
+- It merged distinct rows, such as one with the region `NA` and one with `null`, and so lost 20 of 80. A listing under a trial id does not prove a former type.
+- Its sample ran a 256 MB heap out of memory on 900 sparse fields.
+- It still doubled a feed whose date column began with 150 other values.
+- It still doubled rows of a former `geo_point`.
+- A reload of 200 columns took 39 s instead of 7 s.
 
-**Cost.** A load with ids from content into an existing index first reads a few hundred ids, or about 33,000 if it has ten or more typed fields. After a change, each row costs a read, and up to 160 bytes, for each mixture of types.
+Lost rows are worse than doubled ones, so it was taken out.
 
-**Left.** The search is bounded. It covers any mixture of changes among 10 typed fields, three among 18, two among 44, and always one, or all at once; sparse fields lower those numbers. It misses a change if none of the field's sampled rows, up to 32, was loaded before. A column that fills a field of another name after the change gets new ids.
+**Other ways.** A hash of the row as written would double a file that is saved in another spelling. One that ignores all spelling would merge keywords such as `007` and `7`.
+The index could record the types of its first load. That is untried, and would not help feeds that are loaded already.
+
+**Test.** `RetypedFieldsIT` has two `@KnownBug` cases, and one that guards against the attempt's loss.

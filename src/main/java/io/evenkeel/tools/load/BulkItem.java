@@ -3,7 +3,6 @@ package io.evenkeel.tools.load;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.tools.client.ClientJson;
 import java.io.ByteArrayOutputStream;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the number that an {@code EXTERNAL} or {@code EXPORTED} guard compares
  * @param source null for a delete
- * @param formerIds the other ids that its content may have given: see {@link FormerIds}
+ * @param formerId see {@link FormerIds}; null if it is the same, or the id is not from the content
  */
 record BulkItem(
     long line,
@@ -19,9 +18,9 @@ record BulkItem(
     Guard guard,
     long version,
     byte @Nullable [] source,
-    List<String> formerIds) {
+    @Nullable String formerId) {
   BulkItem(long line, String id, Guard guard, long version, byte @Nullable [] source) {
-    this(line, id, guard, version, source, List.of());
+    this(line, id, guard, version, source, null);
   }
 
   /** What the write may replace. */

@@ -10,7 +10,6 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.FieldNames;
 import java.math.BigDecimal;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isFormer whether it respells as release ed300521 did
  */
-record Converter(Map<String, Field> fields, boolean isFormer) {
+record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isFormer) {
   static final Set<String> WHOLE_NUMBERS = Set.of("long", "integer", "short", "byte");
   private static final Set<String> FRACTIONS =
       Set.of("double", "float", "half_float", "scaled_float");
@@ -43,7 +42,6 @@ record Converter(Map<String, Field> fields, boolean isFormer) {
   record Field(
       String type,
       DecimalMark mark,
-      DateOrder order,
       @Nullable MixedFormat format,
       boolean codes,
       boolean geohashes) {}
@@ -70,16 +68,9 @@ record Converter(Map<String, Field> fields, boolean isFormer) {
     fields.forEach(
         (path, field) -> {
           String type = field.type().equals(FieldSurvey.UNINDEXED) ? "object" : field.type();
-          former.put(
-              path, new Field(type, field.mark(), field.order(), field.format(), false, true));
+          former.put(path, new Field(type, field.mark(), field.format(), false, true));
         });
-    return new Converter(former, true);
-  }
-
-  Converter with(List<FormerTypes.Change> changes) {
-    var changed = new HashMap<>(fields);
-    changes.forEach(change -> changed.put(change.path(), change.field()));
-    return new Converter(changed, isFormer);
+    return new Converter(former, dateOrder, true);
   }
 
   void convert(ObjectNode listing) throws Misread {
@@ -136,7 +127,7 @@ record Converter(Map<String, Field> fields, boolean isFormer) {
     }
     Object value =
         switch (field.type()) {
-          case "date" -> date(path, field.order(), text);
+          case "date" -> date(path, text);
           case "boolean" -> Values.asBoolean(text);
           default -> isNumber(field.type()) ? number(field, text) : null;
         };
@@ -160,7 +151,7 @@ record Converter(Map<String, Field> fields, boolean isFormer) {
     return kept ? null : number;
   }
 
-  private String date(String path, DateOrder dateOrder, String text) throws Misread {
+  private String date(String path, String text) throws Misread {
     String iso = dateOrder.toIso(text);
     if (iso == null) { // Only the other order can read it, so it is not ambiguous.
       iso = (dateOrder == DateOrder.DMY ? DateOrder.MDY : DateOrder.DMY).toIso(text);

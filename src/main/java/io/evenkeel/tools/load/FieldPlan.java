@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Each field's type: the index's own, or else the one asked for, or else the survey's. */
@@ -92,60 +91,20 @@ final class FieldPlan {
   }
 
   Converter converter() {
-    DateOrder order = dateOrder();
     var fields = new LinkedHashMap<String, Converter.Field>();
-    for (String path : surveyed.keySet()) {
-      fields.put(path, reading(path, typeToRespellAs(path), mark(path), order, formats.get(path)));
-    }
-    return new Converter(fields, false);
-  }
-
-  /**
-   * How each field would be respelled if it had another type. Another reading within its present
-   * type is not among them, since that gives another listing's value.
-   */
-  List<FormerTypes.Change> otherTypes() {
-    var changes = new ArrayList<FormerTypes.Change>();
-    for (String path : surveyed.keySet()) {
-      String present = typeToRespellAs(path);
-      var others = new ArrayList<>(field(path).possibleTypes());
-      others.remove(Converter.isNumber(present) ? "double" : present);
-      if (Converter.converts(present)) {
-        others.addFirst("");
-      }
-      for (String type : others) {
-        readings(path, type).forEach(each -> changes.add(new FormerTypes.Change(path, each)));
-      }
-    }
-    return changes;
-  }
-
-  /** One reading, or both if an option of the earlier load may have decided between them. */
-  private Stream<Converter.Field> readings(String path, String type) {
-    if (type.equals("date") && field(path).ambiguousDates() > 0) {
-      List<DateOrder> known =
-          choices.dateOrder() != null
-              ? List.of(choices.dateOrder())
-              : surveyed.values().stream()
-                  .flatMap(each -> each.onlyInOrder().stream())
-                  .distinct()
-                  .toList();
-      return (known.size() == 1 ? known.stream() : Stream.of(DateOrder.values()))
-          .map(order -> reading(path, type, mark(path), order, null));
-    }
-    boolean open =
-        type.equals("double")
-            && choices.mark() == null
-            && field(path).marks().ambiguous().isPresent();
-    return (open ? Stream.of(DecimalMark.values()) : Stream.of(mark(path)))
-        .map(mark -> reading(path, type, mark, DateOrder.DMY, null));
-  }
-
-  private Converter.Field reading(
-      String path, String type, DecimalMark mark, DateOrder order, @Nullable MixedFormat format) {
-    FieldSurvey field = field(path);
-    return new Converter.Field(
-        type, mark, order, format, field.digitsAreCodes(), field.holdsGeohashes());
+    surveyed
+        .keySet()
+        .forEach(
+            path ->
+                fields.put(
+                    path,
+                    new Converter.Field(
+                        typeToRespellAs(path),
+                        mark(path),
+                        formats.get(path),
+                        field(path).digitsAreCodes(),
+                        field(path).holdsGeohashes())));
+    return new Converter(fields, dateOrder(), false);
   }
 
   void show(PrintStream out) {

@@ -2,13 +2,10 @@ package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,9 +70,6 @@ final class FieldSurvey {
   private final Set<DateOrder> onlyInOrder = EnumSet.noneOf(DateOrder.class);
   private final MarkEvidence marks = new MarkEvidence();
   private final ShiftHours shiftHours = new ShiftHours();
-  private final RowSample withPlaceholder = new RowSample();
-  private final RowSample withText = new RowSample();
-  private final RowSample withOtherValue = new RowSample();
   private @Nullable Example ambiguousDate;
   private @Nullable Example storedNumericDate;
   private long ambiguousDates;
@@ -123,11 +117,9 @@ final class FieldSurvey {
     var example = new Example(row.line(), text);
     if (respelled && text.length() <= Values.SHORT && Values.isPlaceholder(text)) {
       placeholder = placeholder == null && !text.isEmpty() ? example : placeholder;
-      withPlaceholder.offer(row);
       return;
     }
     values++;
-    (value.isTextual() ? withText : withOtherValue).offer(row);
     if (value.isObject()) {
       object = object == null ? example : object;
     } else {
@@ -201,28 +193,6 @@ final class FieldSurvey {
       return "keyword";
     }
     return 10 * longValues > values ? "text" : SHORT_TEXT;
-  }
-
-  /** A type for each way in which an index may have had these values respelled. */
-  List<String> possibleTypes() {
-    var types = new ArrayList<String>();
-    if (pointNumbers.count + commaNumbers.count > 0) {
-      types.add("double");
-    }
-    if (dates.count > 0 || numericDate != null) {
-      types.add("date");
-    }
-    // Every type makes a placeholder null.
-    if (booleans.count > 0 || (types.isEmpty() && withPlaceholder.rows().findAny().isPresent())) {
-      types.add("boolean");
-    }
-    return types;
-  }
-
-  /** Up to that many rows with each kind of value. */
-  Stream<FileRow.Listing> sample(int size) {
-    return Stream.of(withPlaceholder, withText, withOtherValue)
-        .flatMap(each -> each.rows().limit(size));
   }
 
   /** Whether its places are written as geohashes at least as often as otherwise. */

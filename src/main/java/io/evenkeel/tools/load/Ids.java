@@ -113,7 +113,8 @@ final class Ids {
     }
     if (field == null || (choice == Choice.GUESSED && row.id() != null)) {
       String own = text(row.id());
-      return own == null || (row.stored() == null && Values.isPlaceholder(own.strip()))
+      boolean vouchedFor = choice == Choice.NAMED || row.stored() != null;
+      return own == null || (!vouchedFor && Values.isPlaceholder(own.strip()))
           ? null
           : new Id(own, false);
     }

@@ -177,7 +177,7 @@ public final class LoadCommand implements Callable<Integer> {
     FieldPlan plan = plan(survey, definition(survey).path("mappings"));
     Converter converter = plan.converter();
     show(survey, plan);
-    pass("Checking", file, survey, loader(survey, converter, List.of(), _ -> {}, tally));
+    pass("Checking", file, survey, loader(survey, converter, _ -> {}, tally));
   }
 
   private void load(ClusterClient client, RowTally tally) throws IOException {
@@ -207,16 +207,12 @@ public final class LoadCommand implements Callable<Integer> {
     FieldPlan plan = plan(survey, defined.path("mappings"));
     Converter converter = plan.converter();
     show(survey, plan);
-    List<Converter> former =
-        there == null
-            ? List.of()
-            : FormerTypes.find(target, converter, plan.otherTypes(), survey, ids(survey));
     var namesakes = new Namesakes(sameFeed);
     String guessed = guessedField(survey);
     if (found != null && guessed != null) {
       var reads = new Lanes(namesakes.new Matching(target, guessed)::match, 1);
       var unheard = new RowTally(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
-      pass("Matching", file, survey, loader(survey, converter, List.of(), reads::add, unheard));
+      pass("Matching", file, survey, loader(survey, converter, reads::add, unheard));
       reads.finish();
     }
     ObjectNode additions = plan.addedMappings();
@@ -232,10 +228,10 @@ public final class LoadCommand implements Callable<Integer> {
     ExportFormat.Index exported = survey.exported();
     if (exported == null) {
       Consumer<BulkItem> send = item -> lanes.add(namesakes.place(item));
-      pass("Loading ", file, survey, loader(survey, converter, former, send, tally));
+      pass("Loading ", file, survey, loader(survey, converter, send, tally));
     } else {
       try (var mixer = new Mixer(path, survey.rows())) {
-        pass("Mixing  ", file, survey, loader(survey, converter, former, mixer::add, tally));
+        pass("Mixing  ", file, survey, loader(survey, converter, mixer::add, tally));
         mixer.drainTo(lanes::add);
       }
     }
@@ -319,17 +315,12 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private Loader loader(
-      FileSurvey survey,
-      Converter converter,
-      List<Converter> former,
-      Consumer<BulkItem> sink,
-      RowTally tally) {
+      FileSurvey survey, Converter converter, Consumer<BulkItem> sink, RowTally tally) {
     Loader.Versions ofHits = externalVersions ? Loader.Versions.EXTERNAL : Loader.Versions.MARKED;
     Loader.Versions versions = survey.exported() == null ? ofHits : Loader.Versions.EXPORTED;
     boolean keepsIds = idField == null || idField.equals(Ids.OWN);
     Origins origins = keepsIds && survey.mixesOrigins() ? new Origins() : null;
-    return new Loader(
-        converter, ids(survey), new FormerIds(converter, former), origins, versions, sink, tally);
+    return new Loader(converter, ids(survey), origins, versions, sink, tally);
   }
 
   private Ids ids(FileSurvey survey) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.load.BulkItem.Guard;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,6 @@ final class Loader implements Consumer<FileRow> {
   Loader(
       Converter converter,
       Ids ids,
-      FormerIds formerIds,
       @Nullable Origins origins,
       Versions versions,
       Consumer<BulkItem> sink,
@@ -45,7 +43,7 @@ final class Loader implements Consumer<FileRow> {
     this.converter = converter;
     this.ids = ids;
     this.origins = origins;
-    this.formerIds = formerIds;
+    this.formerIds = new FormerIds(converter);
     this.versions = versions;
     this.sink = sink;
     this.tally = tally;
@@ -82,7 +80,7 @@ final class Loader implements Consumer<FileRow> {
               .formatted(Quote.of(stated.text()), Quote.of(row.origin())));
       return;
     }
-    List<String> former = stated == null ? formerIds.of(row) : List.of();
+    String former = stated == null ? formerIds.of(row) : null;
     byte[] source;
     try {
       source = sourceOf(row);
@@ -98,8 +96,8 @@ final class Loader implements Consumer<FileRow> {
       tally.refuse(row.line(), "it is not a hit with a _version");
     } else {
       Guard guard = stated != null && stated.guessed() ? Guard.EQUAL : Guard.NONE;
-      List<String> others = former.stream().filter(other -> !other.equals(id)).toList();
-      sink.accept(new BulkItem(row.line(), id, guard, 0, source, others));
+      sink.accept(
+          new BulkItem(row.line(), id, guard, 0, source, id.equals(former) ? null : former));
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.tools.client.ClientJson;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,6 +25,13 @@ class IdsTest {
     assertThat(
             ids(List.of("company_id", "jobId"), "{'jobId':'7~2'}", "{'jobId':7}", "{'jobId':7.0}"))
         .containsExactly("7~2", "7", "7~3");
+  }
+
+  @Test
+  void anOwnIdMayLookLikeAPlaceholderIfTheUserVouchesForIt() {
+    var row = new FileRow.Listing(1, ClientJson.object(), TextNode.valueOf("NA"));
+
+    assertThat(Ids.own().stated(row)).isEqualTo(new Ids.Id("NA", false));
   }
 
   private static List<String> ids(List<String> fields, String... rows) {

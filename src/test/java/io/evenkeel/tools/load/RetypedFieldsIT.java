@@ -3,6 +3,7 @@ package io.evenkeel.tools.load;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Ids from content outlast a change of the index's types. */
+/** Ids from content should outlast a change of the index's types. */
 class RetypedFieldsIT {
   private static final String HEADINGS = "title,grade,posted,open,hours\n";
   private static final int ROWS = 200;
@@ -28,6 +29,7 @@ class RetypedFieldsIT {
   @TempDir Path folder;
 
   @Test
+  @KnownBug(value = "reload-doubles-after-a-type-changes", failsAt = "after the change")
   void fieldsLoseTheirTypesOneAfterAnother() throws Exception {
     List<String> ids = load(FEED);
     assertThat(ids).hasSize(ROWS);
@@ -37,40 +39,31 @@ class RetypedFieldsIT {
       fields += ",'%s':{'type':'keyword'}".formatted(name);
       retype("{'properties':{" + fields + "}}");
 
-      assertThat(load(FEED)).as(name).hasSameSizeAs(ids).hasSameElementsAs(ids);
+      assertThat(load(FEED))
+          .as("after the change of " + name)
+          .hasSameSizeAs(ids)
+          .hasSameElementsAs(ids);
     }
   }
 
   @Test
+  @KnownBug(value = "reload-doubles-after-a-type-changes", failsAt = "after the change")
   void rowsOfBeforeAndAfterAFieldGainedItsTypeAreBothFound() throws Exception {
     cluster.send("PUT", "/jobs", "{\"mappings\":{\"dynamic\":false}}").orThrow();
     load(FEED);
     addField("grade", "long");
 
-    assertThat(load(FEED + "Vet,3,1/31/2024,t,\n")).hasSize(ROWS + 1);
+    assertThat(load(FEED + "Vet,3,1/31/2024,t,\n")).as("after the change").hasSize(ROWS + 1);
     addField("posted", "date");
-    assertThat(load(FEED + "Vet,3,1/31/2024,t,\n")).hasSize(ROWS + 1);
+    assertThat(load(FEED + "Vet,3,1/31/2024,t,\n")).as("after the change").hasSize(ROWS + 1);
   }
 
   @Test
-  void aFileInAnotherSpellingIsFoundToo() throws Exception {
-    load(FEED);
-    retype("{'properties':{'grade':{'type':'keyword'}}}");
+  void rowsThatAnotherTypeWouldMakeEqualStayApart() throws Exception {
+    String old = "{\"title\":\"Cook\",\"region\":null}\n{\"title\":\"Vet\",\"region\":\"EU\"}\n";
+    load(old);
 
-    assertThat(load(FEED.replace("1/31/2024", "01/31/2024").replace(",t,", ",TRUE,")))
-        .hasSize(ROWS);
-  }
-
-  @Test
-  void twoChangesAreFoundAmongManyTypedFields() throws Exception {
-    String wide =
-        "title"
-            + repeat(40, ",n%d"::formatted)
-            + repeat(ROWS, row -> "\nNurse" + ("," + row).repeat(40));
-    load(wide);
-    retype("{'properties':{'n38':{'type':'keyword'},'n39':{'type':'keyword'}}}");
-
-    assertThat(load(wide)).hasSize(ROWS);
+    assertThat(load("{\"title\":\"Cook\",\"region\":\"NA\"}\n" + old)).hasSize(3);
   }
 
   @Test
