@@ -95,12 +95,20 @@ class HttpLimitsTest extends EchoingServer {
   }
 
   @Test
-  void clientsThatDoNotReadHoldOnlyTheBudgetAndAreCutOff() throws Exception {
-    var memory = new MemoryBudget(50 << 20);
-    listen(memory, SHORT.multipliedBy(10), LONG);
+  void clientsThatDoNotReadHoldOnlyTheBudget() throws Exception {
+    listen(new MemoryBudget(50 << 20), LONG, LONG);
     client.head("GET /_large/30").replyWithoutBody();
     try (var other = new RawClient(server.port())) {
       assertThat(other.head("GET /_large/30").reply().status()).isEqualTo(429);
+    }
+  }
+
+  @Test
+  void andAreCutOff() throws Exception {
+    var memory = new MemoryBudget(50 << 20);
+    listen(memory, SHORT.multipliedBy(10), LONG);
+    assertThat(client.head("GET /_large/30").replyWithoutBody().status()).isEqualTo(200);
+    try (var other = new RawClient(server.port())) {
       while (memory.usedBytes() > 0) {
         Thread.sleep(5);
       }

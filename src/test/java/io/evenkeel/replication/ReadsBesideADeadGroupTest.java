@@ -8,14 +8,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadsBesideADeadGroupTest {
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aLargeReadGetsTheIdsOfEveryOtherGroup(boolean silently) {
+  @CsvSource({"true, 2000, 5", "false, 2000, 5", "true, 10000, 2"})
+  void aLargeReadGetsTheIdsOfEveryOtherGroup(boolean silently, int count, int seconds) {
     var rig = new Rig(9, 9, 1);
-    List<String> ids = rig.load("job", 2_000);
+    List<String> ids = rig.load("job", count);
     List<Integer> dead = rig.group().inSyncServers();
     for (int server : dead) {
       if (silently) {
@@ -25,7 +25,8 @@ class ReadsBesideADeadGroupTest {
       }
     }
 
-    List<ReadResult> read = rig.await(rig.router.read(rig.indexId(), ids, Duration.ofSeconds(5)));
+    List<ReadResult> read =
+        rig.await(rig.router.read(rig.indexId(), ids, Duration.ofSeconds(seconds)));
 
     assertThat(
             IntStream.range(0, ids.size())

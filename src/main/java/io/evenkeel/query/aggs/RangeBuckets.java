@@ -121,7 +121,8 @@ final class RangeBuckets {
     }
     return (double)
         dates.parse(
-            value.isNumber() ? String.valueOf(value.longValue()) : options.text(key), false);
+            value.canConvertToLong() ? String.valueOf(value.longValue()) : options.text(key),
+            false);
   }
 
   private AggPlan.Range stored(Range range) {

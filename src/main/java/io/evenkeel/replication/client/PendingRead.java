@@ -2,6 +2,7 @@ package io.evenkeel.replication.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.map.Ranges;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Wanted;
 import io.evenkeel.runtime.ApiException;
@@ -9,7 +10,9 @@ import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -58,6 +61,7 @@ final class PendingRead {
 
   private final Queue<Lookup> unasked;
   private final ReadResult[] results;
+  private final BitSet unanswering = new BitSet(0);
   private int unanswered;
   private int asked;
   private int askedInRound;
@@ -136,6 +140,16 @@ final class PendingRead {
 
   boolean hasUnasked() {
     return !unasked.isEmpty();
+  }
+
+  /** Asks for the ids of a group that does not answer after all others. */
+  void putLast(int group, Ranges ranges) {
+    if (hasUnasked() && !unanswering.get(group)) {
+      unanswering.set(group);
+      var last = new ArrayList<Lookup>();
+      unasked.removeIf(each -> ranges.groupOf(each.hash) == group && last.add(each));
+      unasked.addAll(last);
+    }
   }
 
   /** Takes back an id that has no answer yet, to ask for it after the others. */

@@ -462,7 +462,9 @@ final class ReadSender {
 
   /** An id that no member has answered for must not keep the rest of its read from being asked. */
   private void retry(ClusterMap map, Lookup lookup) {
-    if (lookup.tries >= map.groupOf(lookup.hash).inSync().size() && lookup.read.hasUnasked()) {
+    Group group = map.groupOf(lookup.hash);
+    lookup.read.putLast(group.id(), map.ranges());
+    if (lookup.tries >= group.inSync().size() && lookup.read.hasUnasked()) {
       lookup.read.askAgain(lookup);
       ask(map, lookup.read);
     } else {

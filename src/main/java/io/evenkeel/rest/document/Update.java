@@ -47,6 +47,9 @@ record Update(
     if (changes == null) {
       throw Invalid.request("script or doc is missing");
     }
+    if (body.path("if_seq_no").isNull() || body.path("if_primary_term").isNull()) {
+      throw Invalid.request("if_seq_no and if_primary_term must not be null");
+    }
     var flags = Json.scalars(body);
     flags.choice("scripted_upsert", "false");
     return new Update(

@@ -50,6 +50,8 @@ class ClientsSpellingsTest {
               "{'doc': {'pay': %%d}, 'if_seq_no': %s, 'if_primary_term': %s}"
                   .formatted(saved.get("_seq_no"), saved.get("_primary_term"));
 
+          String unset = "{'doc': {}, 'if_seq_no': null, 'if_primary_term': null}";
+          assertThat(run.send("POST", "/new/_update/1", unset).status()).isEqualTo(400);
           for (String clash :
               new String[] {"retry_on_conflict=1", "if_seq_no=9&if_primary_term=9"}) {
             assertThat(run.send("POST", "/new/_update/1?" + clash, change.formatted(1)).status())

@@ -47,4 +47,16 @@ class RangeFacetBoundsTest {
               .containsExactly("0", "2");
         });
   }
+
+  @Test
+  void aDatePastAllLongsIsRefused() {
+    play(
+        run -> {
+          run.ok("PUT", "/new", "{'mappings': {'properties': {'d': {'type': 'date'}}}}");
+          String search =
+              "{'aggs': {'a': {'date_range': {'field': 'd', 'ranges': [{'to': 1e19}]}}}}";
+
+          assertThat(run.send("POST", "/new/_search", search).status()).isEqualTo(400);
+        });
+  }
 }
