@@ -7,7 +7,7 @@ Kind: wrong answer
 
 **Cause.** A write is dated by its leader alone.
 
-**Fix.** While there is a log, each server and router compares its clock every second with a panel of up to five servers, [one for each machine](routers-machine-votes-twice.md). If most of them show its clock to be wrong, it uses their median. A sound clock is never changed.
+**Fix.** While there is a repository, each server and router compares its clock every second with a panel of up to five servers, [one for each machine](routers-machine-votes-twice.md). If most of them show its clock to be wrong, it uses their median. A sound clock is never changed.
 
 **What no design can do.** Two runs in which all clocks are 5 s fast, or all are right, look the same from inside. So do those in which one of two machines is fast, or the other slow. A reading is also uncertain by half its round trip. So the cut needs most clocks to be right, and an error of under about 40 ms passes. A node that has just started uses its own until the first replies.
 

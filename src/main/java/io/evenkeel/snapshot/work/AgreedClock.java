@@ -90,7 +90,9 @@ public final class AgreedClock implements InstantSource {
     this.own = own;
   }
 
-  /** It asks its peers only while some repository takes a log. */
+  /**
+   * It asks its peers while there is a repository, since a later log reaches back to its snapshots.
+   */
   public static AgreedClock start(Calls calls, Loop loop, MapSource maps, InstantSource own) {
     var clock = new AgreedClock(calls, loop, own);
     calls.serve(
@@ -139,7 +141,7 @@ public final class AgreedClock implements InstantSource {
   }
 
   private void poll() {
-    polling = map.featureLevel() >= LEVEL && Shipper.isNeededBy(map);
+    polling = map.featureLevel() >= LEVEL && SeenDefinitions.hasRepository(map);
     List<Address> peers = new ArrayList<>(polling ? panel() : List.of());
     votes = peers.remove(calls.self());
     // Those that have left the panel vote until enough of its members can.

@@ -77,11 +77,14 @@ public final class SeenDefinitions {
     return text == null ? null : Long.toHexString(Hashes.of(text));
   }
 
+  static boolean hasRepository(ClusterMap map) {
+    return map.registry().keySet().stream().anyMatch(key -> key.startsWith(Repository.KEYS));
+  }
+
   private synchronized void note(ClusterMap map, long nowMillis) {
     if (map.version() > version && map.featureLevel() >= LEVEL && Timeline.mayDiffer(noted, map)) {
       var before = new LinkedHashSet<>(timeline.all());
-      if (!before.isEmpty()
-          || map.registry().keySet().stream().anyMatch(key -> key.startsWith(Repository.KEYS))) {
+      if (!before.isEmpty() || hasRepository(map)) {
         timeline.note(map, nowMillis);
         timeline.trim(map);
       }

@@ -120,6 +120,21 @@ class WrongClocksTest {
         });
   }
 
+  @Test
+  void aSnapshotFromBeforeTheLogIsNotDatedByAFastRouter() {
+    play(
+        run -> {
+          skewRouters(run, 3_600);
+          run.ok("PUT", SnapshotRun.REPOSITORY, "{'type': 'fs', 'settings': {'location': 'r'}}");
+          run.snapshot();
+          run.register("1s");
+          skewRouters(run, 0);
+          run.add(2);
+          run.pass(5);
+          assertThat(run.restoredUntil("latest")).as("listings at latest").isEqualTo(2);
+        });
+  }
+
   private static void skewRouters(BackupScript run, int seconds) {
     run.cluster.routers.forEach(
         router -> run.cluster.whole.clockErrors.put(router.address, Duration.ofSeconds(seconds)));
