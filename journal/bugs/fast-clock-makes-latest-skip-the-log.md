@@ -11,6 +11,6 @@ Kind: lost data
 
 **What is left.** A snapshot is still dated too late if no two machines with servers outvote the router, or if it was taken before feature level 16. `latest` then gives it alone, until the log reaches that date.
 
-**Test.** `WrongClocksTest.aSnapshotFromBeforeTheLogIsNotDatedByAFastRouter`.
+**Test.** `WrongClocksTest.aSnapshotFromBeforeTheLogIsNotDatedByAFastRouter`. `latestHasTheLogThoughOneMachineCannotOutvoteAFastRouter`, a `@KnownBug`, shows what is left.
 
 **Cost.** Up to five small calls a second from each node, in a cluster that has a repository and no log.

@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import static io.evenkeel.sim.cluster.BackupScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -122,17 +123,32 @@ class WrongClocksTest {
 
   @Test
   void aSnapshotFromBeforeTheLogIsNotDatedByAFastRouter() {
-    play(
-        run -> {
-          skewRouters(run, 3_600);
-          run.ok("PUT", SnapshotRun.REPOSITORY, "{'type': 'fs', 'settings': {'location': 'r'}}");
-          run.snapshot();
-          run.register("1s");
-          skewRouters(run, 0);
-          run.add(2);
-          run.pass(5);
-          assertThat(run.restoredUntil("latest")).as("listings at latest").isEqualTo(2);
-        });
+    play(WrongClocksTest::assertLatestFollowsAFastRoutersSnapshot);
+  }
+
+  @Test
+  @KnownBug(value = "fast-clock-makes-latest-skip-the-log", failsAt = "listings at latest")
+  void latestHasTheLogThoughOneMachineCannotOutvoteAFastRouter() {
+    new BackupScript(
+            _ -> new SimCluster.Shape(1, 2, 1, 4, 2, 1),
+            run -> {
+              var errors = run.cluster.whole.clockErrors;
+              errors.put(run.cluster.servers.getFirst().address, Duration.ofHours(1));
+              assertLatestFollowsAFastRoutersSnapshot(run);
+            })
+        .run();
+  }
+
+  private static void assertLatestFollowsAFastRoutersSnapshot(BackupScript run) {
+    skewRouters(run, 3_600);
+    run.ok("PUT", SnapshotRun.REPOSITORY, "{'type': 'fs', 'settings': {'location': 'r'}}");
+    run.snapshot();
+    run.cluster.whole.clockErrors.clear();
+    run.pass(3);
+    run.register("1s");
+    run.add(2);
+    run.pass(5);
+    assertThat(run.restoredUntil("latest")).as("listings at latest").isEqualTo(2);
   }
 
   private static void skewRouters(BackupScript run, int seconds) {
