@@ -107,6 +107,10 @@ record DefinitionDates(SortedMap<String, Long> dates) {
     return Collections.unmodifiableMap(entries);
   }
 
+  boolean hasChangeOfAlias(long indexId, String alias) {
+    return dates.containsKey(new Part("aliases", alias).key(indexId));
+  }
+
   private long dateOf(String key) {
     return dates.getOrDefault(key, dates.getOrDefault(HORIZON, 0L));
   }

@@ -160,13 +160,14 @@ public final class MapMerger {
             .pinnedAt(pinned.lineage().pinnedAt());
     ChangeDates items = ChangeDates.of(later).mergedWith(ChangeDates.of(earlier));
     boolean dated = ChangeDates.areIn(later) && ChangeDates.areIn(earlier);
+    List<IndexInfo> indexes = indexes(map, found, lineage);
     return new ClusterMap(
         later.version(),
         IntStream.range(0, Math.max(later.servers().size(), earlier.servers().size()))
             .mapToObj(id -> server(id, later, earlier))
             .toList(),
         groups(later, earlier),
-        indexes(map, found, lineage),
+        dated ? new ForkedAliases(later, earlier).settledIn(indexes) : indexes,
         dated ? items.pinnedWords() : pinned.pinnedWords(),
         lineage,
         dated

@@ -8,6 +8,7 @@ import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,68 @@ class ForkedMapsTest {
 
     assertThat(maps).allMatch(each -> MapMerger.covers(maps.getLast(), each));
     assertThat(maps.getLast().registry().toString().length()).isLessThan(8_000);
+  }
+
+  @Test
+  void anAliasThatBothMovedNamesOneIndex() {
+    ClusterMap base = create(create(create(START, "a", "{\"jobs\": {}}"), "b", "{}"), "c", "{}");
+    ClusterMap other = move(base, "c");
+
+    for (ClusterMap merged : merges(move(base, "b"), other)) {
+      assertThat(namedByJobs(merged)).singleElement().isIn("b", "c");
+      assertThat(namedByJobs(MapMerger.merge(merged, other))).isEqualTo(namedByJobs(merged));
+    }
+  }
+
+  @Test
+  void anAliasThatBothRolledOverHasOneWriteIndex() {
+    ClusterMap base = create(START, "a", "{\"jobs\": {}}");
+    String written = "{\"jobs\": {\"is_write_index\": true}}";
+    ClusterMap later = create(set(base, "template", "1"), "c", written);
+
+    for (ClusterMap merged : merges(create(base, "b", written), later)) {
+      assertThat(namedByJobs(merged)).containsExactly("a", "c");
+    }
+  }
+
+  @Test
+  void eachSidesNewIndexStaysInASharedAlias() {
+    String shared = "{\"jobs\": {}}";
+    ClusterMap base = create(START, "a", shared);
+    ClusterMap later = create(set(base, "template", "1"), "c", shared);
+
+    for (ClusterMap merged : merges(create(base, "b", shared), later)) {
+      assertThat(namedByJobs(merged)).containsExactly("a", "b", "c");
+    }
+  }
+
+  private static List<String> namedByJobs(ClusterMap map) {
+    return map.indexes().stream()
+        .filter(index -> Schema.parse(index.definition()).aliases().has("jobs"))
+        .map(IndexInfo::name)
+        .toList();
+  }
+
+  private static ClusterMap move(ClusterMap map, String to) {
+    ClusterMap moved = map;
+    for (IndexInfo index : map.indexes()) {
+      var aliases = StrictJson.newObject();
+      if (index.name().equals(to)) {
+        aliases.putObject("jobs");
+      }
+      String changed = Schema.parse(index.definition()).withAliases(aliases);
+      moved = after(moved, new Command.UpdateIndex(index.id(), index.mappingVersion(), changed));
+    }
+    return moved;
+  }
+
+  private static ClusterMap create(ClusterMap map, String name, String aliases) {
+    String definition =
+        Schema.parse(Schema.define("{}".getBytes(UTF_8)))
+            .withAliases(StrictJson.stored(aliases).deepCopy());
+    var index = new Command.ChangeIndexes.NewIndex(name, definition, 1);
+    var expected = IndexInfo.mappingVersions(map.indexes());
+    return after(map, new Command.ChangeIndexes(1, expected, index, Map.of(), List.of()));
   }
 
   private static ClusterMap withAnIndex() {
