@@ -80,7 +80,8 @@ final class Reserves {
    * deletes the logs that it has flushed, so it ends with about as much room as it began with.
    */
   Runnable lendToOpen(long logBytes) {
-    long bytes = logBytes + RocksFolder.SMALL_FILES_BYTES;
+    // Tables can be larger than their log, since a blob file repeats its keys.
+    long bytes = logBytes + logBytes / 4 + RocksFolder.SMALL_FILES_BYTES;
     long nextWriteBytes = Math.min(logBytes, LARGEST_WRITE_BYTES);
     Runnable repayWrites = forWrites.lend(lacking(bytes));
     Runnable repayStarts = forStarts.lend(lacking(bytes));

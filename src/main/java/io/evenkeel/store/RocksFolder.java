@@ -2,6 +2,7 @@ package io.evenkeel.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -90,14 +92,24 @@ public record RocksFolder(Path path) {
    * Throws if the store is known to be damaged, or lacks a write that was synced. It changes no
    * sound record, whereas opening the store for writing discards the log from its first bad record
    * on.
+   *
+   * <p>A sound store loses the tables and blob files that its manifest does not name. An opening
+   * that was cut short leaves those, and the next may need their room.
    */
   void check(RocksSettings settings, SyncMark mark) throws IOException, RocksDBException {
+    for (Path unused : unusedIfSound(settings, mark)) {
+      Files.delete(unused);
+    }
+  }
+
+  private List<Path> unusedIfSound(RocksSettings settings, SyncMark mark)
+      throws IOException, RocksDBException {
     if (Files.exists(path.resolve(DAMAGE_MARK))) {
       throw damage("a read found it damaged");
     }
     try {
       checkFiles(mark);
-      checkReplay(settings, mark.read());
+      return checkReplay(settings, mark.read());
     } catch (IOException | RocksDBException e) {
       if (readFoundDamage(e)) {
         throw damage(String.valueOf(e.getMessage()));
@@ -116,9 +128,11 @@ public record RocksFolder(Path path) {
     checkLogs(marked);
   }
 
-  private void checkReplay(RocksSettings settings, OptionalLong synced) throws RocksDBException {
+  /** Returns the data files that are known to be unused. */
+  private List<Path> checkReplay(RocksSettings settings, OptionalLong synced)
+      throws IOException, RocksDBException {
     if (synced.isEmpty()) {
-      return;
+      return List.of();
     }
     var handles = new ArrayList<ColumnFamilyHandle>();
     try (RocksDB db =
@@ -129,7 +143,19 @@ public record RocksFolder(Path path) {
         throw damage(
             "its log is missing or unreadable for the last " + missing + " synced changes");
       }
+      return unusedBy(db);
     }
+  }
+
+  private List<Path> unusedBy(RocksDB db) throws IOException, RocksDBException {
+    Set<Path> live =
+        db.getLiveFiles(/* flushMemtable= */ false).files.stream()
+            .map(name -> Path.of(name).getFileName())
+            .collect(toSet());
+    return files().stream()
+        .filter(file -> DATA_FILE.matcher(file.getFileName().toString()).matches())
+        .filter(file -> !live.contains(file.getFileName()))
+        .toList();
   }
 
   /** Call it once the store is open, so that the next {@link #check} notices a shorter manifest. */

@@ -107,6 +107,32 @@ class FullStoreTest {
   }
 
   @Test
+  void theFilesOfAnOpeningThatWasCutShortMakeRoomForTheNext(@TempDir Path dir) throws Exception {
+    passesOnASmallDisk(CutOpening.class, dir);
+  }
+
+  static final class CutOpening {
+    private CutOpening() {}
+
+    public static void main(String[] args) throws IOException {
+      Path dir = Path.of(args[0]);
+      Path records = dir.resolve("records");
+      try (RocksDisk disk = RocksDisk.open(records)) {
+        write(disk, ROWS);
+        writeWithNoRoom(disk, dir);
+      }
+      Files.move(records.resolve(DiskReserve.NAME), records.resolve("000100.sst"));
+      Files.move(records.resolve("START-RESERVE"), records.resolve("000101.blob"));
+      leave(0, dir);
+
+      try (RocksDisk disk = RocksDisk.open(records)) {
+        assertThat(disk.get(Disk.Table.RECORDS, Keys.slot(0))).hasSize(5_000);
+        assertThat(disk.get(Disk.Table.RECORDS, Keys.slot(ROWS - 1))).hasSize(100_000);
+      }
+    }
+  }
+
+  @Test
   void itGrowsOnlyWithRoomToSpareAndARewriteDoesNotMakeItFull(@TempDir Path dir) throws Exception {
     passesOnASmallDisk(NearlyFull.class, dir);
   }
