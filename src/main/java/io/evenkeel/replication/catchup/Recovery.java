@@ -216,7 +216,9 @@ public final class Recovery {
     LogPoint best = best(group);
     List<Integer> awaited = host.map.awaitedBy(group);
     boolean found =
-        (mayGiveUp(group) || awaited.stream().anyMatch(this::vouches))
+        (mayGiveUp(group)
+                || awaited.stream().anyMatch(this::vouches)
+                || host.map.returnedHolders(group).stream().anyMatch(this::vouches))
             && candidates(group).anyMatch(report -> report.flaw() == Flaw.NONE)
             && candidates(group).allMatch(report -> report.applied().compareTo(best) <= 0);
     if (!found && !mayGiveUp(group) && warnedEpoch != group.epoch()) {
@@ -235,8 +237,8 @@ public final class Recovery {
   }
 
   private boolean vouches(int server) {
-    LogReport report = requireNonNull(heard.get(server)).report;
-    return report.flaw() == Flaw.NONE && report.last().position() > 0;
+    Heard last = heard.get(server);
+    return last != null && last.report.flaw() == Flaw.NONE && last.report.last().position() > 0;
   }
 
   /**

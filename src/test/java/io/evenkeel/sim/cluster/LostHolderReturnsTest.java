@@ -43,6 +43,38 @@ class LostHolderReturnsTest {
   }
 
   @Test
+  void itsDiskEndsTheWaitOfPartnersThatCameBackEmpty() {
+    assertThat(run.writeStallMillis()).isLessThan(15_000);
+    run.runMillis(2_000);
+    returnToEmptyPartners(run.backUp());
+
+    assertThat(cluster.map().serving(cluster.map().group(0))).hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void itsOldDiskDoesNotEndThatWait() {
+    assertThat(run.writeStallMillis()).isLessThan(15_000);
+    List<MemoryDisk> old = run.backUp();
+    assertThat(run.writeStallMillis()).isLessThan(15_000);
+    run.runMillis(2_000);
+    returnToEmptyPartners(old);
+
+    assertThat(cluster.map().serving(cluster.map().group(0))).isEmpty();
+  }
+
+  private void returnToEmptyPartners(List<MemoryDisk> backups) {
+    List<Integer> holders = cluster.map().group(0).holders();
+    int place = placeOf(holders.getFirst());
+    var disks = new ArrayList<>(run.backUp());
+    holders.forEach(holder -> disks.set(placeOf(holder), new MemoryDisk()));
+    disks.set(place, backups.get(place));
+    cluster.servers.forEach(ServerProcess::cutPower);
+    apply(new Command.DeclareLost(holders.getFirst()));
+    run.restartOn(disks);
+    run.runMillis(30_000);
+  }
+
+  @Test
   void aRestartThatWasProposedBeforeItReturnedIsRefused() {
     assertThat(run.writeStallMillis()).isLessThan(15_000);
     cluster.servers.forEach(ServerProcess::cutPower);
