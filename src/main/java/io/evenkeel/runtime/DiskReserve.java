@@ -98,8 +98,16 @@ public final class DiskReserve {
     if (before > 0 && bytes > 0) {
       shrink(bytes);
     }
-    return () ->
-        growTo(Math.min(before, heldBytes() + DiskSpace.of(folder).freeBytes() - MARGIN_BYTES));
+    return () -> growToward(before);
+  }
+
+  /** Takes back up to that much of a loan that was never repaid. */
+  public void regain(long bytes) {
+    growToward(Math.min(heldBytes() + bytes, wholeBytes(DiskSpace.of(folder))));
+  }
+
+  private void growToward(long bytes) {
+    growTo(Math.min(bytes, heldBytes() + DiskSpace.of(folder).freeBytes() - MARGIN_BYTES));
   }
 
   /** Takes from another what it lacks to hold that much. */

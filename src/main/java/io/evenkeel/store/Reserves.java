@@ -97,6 +97,13 @@ final class Reserves {
     };
   }
 
+  /** Deletes a file that an opening wrote on a loan, and keeps its room for starts. */
+  void reclaim(Path file) throws IOException {
+    long bytes = Files.size(file);
+    Files.delete(file);
+    forStarts.regain(bytes);
+  }
+
   /** Replaces what another program has taken of the loan. */
   private void makeUp(long bytes, long keptBytes) {
     if (heldBytes() > keptBytes) {

@@ -98,7 +98,7 @@ public record RocksFolder(Path path) {
    */
   void check(RocksSettings settings, SyncMark mark) throws IOException, RocksDBException {
     for (Path unused : unusedIfSound(settings, mark)) {
-      Files.delete(unused);
+      new Reserves(path).reclaim(unused);
     }
   }
 

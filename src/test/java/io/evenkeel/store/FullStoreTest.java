@@ -128,6 +128,7 @@ class FullStoreTest {
       try (RocksDisk disk = RocksDisk.open(records)) {
         assertThat(disk.get(Disk.Table.RECORDS, Keys.slot(0))).hasSize(5_000);
         assertThat(disk.get(Disk.Table.RECORDS, Keys.slot(ROWS - 1))).hasSize(100_000);
+        assertThat(Files.size(records.resolve("START-RESERVE"))).isGreaterThan(8 << 20);
       }
     }
   }
