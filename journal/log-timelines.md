@@ -16,7 +16,7 @@ A whole cluster that is put back from old disks uses map versions, index numbers
 | When to branch | When the disks went back | At every start of the cluster, each group would have to record its marks before its first write. |
 | Where the new log begins | At a hidden snapshot | Replaying the old branch up to the fork needs those marks. |
 | Some server kept its disk | The branch goes on, and lost writes stay in it | That server gives the map back, so no mark is used again. |
-| Every server began empty | The same, unless a group's mark falls | Drains during a repository's outage would lose its moments, and after a total loss `latest` would be nearly empty. |
+| Every server began empty | The same, unless a group's mark falls and its epoch has not risen. A server keeps the time of its empty start. | Drains during a repository's outage would lose its moments, and after a total loss `latest` would be nearly empty. |
 | Some running server is silent, and no other knows | Wait | A plain restart would pass for a return. |
 | Where the label goes | In the uuid | A new field would change the repository's format. |
 
@@ -31,4 +31,5 @@ A whole cluster that is put back from old disks uses map versions, index numbers
 - A return is noticed once the given-up history has written to the repository at feature level 16. Before that, only a falling mark shows it.
 - Disks from before the log was turned on, or from `2e4dda70`, do not prove that they dated their writes. `latest` is then refused until the next write, and the error names the end of the given-up branch.
 - A snapshot that begins while no server answers takes the last branch. If the disks turn out to be old, it fails and says so.
+- If the only servers that outlast a loss were down before it, they [pass for old disks](bugs/stale-survivor-passes-for-an-old-disk.md).
 - Two running copies of one cluster pass for each other's past, so they must not share a repository.

@@ -90,7 +90,7 @@ have bit 30 of that set and clear in turn. Numbers are big-endian.
 | log | position | An entry. |
 
 While a repository [takes a log](../docs/snapshots.md#restoring-to-a-moment), the family `log` also has each recent entry after five bytes of `ff`, by period, group, depth, epoch and position, with a link to the entry before it.
-After `fffffffffd` and a label, it has the time of that [branch's](log-timelines.md) newest file.
+After `fffffffffd` and a label, it has the time of that [branch's](log-timelines.md) newest file. With 2^48 for the label, it has the time at which the server last started empty.
 
 Listings of 256 bytes or more are in blob files, compressed with LZ4. Blob files
 are rewritten, oldest first, once a quarter of their bytes are garbage, or a thirty-second after a group was dropped. A copy sends the listings, tombstones and receipts as they are.

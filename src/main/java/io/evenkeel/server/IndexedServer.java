@@ -90,7 +90,8 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             host.headroom(),
             wiring::searches);
     SeenDefinitions.serve(host.calls(), host.loop(), host.maps(), host.store(), time);
-    Witness.serve(host.calls(), host.loop(), host.store(), time);
+    Witness.serve(
+        host.calls(), host.loop(), host.maps().current().featureLevel(), host.store(), time);
     var workshop = new Workshop(host.loop(), host.calls(), storage);
     workshop.offerByRepository(
         Work.Upload.class,

@@ -33,7 +33,7 @@ public record Stretch(
     return throughMillis == Long.MAX_VALUE;
   }
 
-  /** Whether the group is short of where it began, and so will use marks again. */
+  /** Whether the group is short of where it began. */
   public boolean falls() {
     return to.isBefore(from) && to.nextSeqNo() != from.nextSeqNo();
   }

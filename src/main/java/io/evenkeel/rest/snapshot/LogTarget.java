@@ -118,7 +118,7 @@ final class LogTarget {
     if (!branch.equals(Branch.UNLABELLED)
         && pieces.getFirst().parts().stream()
             .flatMap(part -> part.stretches().stream())
-            .anyMatch(Stretch::falls)) {
+            .anyMatch(this::usesMarksAgain)) {
       var _ = branching.giveUp(branch, 0, announcedMillis);
       throw new Outdated();
     }
@@ -130,6 +130,13 @@ final class LogTarget {
       turn.require();
       lastRound = new Log(archive.blobs()).append(branch, firstMillis + i, pieces.get(i));
     }
+  }
+
+  /** A group that lost writes falls too, but takes its next write in a later epoch. */
+  private boolean usesMarksAgain(Stretch stretch) {
+    return stretch.falls()
+        && parts.coordination().latest().join().groupOf(stretch.range().first()).epoch()
+            <= stretch.from().epoch();
   }
 
   /** Stores whatever is new in the global state, at a time when no index has a round. */

@@ -28,16 +28,28 @@ public final class Witness {
    * What a server knows of a branch.
    *
    * @param millis the time of the newest file that it has noted, or 0
-   * @param emptyMillis when this run began, if that was with no groups, or else 0
+   * @param emptyMillis when it last started with no groups, or 0 if that is not known
    */
   @Since(Branch.LEVEL)
   public record Testimony(long millis, long emptyMillis) {}
 
+  /** The number under which the last empty start is kept. Labels have 48 bits. */
+  private static final long EMPTY_START = 1L << 48;
+
   private Witness() {}
 
-  public static void serve(Calls calls, Loop loop, RecordStore store, InstantSource time) {
+  public static void serve(
+      Calls calls, Loop loop, int featureLevel, RecordStore store, InstantSource time) {
     var kept = new KeptTimes(store);
-    long emptyMillis = store.groups().isEmpty() ? time.millis() : 0;
+    boolean empty = store.groups().isEmpty();
+    long emptyMillis = empty ? time.millis() : kept.millis(EMPTY_START);
+    // A start at an earlier level is before every branch.
+    if (empty && featureLevel >= Branch.LEVEL) {
+      loop.execute(
+          () -> {
+            var _ = kept.raise(EMPTY_START, emptyMillis);
+          });
+    }
     calls.serve(
         NoteFile.class,
         loop,

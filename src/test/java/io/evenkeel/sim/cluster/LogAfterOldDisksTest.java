@@ -20,17 +20,20 @@ class LogAfterOldDisksTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 6})
   void writesThatUseMarksAgainAreShipped(int writes) {
-    play(
-        run -> {
-          run.begin("1s");
-          Runnable putBack = copyDisks(run);
-          IntStream.range(0, 3).forEach(_ -> run.ok("PUT", "/jobs/_doc/1", "{'run': 'lost'}"));
-          run.pass(3);
-          putBack.run();
-          IntStream.range(0, writes).forEach(_ -> run.ok("PUT", "/jobs/_doc/1", "{'run': 'new'}"));
-          assertThat(run.restoredUntil("latest")).isOne();
-          assertThat(run.get("/copy/_source/1")).contains("new");
-        });
+    var oneGroup = new SimCluster.Shape(3, 3, 1, 1, 3, 2);
+    new BackupScript(
+            _ -> oneGroup,
+            run -> {
+              run.begin("1s");
+              Runnable putBack = copyDisks(run);
+              IntStream.rangeClosed(101, 103).forEach(run::add);
+              run.pass(3);
+              putBack.run();
+              IntStream.rangeClosed(2, 1 + writes).forEach(run::add);
+              assertThat(ids(run, "latest"))
+                  .isEqualTo(IntStream.rangeClosed(1, 1 + writes).boxed().toList());
+            })
+        .run();
   }
 
   @Test
@@ -55,7 +58,8 @@ class LogAfterOldDisksTest {
         run -> {
           deleteAndPutBack(run);
           run.pass(15);
-          assertThat(run.restoredUntil(run.add(2))).isEqualTo(2);
+          assertThat(ids(run, run.add(2))).containsExactly(1, 2);
+          assertThat(ids(run, "latest")).containsExactly(1, 2);
         });
   }
 
@@ -69,6 +73,7 @@ class LogAfterOldDisksTest {
           Matcher next = Pattern.compile("until (\\S+Z)").matcher(refusal.toString());
           assertThat(next.find()).as("%s names a moment", refusal).isTrue();
           assertThat(ids(run, next.group(1))).containsExactly(1, 2);
+          assertThat(ids(run, "latest")).containsExactly(1, 2);
         });
   }
 
@@ -311,7 +316,7 @@ class LogAfterOldDisksTest {
     cluster.routers.forEach(RouterProcess::kill);
     cluster.servers.forEach(ServerProcess::kill);
     IntStream.range(0, cluster.coordinators.count()).forEach(cluster.coordinators::kill);
-    run.pass(1); // So that no message outlasts the stop.
+    run.operator.kill();
     meanwhile.run();
     cluster.maps.forget();
     IntStream.range(0, cluster.coordinators.count()).forEach(cluster.coordinators::start);

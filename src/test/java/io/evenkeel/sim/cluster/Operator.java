@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Sends commands from a node that never fails, and repeats each until its outcome is known. */
+/** Sends commands from a node that faults spare, and repeats each until its outcome is known. */
 final class Operator {
   private final SimNode node;
   private final MapFollower maps;
@@ -29,6 +29,13 @@ final class Operator {
     maps = MapFollower.start(cluster.config, node, node);
     maps.subscribe(Runnable::run, cluster.maps::saw);
     coordinators = new RemoteCoordinators(cluster.config, maps, node, node.calls());
+  }
+
+  /** Ends its node for good, and with it the map that it has. */
+  void kill() {
+    if (node.isAlive()) {
+      node.crash(false);
+    }
   }
 
   boolean idle() {
