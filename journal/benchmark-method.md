@@ -505,9 +505,41 @@ bin/compare $job --rounds 1 --keep --first 10 --warm-up 40 -- --seconds 15 --sam
 The later build's median peak is 1.17x the earlier one's. It led in every round, but the ranges overlap, so that gain is not certain. Flat out it is 1.15x, and the ranges do not overlap.
 After a restart it answers the searches that the earlier build refused with 429. Its router is no cheaper, its files are larger, and its writes are slower at its higher peak.
 
+## `6a238c3f` against `ed300521`
+
+The release `ed300521` and `6a238c3f` took turns on the same kind of machine, the release first, both under the later `bench`. There are 1.2M listings, 120 writes a second and 6 servers on 6 cores.
+
+```sh
+job="evenkeel:6@COMMIT=14000 --cores 6 --listings 1200000 --seed 5102 --dir compare"   # and a --port for each commit
+bin/compare $job --quick-load --load-only
+bin/compare $job --rounds 1 --keep --first 10 --warm-up 40 -- --seconds 15 --sample 50 --warm-up 8 --guess 14000
+```
+
+| Measure | `ed300521` | `6a238c3f` |
+|---|---|---|
+| Searches/s | 5,145; 5,986; 5,561 | 13,970; 16,285; 12,977 |
+| p50 ms | 25; 30; 29 | 21; 29; 23 |
+| p99 ms | 66; 99.6; 63 | 54; 87; 66 |
+| Write p99 ms | 89; 107; 65 | 63; 81; 66 |
+| CPU per search, µs | 823; 740; 774 | 344; 316; 382 |
+| Of that, each server | 111; 100; 104 | 40; 37; 44 |
+| Of that, the router | 147; 127; 140 | 103; 94; 113 |
+| Searches/s flat out | 5,986; 6,118; 5,326 | 16,477; 13,421; 12,310 |
+| Wrong, stale or partial answers | 0; 0; 0 | 0; 0; 0 |
+| The largest server, MiB with mapped files | 1,932; 1,926; 1,899 | 2,838; 2,815; 2,858 |
+| Files, GiB | 18 | 21 |
+| Seconds from restarting every node to green | 43; 34; 38 | 60; 35; 38 |
+| Correct searches/s in the next 10 s, of 7,007; the rest got a 429 | 865; 1,498; 1,471 | 4,105; 7,007; 7,007 |
+| Their p99, s | 3.1; 2.0; 2.5 | 1.7; 0.9; 1.1 |
+| Load, once, both at the same time on all 32 cores, listings/s | 8,137 | 10,860 |
+| Seconds that the machine's cores waited for its host | 1; 1; 3 | 2; 3; 4 |
+
+The median peak is 2.5x the release's, and 2.2x flat out. A server is 900 MiB larger, and the files 18%.
+In one step above the later build's peak, [26 searches failed](#twenty-six-failed-searches) otherwise than with a 429. The likely cause was [in `bench`](bugs/bench-meets-closed-connections.md).
+
 ## Twenty-six failed searches
 
-In the first round of `6a238c3f` [against the release](../docs/performance.md#against-the-last-release), a step of 15,120 searches a second ended after 1 s, with a p99 of 177 ms and 26 searches
+In the first round of `6a238c3f` [against the release](#6a238c3f-against-ed300521), a step of 15,120 searches a second ended after 1 s, with a p99 of 177 ms and 26 searches
 that `bench` counted as failed. That means a status other than 429, a broken connection or an unreadable reply. No fault had been injected. `bench` prints the reasons,
 but we had kept only each step's summary, and the nodes' logs went with the machine.
 

@@ -1,5 +1,7 @@
 # What the bug fixes after 2e4dda70 cost
 
+## At a fixed rate
+
 `2e4dda70` and `e9693adb` took turns, the older first, three times each on a 32-core AMD EPYC machine that ran nothing else. Each run had a new cluster of six servers:
 
 ```sh
@@ -24,3 +26,22 @@ Under heavy writes the newer build took 3%, 39% and 10% more CPU. We do not know
 The median write p99 there rose by 12%, though the ranges overlap. Each batch now [syncs twice](bugs/k8-rare-losses.md), which a slower disk would show more.
 
 The rate was fixed, so this does not compare peaks. Nor does it cover restarts, scrolls or searches of several steps, which now do more work.
+
+## The peak and the load
+
+`2e4dda70` and `5aa338d8` took turns in the same way under `bin/compare`. Each run loaded 1M listings into 12 new servers, restarted them on 12 cores, warmed up, and looked for the peak of `job` in steps of 15 s.
+There was no time for 2.4M. [Performance](../docs/performance.md#against-the-last-release) has the command and every run's figures.
+
+The median peak fell by 32%, and the load's rate by 8%. These are all the steps, in order. One that cannot hold ends early.
+
+| Run | Searches/s offered: p99 ms |
+|---|---|
+| `2e4dda70`, 1, on a busy host | 22,000: 207 after 1 s; 18,861: 154 after 2 s; 16,171: 84; **17,464: 58** |
+| `5aa338d8`, 1 | 22,000: 346 after 11 s; 20,370: 210 at once; **17,464: 65**; 18,861: 271 after 6 s |
+| `2e4dda70`, 2 | 22,000: 48; **25,661: 54**; 29,931: 161 after 1 s; 27,714: 126 after 7 s |
+| `5aa338d8`, 2 | 22,000: 433 after 9 s; 20,370: 183 at once; **17,464: 45**; 18,861: 386 after 6 s |
+| `2e4dda70`, 3 | 22,000: 52; 25,661: 81; 29,931: 138 after 1 s; **27,714: 85** |
+| `5aa338d8`, 3 | 22,000: 427 after 11 s; 20,370: 223 at once; **17,464: 51**; 18,861: 210 after 6 s |
+
+Flat out the newer build is only 5% slower, and it broke at nearly the same moments in all three runs. That suggests a stall that recurs, more than a higher cost for each search.
+If so, a step longer than 15 s could fail at a lower rate. We took no profile, and do not know the cause. Its p99 just after a restart was also higher in every round.
