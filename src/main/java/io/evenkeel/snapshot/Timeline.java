@@ -177,12 +177,17 @@ public final class Timeline {
     return of(key).reversed().stream().filter(each -> each.millis <= millis).findFirst();
   }
 
-  /** The index that was open under a name at that time, if one is known. */
+  /**
+   * The index that was open under a name at that time, if one is known. A timeline may begin late,
+   * as after an upgrade, so its first holder counts from its creation.
+   */
   public Optional<IndexId> holderOf(String name, long millis) {
-    return at(NAMES + name, millis)
+    Optional<Revision> then = at(NAMES + name, millis);
+    return then.or(() -> of(NAMES + name).stream().findFirst())
         .map(Revision::text)
         .map(key -> key.split("/", 3))
-        .map(parts -> new IndexId(name, Long.parseLong(parts[1]), Long.parseLong(parts[2])));
+        .map(parts -> new IndexId(name, Long.parseLong(parts[1]), Long.parseLong(parts[2])))
+        .filter(holder -> then.isPresent() || holder.createdMillis() < millis);
   }
 
   /** A key's revisions, the oldest first. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +49,22 @@ class TimelineTest {
       }
     }
     assertThat(router.stateHorizonMillis()).isPositive();
+  }
+
+  @Test
+  void onlyTheFirstKnownHolderOfANameHasHadItSinceItsCreation() {
+    var first = new IndexId("jobs", 2, 1_000);
+    var restored = new IndexId("jobs", 3, 7_000);
+    var timeline = new Timeline();
+    timeline.add(new Revision("name/jobs", 10, 5_000, Timeline.keyOf(first)));
+    timeline.add(new Revision("name/jobs", 11, 6_000, null));
+    timeline.add(new Revision("name/jobs", 13, 9_000, Timeline.keyOf(restored)));
+
+    assertThat(timeline.holderOf("jobs", 500)).isEmpty();
+    assertThat(timeline.holderOf("jobs", 2_000)).contains(first);
+    assertThat(timeline.holderOf("jobs", 8_000)).isEmpty();
+    assertThat(timeline.holderOf("jobs", 9_000)).contains(restored);
+    assertThat(timeline.holderOf("firms", 2_000)).isEmpty();
   }
 
   private static Map<String, String> stateAt(Timeline timeline, long millis) {

@@ -226,17 +226,24 @@ public record RestoredIndexes(Indexes indexes) {
   /** As with an export, an index joins an alias only if no search can then find a listing twice. */
   private static void give(
       Alias alias, Set<String> sharers, OpenIndex index, CatalogChange change) {
+    if (change.before().index(alias.name) != null) {
+      return;
+    }
     List<OpenIndex> holders =
         change.before().all().stream()
-            .filter(
-                other -> other.name().equals(alias.name) || change.aliasesOf(other).has(alias.name))
+            .filter(other -> change.aliasesOf(other).has(alias.name))
             .toList();
     if (sharers.containsAll(OpenIndex.names(holders))) {
       ObjectNode options = alias.options.deepCopy();
-      if (holders.stream()
-          .anyMatch(
-              other ->
-                  change.aliasesOf(other).path(alias.name).path("is_write_index").asBoolean())) {
+      if (options.path("is_write_index").asBoolean()
+          && holders.stream()
+              .anyMatch(
+                  other ->
+                      change
+                          .aliasesOf(other)
+                          .path(alias.name)
+                          .path("is_write_index")
+                          .asBoolean())) {
         options.remove("is_write_index");
       }
       change.aliasesOf(index).set(alias.name, options);

@@ -52,4 +52,34 @@ class RestoredAliasesTest {
               .containsExactlyInAnyOrder("xfirms", "xjobs");
         });
   }
+
+  @Test
+  void anAliasStaysAwayIfARestoredIndexTakesItsName() {
+    play(
+        run -> {
+          run.ok("PUT", "/firms-1", "{'aliases': {'firms': {}, 'all': {}}}");
+          run.ok("PUT", "/firms-2", "{'aliases': {'firms': {}, 'all': {}}}");
+          run.begin("1m");
+          run.ok("DELETE", "/firms-1,firms-2", "");
+          String body = "{'indices': 'firms-*', 'rename_pattern': '-1', 'rename_replacement': ''}";
+          run.ok("POST", RESTORE, body);
+          assertThat(run.ok("GET", "/firms,firms-2/_alias", "").findValues("aliases"))
+              .hasSize(2)
+              .allMatch(own -> own.has("all") && !own.has("firms"));
+        });
+  }
+
+  @Test
+  void anIndexThatTookNoWritesThroughItsAliasStillTakesNone() {
+    play(
+        run -> {
+          run.ok("PUT", "/active", "{'aliases': {'firms': {'is_write_index': true}}}");
+          run.ok("PUT", "/archive", "{'aliases': {'firms': {'is_write_index': false}}}");
+          var before = run.ok("GET", "/_alias/firms", "");
+          run.begin("1m");
+          run.ok("DELETE", "/archive", "");
+          run.ok("POST", RESTORE, "{'indices': 'archive'}");
+          assertThat(run.ok("GET", "/_alias/firms", "")).isEqualTo(before);
+        });
+  }
 }
