@@ -10,8 +10,10 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -289,6 +291,28 @@ class LostMapTest extends RestorableCluster {
 
     assertServersGoOnWith(kept, "first", "later", "later-" + id);
     assertThat(rig.leadersMap().indexes()).containsAll(kept.indexes());
+  }
+
+  @Test
+  @KnownBug(value = "slow-clock-gives-the-name-to-the-new-index", failsAt = "keeps its name")
+  void evenIfItsRoutersClockWasSlow() {
+    List<byte[]> backup = stores();
+    create("later");
+    ClusterMap kept = restore(backup);
+    climbPast(kept);
+    List<Rig.Follower> empty = THREE.stream().map(rig::server).toList();
+    var backdated = new Command.ChangeIndexes.NewIndex("later", "{}", 0);
+    var expected = IndexInfo.mappingVersions(rig.leadersMap().indexes());
+    apply(new Command.ChangeIndexes(-1, expected, backdated, Map.of(), List.of()));
+    empty.forEach(server -> server.node().crash(false));
+
+    THREE.forEach(i -> rig.restart(i, kept));
+    rig.world.runFor(LONG);
+
+    assertThat(rig.leadersMap().indexes()).hasSize(3);
+    assertThat(rig.leadersMap().indexes())
+        .as("the first keeps its name")
+        .containsAll(kept.indexes());
   }
 
   @Test
