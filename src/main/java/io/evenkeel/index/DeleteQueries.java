@@ -47,7 +47,7 @@ public final class DeleteQueries {
     int place = 0;
     try (var listings = new ListingsIndex(Schema.parse(index.definition()))) {
       writes.forEach(write -> listings.add(listingOf(write)));
-      for (; place < queries.size() && isExact(queries.get(place), index); place++) {
+      for (; place < queries.size() && isExact(queries.get(place), index, writes); place++) {
         Plan plan = PLANS.decode(queries.get(place).plan()).withTopN(writes.size());
         for (Hit hit : listings.search(plan).hits()) {
           first.putIfAbsent(hit.id(), place);
@@ -64,10 +64,11 @@ public final class DeleteQueries {
     return first;
   }
 
-  /** Even a new field can change what a query means. */
-  private static boolean isExact(DeleteQuery query, IndexInfo index) {
+  /** Even a new field can change what a query means, and a write may know of one first. */
+  private static boolean isExact(DeleteQuery query, IndexInfo index, List<WriteOp> writes) {
     return query.plan().length > 0
         && query.mappingVersion() == index.mappingVersion()
+        && writes.stream().allMatch(write -> write.mappingVersion() <= query.mappingVersion())
         && Schema.parse(index.definition()).problem() == null;
   }
 

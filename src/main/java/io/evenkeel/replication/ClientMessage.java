@@ -50,7 +50,7 @@ public sealed interface ClientMessage extends Message {
       return request != null && stalledNanos != null && request.earliestNanos() - stalledNanos < 0;
     }
 
-    /** Whether a later delete by query that matches the request's write gets it refused. */
+    /** Whether a write gives way to a later delete by query, and to the deletion of its index. */
     public boolean yieldsToDeletes(WriteOp.@Nullable Arrival request) {
       return request != null && request.yieldsIfHeldUp() && (request.waited() || isHeldUp(request));
     }

@@ -44,6 +44,14 @@ class DeleteQueriesTest {
         .allMatch(Map.of("a", 0, "twice", 0, "b", 1, "c", 1)::equals);
   }
 
+  @Test
+  void soDoesOneThatIsOlderThanAWritesMappingThoughTheLeaderLacksThat() {
+    List<DeleteQuery> byNewField = List.of(query("{'term': {'campaign': 1}}"));
+    List<WriteOp> bringingIt = List.of(put("a", "{'campaign': 1}", 2));
+
+    assertThat(DeleteQueries.firstMatches(INDEX, byNewField, bringingIt)).isEqualTo(Map.of("a", 0));
+  }
+
   private static Map<String, Integer> firstMatches(DeleteQuery... queries) {
     return DeleteQueries.firstMatches(INDEX, List.of(queries), WRITES);
   }
@@ -55,10 +63,14 @@ class DeleteQueriesTest {
   }
 
   private static WriteOp put(String id, String source) {
+    return put(id, source, 1);
+  }
+
+  private static WriteOp put(String id, String source, int mappingVersion) {
     return new WriteOp(
         WriteOp.Kind.INDEX,
         1,
-        1,
+        mappingVersion,
         id,
         json(source),
         new long[0],

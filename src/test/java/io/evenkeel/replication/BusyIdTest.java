@@ -97,6 +97,44 @@ class BusyIdTest {
     assertThat(rig.get("a")).isEqualTo(found);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void theLastRequestToReplaceAListingPutsItBackThoughEarlierDeletesFollowItsOwn(int deletes) {
+    rig.put("a", "first");
+    rig.run(1);
+    WriteOp delete = WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE);
+    var earlier = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
+    rig.run(0.05);
+    var last = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), true);
+    rig.run(1);
+    rig.await(rig.otherRouter.write(List.of(delete.arrived(last))));
+    for (int i = 0; i < deletes; i++) {
+      assertThat(Rig.status(rig.write(delete.arrived(earlier)))).isNotEqualTo(429);
+    }
+
+    assertThat(rig.write(rig.op("a", "earlier").arrived(earlier))).isEqualTo(WriteErrors.LATE);
+    rig.await(rig.otherRouter.write(List.of(rig.op("a", "last").arrived(last))));
+
+    assertThat(rig.get("a")).isEqualTo("last");
+  }
+
+  @Test
+  void butNotIfALaterDeleteFollowsItsOwn() {
+    rig.put("a", "first");
+    rig.run(1);
+    WriteOp delete = WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE);
+    var replacing = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
+    rig.run(0.05);
+    var deleting = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
+    rig.run(0.05);
+    var editing = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
+    written(rig.write(rig.op("a", "edited").arrived(editing)));
+    written(rig.write(delete.arrived(replacing)));
+    rig.write(delete.arrived(deleting));
+
+    assertThat(rig.write(rig.op("a", "back").arrived(replacing))).isEqualTo(WriteErrors.LATE);
+  }
+
   @Test
   void aRequestsWritesToOneIdAreJudgedInTheirOrder() {
     written(rig.write(versioned(1)));

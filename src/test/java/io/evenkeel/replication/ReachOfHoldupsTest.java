@@ -146,6 +146,21 @@ class ReachOfHoldupsTest {
   }
 
   @Test
+  void aRequestThatHasWaitedForTheCoordinatorsGivesWayToTheDeletionOfItsIndex() {
+    rig.run(3);
+    long index = rig.indexId();
+    WriteOp.Arrival request = now(rig.router).afterLongWait();
+    WriteOp question = WriteOp.delete(index, 0, "new", Condition.NEVER);
+    rig.run(1);
+    rig.coordinator.apply(new Command.DeleteIndex(index));
+    rig.run(1);
+
+    assertThat(rig.write(question.arrived(request))).isEqualTo(WriteErrors.LATE);
+    assertThat(rig.write(question.arrived(request.merging()))).isEqualTo(WriteErrors.LATE);
+    assertThat(ask(index, request, "new")).as("if its alias has moved").containsExactly(409);
+  }
+
+  @Test
   void aWriteToADeletedIndexCountsThoughItsLeaderHasForgottenIt() {
     rig.run(3);
     long index = rig.indexId();

@@ -2,39 +2,53 @@ package io.evenkeel.replication.log;
 
 import io.evenkeel.replication.WriteOp.Arrival;
 import io.evenkeel.store.Listing;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
+import io.evenkeel.store.Stamps;
+import java.util.LinkedHashMap;
 
 /**
- * The last deletes that removed what a slightly later request wrote. Their tombstones have that
- * request's date, which must not keep their own requests from putting the listings back.
+ * The last tombstones whose stamps mix the dates of racing requests. Each has one request that has
+ * deleted the listing, and that those stamps must not keep from putting it back.
  */
 final class RacedDeletes {
   private static final int MOST = 1_024;
 
-  private record Delete(long router, long arrivedNanos, long indexId, long seqNo) {
-    Delete(long router, Arrival request, Listing tombstone) {
-      this(router, request.nanos(), tombstone.indexId(), tombstone.seqNo());
+  private record Tombstone(long indexId, long seqNo) {
+    Tombstone(Listing deleted) {
+      this(deleted.indexId(), deleted.seqNo());
     }
   }
 
-  private final LinkedHashSet<Delete> deletes = new LinkedHashSet<>();
+  private record Deleter(long router, long arrivedNanos, boolean last) {}
 
-  /** Takes every write that is logged. One that did not have to be in time excuses no other. */
-  void note(long router, @Nullable Arrival request, @Nullable Listing before, Listing after) {
-    if (request == null || !request.yields() || before == null || !after.deleted()) {
+  private final LinkedHashMap<Tombstone, Deleter> deleters = new LinkedHashMap<>();
+
+  /**
+   * Takes a delete that is logged.
+   *
+   * @param last whether no request that is known to be later has written the id
+   */
+  void note(long router, Arrival request, boolean last, Listing before, Listing after) {
+    if (after.stamps().routerNanos() == request.nanos()) {
       return;
     }
-    boolean raced = after.stamps().routerNanos() != request.nanos();
-    if (raced && (!before.deleted() || isOwn(router, request, before))) {
-      deletes.add(new Delete(router, request, after));
-      if (deletes.size() > MOST) {
-        deletes.removeFirst();
-      }
+    if (last || !before.deleted() || isOwn(router, request, before)) {
+      deleters.put(new Tombstone(after), new Deleter(router, request.nanos(), last));
+    } else if (deleterOf(before).last) {
+      deleters.put(new Tombstone(after), deleterOf(before));
+    }
+    if (deleters.size() > MOST) {
+      deleters.pollFirstEntry();
     }
   }
 
   boolean isOwn(long router, Arrival request, Listing tombstone) {
-    return deletes.contains(new Delete(router, request, tombstone));
+    Deleter deleter = deleterOf(tombstone);
+    return deleter.router == router && deleter.arrivedNanos == request.nanos();
+  }
+
+  private Deleter deleterOf(Listing tombstone) {
+    Stamps stamps = tombstone.stamps();
+    return deleters.getOrDefault(
+        new Tombstone(tombstone), new Deleter(stamps.router(), stamps.routerNanos(), true));
   }
 }

@@ -216,10 +216,19 @@ final class Sequencer {
     edits.add(new Edit.Write(after, first));
     analyses.add(op.analysis());
     leader.recent.add(op.indexId(), hash, after.stamps());
-    leader.raced.note(part.request().router(), op.arrival(), before, after);
+    noteRace(op.arrival(), before, after);
     leader.barriers.raise(id, dates.cameAt());
     return new Receipt.Item(
         Versions.fate(op, before), after.version(), after.seqNo(), after.term());
+  }
+
+  /** A delete that did not have to be in time excuses no other write. */
+  private void noteRace(
+      WriteOp.@Nullable Arrival request, @Nullable Listing before, Listing after) {
+    if (request != null && request.yields() && before != null && after.deleted()) {
+      boolean last = dates.judge(request, before.stamps(), part, true) != Verdict.LATE;
+      leader.raced.note(part.request().router(), request, last, before, after);
+    }
   }
 
   private Listing versionAfter(
@@ -284,7 +293,7 @@ final class Sequencer {
     }
     long time = dates.laterFrom(arrival, part);
     boolean yields = part.isHeldUp(arrival) ? arrival.yieldsIfHeldUp() : arrival.yields();
-    if ((part.yieldsToDeletes(arrival) && deletes.mayMatch(op, leader.serverNanos(time)))
+    if ((part.yieldsToDeletes(arrival) && mayFollowDeletion(op, time))
         || (yields && mayFollowUnstamped(op, time))) {
       return part.stage() == Stage.FRESH ? Verdict.VAGUE : Verdict.LATE;
     }
@@ -305,11 +314,15 @@ final class Sequencer {
     return dates.judge(arrival, stamps, part, revives);
   }
 
+  /** Whether it may undo the deletion of its index, or a delete by query from after that time. */
+  private boolean mayFollowDeletion(WriteOp op, long time) {
+    return (asksAboutDeletedIndex(op) && !op.condition().equals(Condition.MOVED))
+        || deletes.mayMatch(op, leader.serverNanos(time));
+  }
+
   /** Whether a request that came after that time may have dealt with the id, and left no stamps. */
   private boolean mayFollowUnstamped(WriteOp op, long time) {
-    boolean undoesDeletion = part.isHeldUp(op.arrival()) && !op.condition().equals(Condition.MOVED);
-    return asksAboutDeletedIndex(op)
-        && (undoesDeletion || leader.recent.mayLack(op.indexId(), time, dates.now()));
+    return asksAboutDeletedIndex(op) && leader.recent.mayLack(op.indexId(), time, dates.now());
   }
 
   private boolean asksAboutDeletedIndex(WriteOp op) {

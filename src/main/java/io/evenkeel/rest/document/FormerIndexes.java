@@ -23,30 +23,30 @@ final class FormerIndexes {
       WriteErrors.unavailable(
           "its alias has moved, and the index that it left did not answer; the write was not applied");
 
-  private record Meaning(long indexId, String indexName) {}
+  /** Its {@code arrival} tells whether the request had waited long when it met this meaning. */
+  private record Meaning(long indexId, String indexName, WriteOp.Arrival arrival) {}
 
   /** It has no {@code former} if that index is deleted. */
-  private record Question(PendingAction job, Meaning meaning, @Nullable OpenIndex former) {}
+  private record Question(
+      PendingAction job, Meaning meaning, @Nullable OpenIndex former, WriteOp.Arrival arrival) {}
 
   private final Indexes indexes;
   private final DocumentClient documents;
-  private final WriteOp.Arrival arrival;
   private final Permit permit;
 
   /** Oldest first. The last is where the name's jobs are aimed. */
   private final Map<String, List<Meaning>> meaningsByName = new HashMap<>();
 
-  FormerIndexes(Indexes indexes, DocumentClient documents, WriteOp.Arrival arrival, Permit permit) {
+  FormerIndexes(Indexes indexes, DocumentClient documents, Permit permit) {
     this.indexes = indexes;
     this.documents = documents;
-    this.arrival = arrival;
     this.permit = permit;
   }
 
-  void note(String name, @Nullable OpenIndex meant) {
+  void note(String name, @Nullable OpenIndex meant, WriteOp.Arrival arrival) {
     List<Meaning> meanings = meaningsOf(name);
     if (meant != null && (meanings.isEmpty() || meanings.getLast().indexId != meant.id())) {
-      meanings.add(new Meaning(meant.id(), meant.name()));
+      meanings.add(new Meaning(meant.id(), meant.name(), arrival));
     }
   }
 
@@ -56,9 +56,7 @@ final class FormerIndexes {
    */
   boolean refuseLate(List<PendingAction> jobs) {
     var questions = new ArrayList<Question>();
-    jobs.stream()
-        .filter(job -> job.arrival(arrival).yieldsIfHeldUp())
-        .forEach(job -> addQuestions(job, questions));
+    jobs.forEach(job -> addQuestions(job, questions));
     if (questions.isEmpty()) {
       return true;
     }
@@ -84,7 +82,12 @@ final class FormerIndexes {
     List<Meaning> meanings = meaningsOf(job.action().index());
     for (int move = job.movesJudged(); move < meanings.size() - 1; move++) {
       Meaning meaning = meanings.get(move);
-      questions.add(new Question(job, meaning, indexes.catalog().index(meaning.indexId)));
+      // A wait that began after the name had left an index is no concern of that index.
+      WriteOp.Arrival arrival = meanings.get(move + 1).arrival;
+      if (job.arrival(arrival).yieldsIfHeldUp()) {
+        questions.add(
+            new Question(job, meaning, indexes.catalog().index(meaning.indexId), arrival));
+      }
     }
   }
 
@@ -95,7 +98,7 @@ final class FormerIndexes {
     boolean madeAnew = target.equals(action.index()) || target.equals(question.meaning.indexName);
     Condition condition = madeAnew ? Condition.NEVER : Condition.MOVED;
     return WriteOp.delete(question.meaning.indexId, mappingVersion, action.id(), condition)
-        .arrived(arrival);
+        .arrived(question.arrival);
   }
 
   private List<Meaning> meaningsOf(String name) {

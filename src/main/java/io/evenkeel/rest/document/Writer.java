@@ -50,7 +50,7 @@ final class Writer {
 
   private static final int MOST_FRUITLESS_PASSES = 40;
 
-  /** A change of the map takes longer only if the coordinators have stalled. */
+  /** A client may give up on a request that waits longer than this for the coordinators in all. */
   private static final long LONG_WAIT_NANOS = Timing.SECOND;
 
   private final Indexes indexes;
@@ -63,6 +63,7 @@ final class Writer {
   private final List<PendingAction> slice = new ArrayList<>();
   private final Setbacks setbacks = new Setbacks(this::meanOneIndex);
   private final FormerIndexes formerIndexes;
+  private long waitedNanos;
 
   /**
    * Whether this router's map is known to have every change that was acknowledged before the
@@ -88,7 +89,7 @@ final class Writer {
     this.permit = permit;
     this.memory = memory;
     bases = new Bases(documents, memory);
-    formerIndexes = new FormerIndexes(indexes, documents, arrival, permit);
+    formerIndexes = new FormerIndexes(indexes, documents, permit);
     this.only = only;
     this.indexes = indexes;
     this.documents = documents;
@@ -102,7 +103,7 @@ final class Writer {
       actions.stream()
           .map(Action::index)
           .distinct()
-          .forEach(name -> formerIndexes.note(name, onArrival.toWrite(name)));
+          .forEach(name -> formerIndexes.note(name, onArrival.toWrite(name), arrival));
     }
     long sliceBytes = 0;
     for (Action action : actions) {
@@ -165,7 +166,7 @@ final class Writer {
         waiting.add(id);
       } else if (!waiting.contains(id)) {
         job.aimAt(index);
-        formerIndexes.note(job.action().index(), index);
+        formerIndexes.note(job.action().index(), index, arrival);
         aimed.add(job);
       }
     }
@@ -237,7 +238,8 @@ final class Writer {
       uncoordinated = error.status() >= 500 ? error : null;
       throw error;
     } finally {
-      if (Platform.nanoTime() - startNanos > LONG_WAIT_NANOS) {
+      waitedNanos += Platform.nanoTime() - startNanos;
+      if (waitedNanos > LONG_WAIT_NANOS) {
         arrival = arrival.afterLongWait();
       }
     }

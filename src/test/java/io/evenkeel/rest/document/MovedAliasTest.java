@@ -13,6 +13,7 @@ import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Replanning;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -104,6 +105,32 @@ class MovedAliasTest {
     cluster.apply(List.of(put("jobs", "{}")));
 
     assertThat(cluster.asked()).containsExactly(moved ? Condition.MOVED : Condition.NEVER);
+  }
+
+  @Test
+  @KnownBug(value = "alias-moved-twice-undoes-later-writes", failsAt = "the given-up write")
+  void aWriteGivesWayToALaterOneInAnIndexThatItsAliasOnlyPassedThrough() {
+    moveAlias();
+    cluster.writeLater("new", "1");
+    cluster.setAliases("new", "{}");
+    cluster.setAliases("other", ALIAS);
+    cluster.resumeRouter();
+
+    cluster.apply(List.of(put("jobs", "{}")));
+
+    assertThat(applied).as("the given-up write").isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "given-up-write-follows-its-alias-past-a-wipe", failsAt = "taken for a swap")
+  void aDeletionCountsAsALaterWriteIfTheAliasIsOnlyPutOnAnotherIndexAfterwards() {
+    cluster.deleteIndex("old");
+    cluster.setAliases("new", ALIAS);
+    cluster.resumeRouter();
+
+    cluster.apply(List.of(put("jobs", "{}")));
+
+    assertThat(cluster.asked()).as("a wipe, not taken for a swap").containsExactly(Condition.NEVER);
   }
 
   @Test

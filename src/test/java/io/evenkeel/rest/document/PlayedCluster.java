@@ -64,7 +64,7 @@ final class PlayedCluster {
   private final Function<String, ReadResult> reads;
   private Supplier<Map<Integer, WriteResult.Failed>> settling = Map::of;
   private final List<Object> touched = new ArrayList<>();
-  private final List<Condition> asked = new ArrayList<>();
+  private final List<WriteOp> asked = new ArrayList<>();
   private final List<Object> queried = new ArrayList<>();
   private final Set<ListingId> writtenLater = new HashSet<>();
   private List<String> unrefreshed = List.of();
@@ -72,6 +72,7 @@ final class PlayedCluster {
   private int unansweredChanges;
   private long routerNanos;
   private Runnable arriving = () -> {};
+  private Runnable coordinating = () -> {};
 
   private final class RouterMaps extends MapHistory {
     RouterMaps() {
@@ -195,6 +196,11 @@ final class PlayedCluster {
     arriving = meanwhile;
   }
 
+  /** What happens while each command is on its way to the coordinators. */
+  void onCoordinating(Runnable meanwhile) {
+    coordinating = meanwhile;
+  }
+
   /** The ids that were settled with a request's date. */
   List<Object> touched() {
     return touched;
@@ -233,6 +239,10 @@ final class PlayedCluster {
 
   /** The conditions of the questions that leaders were asked. */
   List<Condition> asked() {
+    return asked.stream().map(WriteOp::condition).toList();
+  }
+
+  List<WriteOp> questions() {
     return asked;
   }
 
@@ -261,6 +271,7 @@ final class PlayedCluster {
   }
 
   private CompletableFuture<io.evenkeel.map.Outcome> submit(Command command) {
+    coordinating.run();
     if (!coordinated) {
       unansweredChanges++;
       return completedFuture(new io.evenkeel.map.Outcome.Unknown());
@@ -305,7 +316,7 @@ final class PlayedCluster {
 
   private WriteResult admit(WriteOp op) {
     if (op.onlyAsks()) {
-      asked.add(op.condition());
+      asked.add(op);
     } else {
       arriving.run();
     }
