@@ -9,6 +9,10 @@ Kind: lost data
 
 **Cause.** Every server that noted the newest round is gone. The one that is left has an older note, as a disk that was put back would, so the log begins a new [branch](../log-timelines.md).
 
-**Left to try.** No fix was tried. The branch could go on if two servers have left the map since the newest note. But that would miss a real return in which only one server's disk is put back with the coordinators'. Telling the two apart needs proof that the map did not go back.
+**Failed attempt.** `Branching.wentBackTo` kept the branch if some server was gone and every group's epoch in the map was above that of its last shipped mark. This bug's test then passed. But epochs rise after a real return too. With one server of three put back with the coordinators, and the other two declared lost, `latest` mixed the two histories: it gave listings 1, 2 and 3, though 2 had been given up. `LogAfterOldDisksTest.aReturnOfOneServerWithTheCoordinatorsRevivesNoWrite` guards that case.
+
+**Not tried.** Counting the servers that have left the map would miss the same return. Excusing a server that was down before the newest file needs the time of that, which the map does not keep.
+
+**Left to try.** Store proof that the map did not go back. For example, the first file after a server goes down or comes back could name a random token that is also put in the map's registry.
 
 **Test.** `LogAfterNewServersTest.shippedWritesAreKeptIfTheOnlyServerLeftHadBeenDown` is expected to fail.

@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import static io.evenkeel.sim.cluster.BackupScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.Command;
 import io.evenkeel.sim.SimDisk;
 import io.evenkeel.store.MemoryDisk;
 import java.util.ArrayList;
@@ -50,6 +51,36 @@ class LogAfterOldDisksTest {
           assertThat(ids(run, "latest")).containsExactly(1, 3);
           assertThat(ids(run, givenUp)).containsExactly(1, 2);
         });
+  }
+
+  @Test
+  void aReturnOfOneServerWithTheCoordinatorsRevivesNoWrite() {
+    var everyServerHoldsAll = new SimCluster.Shape(3, 3, 1, 1, 3, 2);
+    new BackupScript(
+            _ -> everyServerHoldsAll,
+            run -> {
+              run.begin("1s");
+              Runnable images = imagesOf(run);
+              run.add(2);
+              run.pass(3);
+              SimCluster cluster = run.cluster;
+              List<ServerProcess> lost =
+                  List.copyOf(cluster.servers.subList(1, cluster.servers.size()));
+              List<Integer> ids =
+                  lost.stream().map(each -> each.entryIn(cluster.map()).id()).toList();
+              stop(run);
+              images.run();
+              start(run, List.of(cluster.servers.getFirst()));
+              run.pass(15);
+              lost.forEach(_ -> cluster.addMachine());
+              run.pass(30);
+              ids.forEach(id -> run.operator.order(new Command.DeclareLost(id), _ -> {}));
+              run.pass(60);
+              run.add(3);
+              run.pass(3);
+              assertThat(ids(run, "latest")).containsExactly(1, 3);
+            })
+        .run();
   }
 
   @Test
@@ -312,16 +343,25 @@ class LogAfterOldDisksTest {
   }
 
   private static void whileStopped(BackupScript run, Runnable meanwhile) {
+    stop(run);
+    run.operator.kill();
+    meanwhile.run();
+    start(run, run.cluster.servers);
+    run.cluster.awaitRest(SeededRun.RECOVERY_LIMIT);
+  }
+
+  private static void stop(BackupScript run) {
     SimCluster cluster = run.cluster;
     cluster.routers.forEach(RouterProcess::kill);
     cluster.servers.forEach(ServerProcess::kill);
     IntStream.range(0, cluster.coordinators.count()).forEach(cluster.coordinators::kill);
-    run.operator.kill();
-    meanwhile.run();
+  }
+
+  private static void start(BackupScript run, List<ServerProcess> servers) {
+    SimCluster cluster = run.cluster;
     cluster.maps.forget();
     IntStream.range(0, cluster.coordinators.count()).forEach(cluster.coordinators::start);
-    cluster.servers.forEach(ServerProcess::start);
+    servers.forEach(ServerProcess::start);
     cluster.routers.forEach(RouterProcess::startIfDown);
-    cluster.awaitRest(SeededRun.RECOVERY_LIMIT);
   }
 }
