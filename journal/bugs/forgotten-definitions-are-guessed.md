@@ -1,6 +1,6 @@
 # A moment whose definitions were forgotten got later ones
 
-Status: fixed
+Status: partly fixed
 Kind: wrong answer
 
 **Found by** a developer, in the manual's caveat.

@@ -1,6 +1,6 @@
 # Pages with titles of their own were loaded as one listing each
 
-Status: fixed
+Status: partly fixed
 Kind: wrong answer
 
 **Found by** a tester of clients.

@@ -2,6 +2,8 @@ package io.evenkeel.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +57,19 @@ class EntryHistoryTest {
     shipped.set(KeptEntries.NOW_MILLIS);
     kept.pass(EntryHistory.PERIOD.multipliedBy(2));
     assertThat(kept.hasRows()).isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "moments-among-scanned-writes", failsAt = "the unshipped entry")
+  void evenOnALowDisk() {
+    kept.history().keepAfter(() -> 5);
+    add(at(1, 0), at(1, 1), 10);
+    assertThat(times(0, at(1, 1))).contains(List.of(10L));
+
+    kept.disk.space = DiskSpace.Level.LOW;
+    kept.pass(EntryHistory.PERIOD.multipliedBy(10));
+
+    assertThat(times(0, at(1, 1))).as("the unshipped entry").contains(List.of(10L));
   }
 
   @Test

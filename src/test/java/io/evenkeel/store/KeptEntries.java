@@ -10,7 +10,7 @@ public final class KeptEntries {
   static final long NOW_MILLIS = 1_800_000_000_000L;
 
   private final SimWorld world = new SimWorld(1);
-  private final MemoryDisk disk = new MemoryDisk();
+  final MemoryDisk disk = new MemoryDisk();
   private SimNode node;
   private RecordStore store;
   private EntryHistory history;

@@ -5,6 +5,7 @@ import static io.evenkeel.sim.cluster.SnapshotRun.REPOSITORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +17,28 @@ class ForgottenDefinitionsTest {
 
   private long unshipped;
   private long remembered;
+
+  @Test
+  @KnownBug(value = "forgotten-definitions-are-guessed", failsAt = "a successor's moment")
+  void theMomentsOfAForgottenSuccessorAreRefused() {
+    play(
+        run -> {
+          run.begin("1s");
+          run.ok("DELETE", "/jobs", "");
+          run.pass(5);
+          run.unmounted(
+              () -> {
+                unshipped = run.add(3);
+                run.ok("DELETE", "/jobs", "");
+                overflow(run);
+              });
+          run.pass(10);
+
+          assertThat(restore(run, "jobs", unshipped, false).status())
+              .as("a successor's moment")
+              .isEqualTo(400);
+        });
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenkeel.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -187,6 +189,18 @@ class ListingFileTest {
       })
   void pagesAndGroupsAreNotTakenForListings(String pages) {
     assertRefused(json(pages.formatted("[{'title':'Cook'},{'title':'Porter'}]")), "pass --rows '");
+  }
+
+  @Test
+  @KnownBug(value = "pages-with-titles-load-as-listings", failsAt = "wordy pages")
+  void norArePagesThatAreMostlyText() {
+    String page =
+        "{'id':1,'title':'Jobs in Leeds','about':'%s','jobs':[{'title':'Cook'},{'title':'Vet'}]}\n"
+            .formatted("A fine city. ".repeat(20));
+
+    assertThat(catchThrowable(() -> Sample.read(folder, json(page.repeat(2)), Shape.DETECTED)))
+        .as("wordy pages")
+        .hasMessageContaining("pass --rows");
   }
 
   @ParameterizedTest
