@@ -2,28 +2,33 @@
 
 ## At a fixed rate
 
-`2e4dda70` and `e9693adb` took turns, the older first, three times each on a 32-core AMD EPYC machine that ran nothing else. Each run had a new cluster of six servers:
+`2e4dda70` and `72f56fff` took turns, the older first, three times each on a 32-core AMD EPYC machine that ran nothing else. Each run had a new cluster of six servers:
 
 ```sh
 bin/evenkeel bench --listings 60000 --seed 5103 --cluster-dir cluster --rehearse 2 --warm-up 12 \
   --seconds 12 --rate 2000 --sample 50 --workload job,write-heavy
 ```
 
-| Measure | `2e4dda70` | `e9693adb` |
+| Measure | `2e4dda70` | `72f56fff` |
 |---|---|---|
-| Load, listings/s | 4,005; 5,274; 4,855 | 5,044; 5,078; 4,977 |
-| `job`: p99 ms | 9.4; 10.0; 9.6 | 9.3; 9.2; 9.6 |
-| `job`: write p99 ms | 22; 20; 21 | 22; 24; 21 |
-| `job`: CPU per search, µs | 1,695; 1,568; 1,728 | 1,698; 1,698; 1,616 |
-| `write-heavy`: p99 ms | 65.8; 66.6; 59.2 | 59.7; 67.5; 63.6 |
-| `write-heavy`: write p99 ms | 186; 227; 199 | 223; 218; 259 |
-| `write-heavy`: CPU per search, µs | 3,476; 3,472; 3,441 | 3,573; 4,809; 3,796 |
-| Searches shed in the first 4 s | 1,280; 754; 976 | 941; 864; 809 |
+| Load, listings/s | 4,781; 5,153; 4,944 | 5,003; 4,874; 5,160 |
+| `job`: p99 ms | 9.5; 9.5; 9.0 | 8.9; 9.2; 9.7 |
+| `job`: write p99 ms | 23; 17; 23 | 32; 22; 42 |
+| `job`: CPU per search, µs | 1,467; 1,608; 1,635 | 1,672; 1,691; 1,630 |
+| `write-heavy`: p99 ms | 65.6; 60.8; 64.3 | 58.7; 24.5; 54.3 |
+| `write-heavy`: write p99 ms | 238; 249; 166 | 197; 239; 286 |
+| `write-heavy`: CPU per search, µs | 3,404; 3,501; 3,337 | 3,583; 3,568; 3,619 |
+| First 4 s: searches shed | 690; 631; 744 | 895; 930; 737 |
+| First 4 s: p99 ms | 438; 375; 413 | 602; 491; 426 |
 
-Every measured step held the rate, with no wrong, stale or partial answer in 96,214 searches a run, of which about 395 were checked exactly. The release's first run waited for its host's CPUs.
+Every measured step held the rate, with no wrong, stale or partial answer in 96,214 searches a run, of which about 395 were checked exactly.
 
-Under heavy writes the newer build took 3%, 39% and 10% more CPU. We do not know the cause of the second figure. The same comparison at `6c3f1868` gave 3% to 5%.
-The median write p99 there rose by 12%, though the ranges overlap. Each batch now [syncs twice](bugs/k8-rare-losses.md), which a slower disk would show more.
+By the medians, the newer build took 4% more CPU per search in `job`, and 5% more under heavy writes, where the ranges do not overlap.
+In its first 4 s it shed 30% more searches, and its p99 was 19% higher. Its search p99 under heavy writes was lower in every run.
+
+The median write p99 of `job` rose from 23 to 32 ms, though a step has only about 70 writes. Under heavy writes it was level. Each batch now [syncs twice](bugs/k8-rare-losses.md), which a slower disk would show more.
+
+Earlier comparisons found 3% to 5% more CPU under heavy writes at `6c3f1868`, and 3%, 10% and an unexplained 39% at `e9693adb`.
 
 The rate was fixed, so this does not compare peaks. Nor does it cover restarts, scrolls or searches of several steps, which now do more work.
 
