@@ -16,7 +16,7 @@ A whole cluster that is put back from old disks uses map versions, index numbers
 | When to branch | When the disks went back | At every start of the cluster, each group would have to record its marks before its first write. |
 | Where the new log begins | At a hidden snapshot | Replaying the old branch up to the fork needs those marks. |
 | Some server kept its disk | The branch goes on, and lost writes stay in it | That server gives the map back, so no mark is used again. |
-| Every server began empty | The same, unless a group's mark falls and its epoch has not risen. A server keeps the time of its empty start. | Drains during a repository's outage would lose its moments, and after a total loss `latest` would be nearly empty. |
+| Every server began empty | The same, unless a group's mark falls and its epoch has not risen, or the map has [an index whose log ended](bugs/old-map-and-new-servers-hide-later-writes.md). A server keeps the time of its empty start. | Drains during a repository's outage would lose its moments, and after a total loss `latest` would be nearly empty. |
 | Some running server is silent, and no other knows | Wait | A plain restart would pass for a return. |
 | Where the label goes | In the uuid | A new field would change the repository's format. |
 

@@ -8,17 +8,21 @@ import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
+import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.work.Witness;
 import io.evenkeel.snapshot.work.Witness.Testimony;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,7 +139,34 @@ record Branching(SnapshotParts parts, Archive archive) {
       throw unanswered();
     }
     boolean allReplaced = heard.values().stream().allMatch(each -> each.emptyMillis() > fileMillis);
-    return allReplaced ? OptionalLong.empty() : OptionalLong.of(newest(heard));
+    return allReplaced && !endsLiveIndex(branch)
+        ? OptionalLong.empty()
+        : OptionalLong.of(newest(heard));
+  }
+
+  /** Whether the branch has the deletion of an index that the map has, which thus went back. */
+  private boolean endsLiveIndex(Branch branch) {
+    var log = new Log(archive.blobs());
+    List<String> rounds = log.rounds();
+    // Asked after the listing, so that it knows of every deletion in those rounds.
+    ClusterMap map = parts.coordination().latest().join();
+    Set<IndexId> live = map.indexes().stream().map(IndexId::of).collect(Collectors.toSet());
+    Set<IndexId> unseen =
+        archive.read(archive.idsWithScratch()).stream()
+            .filter(snapshot -> snapshot.problem() == null)
+            .flatMap(snapshot -> snapshot.indexes().stream())
+            .filter(live::contains)
+            .collect(Collectors.toCollection(HashSet::new));
+    for (String round : rounds.reversed()) {
+      if (!unseen.isEmpty() && branch.labels(Log.uuidOf(round)) && !log.isDamaged(round)) {
+        for (Log.Part part : log.read(round).parts()) {
+          if (unseen.remove(part.index()) && part.isLast()) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   private static long newest(Map<Integer, Testimony> heard) {

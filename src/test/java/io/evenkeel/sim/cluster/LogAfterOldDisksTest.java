@@ -4,6 +4,7 @@ import static io.evenkeel.sim.cluster.BackupScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.sim.SimDisk;
 import io.evenkeel.store.MemoryDisk;
 import java.util.ArrayList;
@@ -71,11 +72,7 @@ class LogAfterOldDisksTest {
               stop(run);
               images.run();
               start(run, List.of(cluster.servers.getFirst()));
-              run.pass(15);
-              lost.forEach(_ -> cluster.addMachine());
-              run.pass(30);
-              ids.forEach(id -> run.operator.order(new Command.DeclareLost(id), _ -> {}));
-              run.pass(60);
+              replace(run, ids);
               run.add(3);
               run.pass(3);
               assertThat(ids(run, "latest")).containsExactly(1, 3);
@@ -92,6 +89,30 @@ class LogAfterOldDisksTest {
           assertThat(ids(run, run.add(2))).containsExactly(1, 2);
           assertThat(ids(run, "latest")).containsExactly(1, 2);
         });
+  }
+
+  @Test
+  void anIndexThatAnOldMapBringsBackToNewServersIsLogged() {
+    new BackupScript(
+            _ -> new SimCluster.Shape(1, 3, 1, 1, 3, 2),
+            run -> {
+              run.begin("1s");
+              SimCluster cluster = run.cluster;
+              byte[] oldMap = cluster.coordinators.disk(0).read();
+              List<Integer> ids = cluster.map().servers().stream().map(ServerInfo::id).toList();
+              run.add(2);
+              run.ok("DELETE", "/jobs", "");
+              run.pass(3);
+              stop(run);
+              cluster.coordinators.disk(0).restore(oldMap);
+              start(run, List.of());
+              replace(run, ids);
+              long moment = run.add(3);
+              run.pass(3);
+              assertThat(ids(run, "latest")).as("writes after the return").containsExactly(3);
+              assertThat(ids(run, moment)).containsExactly(3);
+            })
+        .run();
   }
 
   @Test
@@ -309,6 +330,14 @@ class LogAfterOldDisksTest {
     List<String> ids = run.ok("GET", "/copy/_search", "").findValuesAsText("_id");
     run.ok("DELETE", "/copy", "");
     return ids.stream().map(Integer::valueOf).sorted().toList();
+  }
+
+  private static void replace(BackupScript run, List<Integer> lost) {
+    run.pass(15);
+    lost.forEach(_ -> run.cluster.addMachine());
+    run.pass(30);
+    lost.forEach(id -> run.operator.order(new Command.DeclareLost(id), _ -> {}));
+    run.pass(60);
   }
 
   private static void deleteAndPutBack(BackupScript run) {
