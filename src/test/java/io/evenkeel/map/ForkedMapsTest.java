@@ -195,6 +195,17 @@ class ForkedMapsTest {
     }
   }
 
+  @Test
+  @KnownBug(value = "merge-drops-a-templates-alias", failsAt = "each side's first")
+  void evenIfItIsTheFirst() {
+    String shared = "{\"jobs\": {}}";
+    ClusterMap later = create(set(START, "template", "1"), "c", shared);
+
+    ClusterMap merged = MapMerger.merge(create(START, "b", shared), later);
+
+    assertThat(namedByJobs(merged)).as("each side's first").containsExactly("b", "c");
+  }
+
   private static List<String> namedByJobs(ClusterMap map) {
     return map.indexes().stream()
         .filter(index -> Schema.parse(index.definition()).aliases().has("jobs"))

@@ -476,6 +476,18 @@ class HeldUpWritesTest {
     assertThat(rig.get("c")).as("the given-up listing").isEqualTo("absent");
   }
 
+  @Test
+  @KnownBug(value = "reload-gives-way-to-its-earlier-delete", failsAt = "the reloaded listing")
+  void butNotToOneThatHadEndedBeforeItCame() {
+    var query = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
+    rig.await(rig.router.settleAll(rig.indexId(), query, DeleteQuery.ANY, Permit.ALWAYS));
+    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
+    rig.run(30);
+    var _ = rig.write(rig.op("c", "new").arrived(request.afterLongWait()));
+
+    assertThat(rig.get("c")).as("the reloaded listing").isEqualTo("new");
+  }
+
   private void assertADeleteByQueryOutlasts(Runnable fault) {
     WriteOp put = arrived(rig.router, rig.op("c", "new"));
     rig.node(rig.router).pause();
