@@ -99,8 +99,7 @@ public record Scrolls(Searcher searcher) {
       breakTiesById(body, parameters, sort.isEmpty());
     }
     keepUnmappedSorts(body, index.schema());
-    String later =
-        Surrogates.escaped(body.deepCopy().remove(List.of("aggs", "aggregations")).toString());
+    String later = Surrogates.escaped(withoutFacets(body).toString());
     var id =
         new ScrollId(
             index.name(),
@@ -127,6 +126,16 @@ public record Scrolls(Searcher searcher) {
         new ScrollCursor(matches, id.statistics(), ids(), ScrollCursor.origin(ids(), start));
     SearchResult page = cursor.first();
     return answer(request, id.next(page.merged().total(), cursor.place()), page);
+  }
+
+  /** The same matches. Suggesters match nothing if they have neither a query nor facets. */
+  private static ObjectNode withoutFacets(ObjectNode body) {
+    List<String> facets = List.of("aggs", "aggregations");
+    ObjectNode later = body.deepCopy().remove(facets);
+    if (!body.hasNonNull("query") && facets.stream().anyMatch(body::hasNonNull)) {
+      later.putObject("query").putObject("match_all");
+    }
+    return later;
   }
 
   private static byte @Nullable [] weights(MatchPages matches) {

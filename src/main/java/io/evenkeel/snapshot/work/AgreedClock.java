@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -77,7 +78,7 @@ public final class AgreedClock implements InstantSource {
   private final Calls calls;
   private final Loop loop;
   private final InstantSource own;
-  private final Map<Address, Reading> readings = new ConcurrentHashMap<>();
+  private final Map<String, Reading> readingsByMachine = new ConcurrentHashMap<>();
   private volatile boolean votes;
 
   // Confined to the loop.
@@ -111,7 +112,7 @@ public final class AgreedClock implements InstantSource {
     Instant time = own.instant();
     long nowNanos = loop.nowNanos();
     boolean voting = votes;
-    List<Reading> peers = List.copyOf(readings.values());
+    List<Reading> peers = List.copyOf(readingsByMachine.values());
     int ahead = 0;
     int behind = 0;
     for (Reading each : peers) {
@@ -142,12 +143,21 @@ public final class AgreedClock implements InstantSource {
 
   private void poll() {
     polling = map.featureLevel() >= LEVEL && SeenDefinitions.hasRepository(map);
-    List<Address> peers = new ArrayList<>(polling ? panel() : List.of());
-    votes = peers.remove(calls.self());
+    List<ServerInfo> panel = polling ? panel() : List.of();
+    var peers = new LinkedHashMap<String, Address>();
+    for (ServerInfo server : panel) {
+      if (server.address().equals(calls.self())) {
+        // It may have read its own machine before it joined.
+        readingsByMachine.remove(server.machine());
+      } else {
+        peers.put(server.machine(), server.address());
+      }
+    }
+    votes = peers.size() < panel.size();
     // Those that have left the panel vote until enough of its members can.
-    long heard = peers.stream().filter(readings::containsKey).count();
+    long heard = peers.keySet().stream().filter(readingsByMachine::containsKey).count();
     if (heard == peers.size() || heard + (votes ? 1 : 0) > FEWEST_TO_OUTVOTE) {
-      readings.keySet().retainAll(peers);
+      readingsByMachine.keySet().retainAll(peers.keySet());
     }
     peers.forEach(this::read);
     if (polling) {
@@ -155,7 +165,7 @@ public final class AgreedClock implements InstantSource {
     }
   }
 
-  private void read(Address peer) {
+  private void read(String machine, Address peer) {
     long askedNanos = loop.nowNanos();
     var _ =
         calls
@@ -168,7 +178,7 @@ public final class AgreedClock implements InstantSource {
                           Instant.EPOCH.plus(reply.micros, ChronoUnit.MICROS),
                           askedNanos,
                           nowNanos);
-                  readings.merge(peer, reading, (old, next) -> old.or(next, nowNanos));
+                  readingsByMachine.merge(machine, reading, (old, next) -> old.or(next, nowNanos));
                 });
   }
 
@@ -176,7 +186,7 @@ public final class AgreedClock implements InstantSource {
    * One server for each machine: this node if it is one, and then the next. One that is down votes
    * by its last reading, and only if nobody could be outvoted without it.
    */
-  private List<Address> panel() {
+  private List<ServerInfo> panel() {
     var ring = new ArrayList<>(map.servers());
     ring.removeIf(server -> server.state() == ServerInfo.State.GONE);
     var machines = new HashSet<String>();
@@ -188,9 +198,6 @@ public final class AgreedClock implements InstantSource {
     List<ServerInfo> voters =
         ring.stream().filter(server -> machines.add(server.machine())).toList();
     long running = voters.stream().filter(isDown.negate()).count();
-    return voters.stream()
-        .limit(Math.clamp(running, FEWEST_TO_OUTVOTE + 1, PANEL))
-        .map(ServerInfo::address)
-        .toList();
+    return voters.stream().limit(Math.clamp(running, FEWEST_TO_OUTVOTE + 1, PANEL)).toList();
   }
 }

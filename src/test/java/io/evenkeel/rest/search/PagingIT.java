@@ -36,11 +36,7 @@ class PagingIT {
     JsonNode page = scroll(query);
     renewWeights("jobs", 24);
 
-    var ids = new ArrayList<String>();
-    for (; !page.at("/hits/hits").isEmpty(); page = next(page).orThrow().json()) {
-      ids.addAll(page.findValuesAsText("_id"));
-    }
-    assertThat(ids).hasSize(MATCHES).doesNotHaveDuplicates();
+    assertThat(idsFrom(page)).hasSize(MATCHES).doesNotHaveDuplicates();
   }
 
   @ParameterizedTest
@@ -56,6 +52,22 @@ class PagingIT {
       ids.addAll(page.findValuesAsText("_id"));
     }
     assertThat(ids).hasSize(MATCHES * indexes.size()).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"aggs", "aggregations"})
+  void aScrollWithAFacetAndASuggesterNeedsNoQuery(String facets) {
+    create("jobs");
+    jobs.load("jobs", "other", 2, _ -> "{'title': 'driver'}");
+    String body =
+        """
+        {'size': 20, '%s': {'all': {'filter': {'match_all': {}}}},
+         'suggest': {'s': {'text': 'nurze', 'term': {'field': 'title'}}}}"""
+            .formatted(facets);
+
+    assertThat(idsFrom(jobs.send("POST", "/jobs/_search?scroll=1m", body))).hasSize(MATCHES + 2);
+    assertThat(idsFrom(jobs.send("POST", "/jobs/_search?scroll=1m&q=title:nurse", body)))
+        .hasSize(MATCHES);
   }
 
   @Test
@@ -259,6 +271,16 @@ class PagingIT {
   private JsonNode scroll(String query) {
     return jobs.send(
         "POST", "/jobs/_search?scroll=1m", "{'size': 20, 'query': %s}".formatted(query));
+  }
+
+  private List<String> idsFrom(JsonNode first) {
+    var ids = new ArrayList<String>();
+    for (JsonNode page = first;
+        !page.at("/hits/hits").isEmpty();
+        page = next(page).orThrow().json()) {
+      ids.addAll(page.findValuesAsText("_id"));
+    }
+    return ids;
   }
 
   private Response next(JsonNode page) {

@@ -80,6 +80,36 @@ class WrongClocksTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aMachineVotesOnceThoughOneOfItsServersDies(int dying) {
+    new BackupScript(
+            _ -> new SimCluster.Shape(1, 6, 2, 24, 3, 1),
+            run -> {
+              var servers = run.cluster.servers;
+              for (ServerProcess fast : servers.subList(2, 4)) {
+                run.cluster.whole.clockErrors.put(fast.address, Duration.ofMinutes(10));
+              }
+              run.register("1s");
+              run.pass(3);
+              run.snapshot();
+              servers.subList(4, 6).forEach(ServerProcess::kill);
+              run.pass(5);
+              // A restart loses the readings of the dead machine.
+              servers.subList(0, 2).forEach(ServerProcess::kill);
+              servers.subList(0, 2).forEach(ServerProcess::startIfDown);
+              run.pass(30);
+              servers.get(dying).kill();
+              run.pass(30);
+              IntStream.range(2, 40).forEach(run::add);
+              long moment = run.add(40) + 100;
+              servers.forEach(ServerProcess::startIfDown);
+              run.pass(20);
+              assertThat(run.restoredUntil(moment)).as("writes before the moment").isEqualTo(40);
+            })
+        .run();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {600, -600})
   void theRoutersWrongClocksDoNotMoveASnapshot(int seconds) {
     play(
