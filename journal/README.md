@@ -21,6 +21,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [The promise in a first load, and while a server fills](bulk-load-and-filling.md)
 - [Making fills and rebuilds cheap, and making them wait](yielding.md)
 - [Copies first, one budget, and ownerless tombstones](rebuilding.md)
+- [A word is excused only with proof](excuses-need-proof.md)
 
 ## Writes and failures
 
@@ -90,6 +91,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Changing a definition in place](redefinition.md)
 - [Analysing a listing](analysing-listings.md)
 - [Folding](folding.md), and [the cost of indexing in Lucene](indexing-cost.md) before it
+- [An unreadable definition is a schema without fields](unreadable-definitions.md)
 
 ## Measuring
 
@@ -106,6 +108,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [A forecast for 2,000 servers](forecast.md)
 - [A simulator that charges for control](scale-simulator.md)
 - [How many machines](how-many-machines.md)
+- [What the bug fixes after 2e4dda70 cost](cost-of-the-bug-fixes.md)
 
 ## Plumbing and tools
 
@@ -127,6 +130,9 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Starting and stopping nodes](starting-nodes.md)
 - [Loading files](loading-files.md)
 - [Snapshots, and restoring to a moment](snapshots.md)
+- [What was defined at a moment](timeline.md)
+- [Carrying a log on after a restore in place](sequels.md)
+- [Branches of the shipped log](log-timelines.md)
 - [Changing keys on a running cluster, and stopping a server](rotation-and-stopping.md)
 - [Several indexes, aliases and reindexing](several-indexes.md)
 - [Tasks and scrolls behind stateless routers](long-operations.md)

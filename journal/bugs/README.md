@@ -7,22 +7,24 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [A held-up write undoes later ones if its alias moves twice](alias-moved-twice-undoes-later-writes.md) | Open |
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | Partly fixed |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
 | [Nodes that are declared lost behind a complete partition lose changes](declared-lost-behind-a-complete-partition.md) | Partly fixed |
+| [A router's fast clock made `latest` skip the log](fast-clock-makes-latest-skip-the-log.md) | Partly fixed |
 | [A deletion that was given up at a frozen router erased a later index](given-up-deletion-erases-the-new-index.md) | Partly fixed |
 | [A given-up write of a new id outlived a later delete by query](given-up-write-follows-delete-by-query.md) | Partly fixed |
-| [An index that old disks never had has no log once it is restored](index-younger-than-the-disks-loses-its-log.md) | Open |
+| [A held-up write outlives the deletion of its index, if its alias is then put on another](given-up-write-follows-its-alias-past-a-wipe.md) | Open |
 | [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | Open |
 | [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Partly fixed |
-| [A lost server's newest disk does not end the wait after a rollback](newest-disk-returns-to-a-rollback.md) | Open |
-| [After a return to old disks, `latest` undoes shipped deletes and edits](old-disks-undo-shipped-deletes.md) | Open |
-| [Health did not name the listings of a lost server that resumed](resumed-lost-server-is-silent.md) | Open |
-| [A lost holder that returns as its group restarts empty sets nothing aside](return-races-an-empty-restart.md) | Open |
-| [An index whose deletion was undone by old disks restores without its later writes](undeleted-index-has-a-dead-log.md) | Open |
+| [An old map with new servers hid the later writes of an undeleted index](old-map-and-new-servers-hide-later-writes.md) | Partly fixed |
+| [A server that was down before all others were lost passes for an old disk](stale-survivor-passes-for-an-old-disk.md) | Open |
+| [A given-up write that waits for the coordinators follows a delete](write-waiting-for-a-field-follows-a-delete.md) | Partly fixed |
+| [The advice for a table with two columns of ids overwrote rows](advised-id-field-overwrites-namesakes.md) | Fixed |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
 | [An export could not be restored once its mapping had been tightened](backup-drops-listings.md) | Fixed |
+| [One bad bit hid most of a returning server's writes](bad-bit-hides-a-returning-servers-writes.md) | Fixed |
 | [A member that was far behind became the group's copy, though a damaged holder could read the later writes](behind-member-wins.md) | Fixed |
 | [A blank name deleted an index, and a null query every listing](blank-name-deletes-indexes.md) | Fixed |
 | [A bulk went on with an id whose write was refused as held up](bulk-goes-on-after-held-up-429.md) | Fixed |
@@ -36,6 +38,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A server deleted its copy of a group before the new one was whole](copy-wipes-last-disk.md) | Fixed |
 | [A router that dropped off the network brought deleted listings back](cut-off-router-revives-deleted.md) | Fixed |
 | [A snapshot that began during a long round had no moments](cut-round-leaves-a-gap.md) | Fixed |
+| [After `declare-lost`, `latest` lacked the lost groups' listings](declare-lost-drops-shipped-writes.md) | Fixed |
 | [A delete by query with `min_score` deleted listings that had not matched](delete-by-query-widens-as-it-goes.md) | Fixed |
 | [A delete through an alias went to the index that the alias had left](delete-through-switched-alias.md) | Fixed |
 | [Deleting another index let an earlier release's deleted listings return from a stale disk](deleted-index-voids-the-proof.md) | Fixed |
@@ -56,6 +59,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Health was green without asking the servers](green-without-asking-servers.md) | Fixed |
 | [A delete by query that was given up deleted later writes](held-by-query-deletes-later-write.md) | Fixed |
 | [Behind a proxy, a write that was given up still undid a later one](held-write-slips-past.md) | Fixed |
+| [An index that old disks never had has no log once it is restored](index-younger-than-the-disks-loses-its-log.md) | Fixed |
 | [One flipped bit spoiled every later snapshot](k3-snapshot-shares-a-damaged-file.md) | Fixed |
 | [Behind a proxy, a quickly given-up write or an update undid a later write](k4-given-up-write-undoes-a-later-one.md) | Fixed |
 | [A snapshot lacked templates and search pipelines](k5-snapshot-lacks-pipelines-and-templates.md) | Fixed |
@@ -67,17 +71,20 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A damaged last copy was thrown away if nobody had pooled it](last-holder-still-thrown-away.md) | Fixed |
 | [A write that was delayed on its way could follow a newer one](late-write-follows-a-newer-one.md) | Fixed |
 | [`latest` left out what a scan had just shipped](latest-skips-a-scanned-round.md) | Fixed |
+| [Four small files loaded as other listings](load-misreads-four-small-files.md) | Fixed |
 | [`load` lost or misread rows, and exited 0](load-misreads-in-silence.md) | Fixed |
 | [`load` stored salaries as dates, or divided them by 1,000](load-misreads-numbers.md) | Fixed |
 | [`load` merged or doubled rows through their ids](load-picks-wrong-ids.md) | Fixed |
 | [`load` replaced a listing that was written after its check](load-replaces-a-later-namesake.md) | Fixed |
 | [`load` sent a bulk again over a later delete or edit](load-resends-over-a-delete.md) | Fixed |
 | [`load` took a damaged gzip member for the end of the file](load-stops-at-damaged-gzip.md) | Fixed |
+| [A repository that was replaced by its copy got a gap in its log, on green](log-has-an-unseen-gap-after-a-move.md) | Fixed |
 | [A deleted index's last writes could miss the log](log-outlasts-its-history.md) | Fixed |
 | [After a cluster was put back from old disks, its log skipped new writes](log-skips-writes-after-old-disks.md) | Fixed |
 | [A lost mount was taken for an empty repository](lost-mount-looks-empty.md) | Fixed |
 | [A reindex that was reported lost went on writing](lost-task-runs-on.md) | Fixed |
 | [The steps for a damaged group emptied the sound groups of the same server](manual-steps-empty-sound-groups.md) | Fixed |
+| [A given-up bulk with many new fields followed a delete by query](many-short-waits-follow-a-delete-by-query.md) | Fixed |
 | [A restored map could fork if most of a group was as old as the backup](maps-fork-behind-stale-servers.md) | Fixed |
 | [Hibernate Search's mass indexer emptied the index](mass-indexer-empties-index.md) | Fixed |
 | [`max_docs` in the URL overrode the body's](max-docs-in-the-url-overrides-the-body.md) | Fixed |
@@ -91,12 +98,16 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Moving from OpenSearch, or an export, changed listings](moving-changes-listings.md) | Fixed |
 | [`knn` could not tell very near vectors apart](near-vectors-all-tie.md) | Fixed |
 | [A new field changed the meaning of a scroll, a reindex or a delete by query](new-field-changes-a-running-query.md) | Fixed |
+| [A held-up write with a new field slipped past a delete by that field](new-field-slips-past-a-delete-by-query.md) | Fixed |
+| [A lost server's newest disk does not end the wait after a rollback](newest-disk-returns-to-a-rollback.md) | Fixed |
 | [A null filter made an alias of every listing](null-filter-at-creation.md) | Fixed |
 | [A null list of ids let a delete by query take every listing](null-ids-delete-everything.md) | Fixed |
+| [After a return to old disks, `latest` undoes shipped deletes and edits](old-disks-undo-shipped-deletes.md) | Fixed |
 | [A large export from 0.1.0, or from a smaller cluster, could not be restored](old-export-does-not-restore.md) | Fixed |
 | [An older map made the servers erase every index that it lacked](old-map-erases-index.md) | Fixed |
 | [A refused write under a restored map erased a mapping, or shadowed an alias](old-map-takes-definitions.md) | Fixed |
 | [One bad byte in each store of 47c6f86 cost every listing at the upgrade](old-store-left-unread.md) | Fixed |
+| [One bad bit dropped a returning server's checkpoint](one-bad-bit-drops-the-checkpoint.md) | Fixed |
 | [A server deleted the last copy of its groups](only-copies-deleted.md) | Fixed |
 | [A write that got a 500 was applied after a later noop, 404 or write by query](outcomes-before-unknown-writes.md) | Fixed |
 | [Two exports to one file destroyed it](overlapping-exports.md) | Fixed |
@@ -114,12 +125,16 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A restore succeeded with empty indexes](restore-opens-empty-indexes.md) | Fixed |
 | [A restore after a wrong delete brought nothing back, with exit 0](restore-skips-deleted.md) | Fixed |
 | [An index that was restored in place had no log](restored-index-is-not-logged.md) | Fixed |
+| [Health did not name the listings of a lost server that resumed](resumed-lost-server-is-silent.md) | Fixed |
+| [A lost holder that returns as its group restarts empty sets nothing aside](return-races-an-empty-restart.md) | Fixed |
 | [A server that was declared lost and returned threw away what only it had](returned-lost-server-loses-listings.md) | Fixed |
 | [A jump of a router's clock put rounds out of order](router-clock-breaks-the-log.md) | Fixed |
+| [After a router's failover, `latest` repeated a restore to a wrong moment](router-failover-keeps-a-wrong-restore.md) | Fixed |
 | [A machine with a router voted twice on the time](routers-machine-votes-twice.md) | Fixed |
 | [A server that ran on after it was declared lost set nothing aside](running-holder-declared-lost.md) | Fixed |
 | [A running router could fail to notice a rollback](running-router-is-no-witness.md) | Fixed |
 | [Running servers followed the steps of a restored map, which was never merged](running-servers-follow-a-forked-map.md) | Fixed |
+| [`load --same-feed` replaced the wrong listings](same-feed-replaces-the-wrong-namesakes.md) | Fixed |
 | [`load` replaced another feed's listings](second-feed-overwrites.md) | Fixed |
 | [Two clusters made from the same settings took each other's disks](second-new-cluster.md) | Fixed |
 | [A second run of a server's name brought deleted listings back](second-run-of-a-name.md) | Fixed |
@@ -136,8 +151,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Over HTTPS, a write was applied after its client had closed](tls-close-revives-deleted.md) | Fixed |
 | [`DELETE /jobs%20` deleted `jobs`](trailing-space-deletes-an-index.md) | Fixed |
 | [A router that could not confirm its map denied indexes, and used the one that an alias had left](unconfirmed-map.md) | Fixed |
+| [An index whose deletion was undone by old disks restores without its later writes](undeleted-index-has-a-dead-log.md) | Fixed |
 | [An update that was held up in its read undid a later write](update-held-in-its-read-undoes-a-later-write.md) | Fixed |
 | [An upgrade with little spare disk called sound stores damaged](upgrade-calls-sound-stores-damaged.md) | Fixed |
+| [A write that waited for the coordinators outlived the deletion of its index](waited-write-brings-a-deleted-index-back.md) | Fixed |
+| [A write that waited for the coordinators followed its alias past a delete by query](waited-write-follows-its-alias-past-a-delete.md) | Fixed |
+| [`declare-lost` accepted a running holder with a sound copy](waiting-holder-passes-for-lost.md) | Fixed |
 | [A normalizer removed a wildcard's stars, so a delete by query removed the wrong listing](wildcard-loses-its-stars.md) | Fixed |
 | [A write was applied after its client had hung up and deleted the listing](write-outlives-its-client.md) | Fixed |
 | [A write followed an index, and not the name that its client gave](writer-forgets-the-alias.md) | Fixed |
@@ -147,11 +166,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | Partly fixed |
-| [A few servers could confirm a router's old map](few-servers-confirm-an-old-map.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
-| [A snapshot taken just after a return to old disks gets writes that were given up](fresh-snapshot-gets-given-up-writes.md) | Open |
+| [A moment whose definitions were forgotten got later ones](forgotten-definitions-are-guessed.md) | Partly fixed |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
+| [A merge of forked maps drops a template's alias](merge-drops-a-templates-alias.md) | Open |
+| [Pages with titles of their own were loaded as one listing each](pages-with-titles-load-as-listings.md) | Partly fixed |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
+| [A reload doubled a feed after a field's type had changed](reload-doubles-after-a-type-changes.md) | Open |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
 | [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |
 | [A restore put an alias on an index and its replacement](alias-on-both-at-a-moment.md) | Fixed |
@@ -173,6 +194,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Paging by a very large long skipped listings or never ended](cursor-near-the-largest-long.md) | Fixed |
 | [A first server that reached no other gave a new index no statistics](cut-off-root-flattens-scores.md) | Fixed |
 | [A recovery from damage just after a split doubled listings](damage-after-split-doubles.md) | Fixed |
+| [A dead machine kept its vote on the time](dead-machine-keeps-its-vote.md) | Fixed |
 | [Health advised `declare-lost` for a server that was running](declare-lost-advised-for-a-running-server.md) | Fixed |
 | [A deep reply loaded as one listing](deep-reply-loads-as-one-listing.md) | Fixed |
 | [Six small wrong answers about aliases and definitions](definition-wrong-answers.md) | Fixed |
@@ -184,7 +206,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Under an expiry feed, a search came back short and named healthy servers](expiry-empties-a-page.md) | Fixed |
 | [Facets showed an older version than the hits, and than the client's own edit](facets-show-older-versions.md) | Fixed |
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Fixed |
+| [A few servers could confirm a router's old map](few-servers-confirm-an-old-map.md) | Fixed |
 | [With a decay from now, search_after repeated listings](fresh-first-pages-repeat.md) | Fixed |
+| [A snapshot taken just after a return to old disks gets writes that were given up](fresh-snapshot-gets-given-up-writes.md) | Fixed |
 | [Differences in functions and terms facets](function-and-facet-differences.md) | Fixed |
 | [A `now` that was rounded up for scores decided matches](future-now-decides-matches.md) | Fixed |
 | [Health was green while a whole zone was down](green-with-a-zone-down.md) | Fixed |
@@ -207,18 +231,23 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`load` emptied a template's filtered alias](load-overrides-the-template.md) | Fixed |
 | [`load` typed no field inside a nested object](load-skips-inner-types.md) | Fixed |
 | [Five ways in which `load` exited 0 with other data](load-small-cases.md) | Fixed |
+| [`load` succeeded though its index had been deleted](load-succeeds-though-its-index-was-deleted.md) | Fixed |
 | [A sound copy rejoined a group that had given up listings, and differed from it](lost-holder-returns-and-differs.md) | Fixed |
 | [Listings that were mended or copied back stayed out of searches after a kill](mended-listings-stay-unsearchable.md) | Fixed |
+| [An alias that two forks had moved named both indexes](merged-alias-names-both-indexes.md) | Fixed |
 | [A function_score with min_score scored from within a filter](min-score-filter-scores.md) | Fixed |
 | [`min_score` cuts other random scores than the hits show](min-score-keeps-other-random-scores.md) | Fixed |
+| [A moment at which the log was off got later definitions](moment-before-the-log-gets-later-definitions.md) | Fixed |
 | [A moment got later definitions than its own](moment-gets-a-much-later-definition.md) | Fixed |
 | [A moment was only as true as the leaders' clocks](moments-go-by-the-leaders-clocks.md) | Fixed |
 | [The steps for moving from OpenSearch dropped aliases and settings](move-drops-aliases-and-settings.md) | Fixed |
 | [An alias that moved during a bulk put one id's items out of order](moved-alias-reorders-a-bulk.md) | Fixed |
 | [Scores changed with no write while listings moved](moves-change-scores.md) | Fixed |
 | [A negated word on unmapped fields dropped every listing](negation-on-an-unmapped-field.md) | Fixed |
+| [Three odd values were misread](odd-values-in-new-spellings.md) | Fixed |
 | [A backup from before the upgrade brought back a deleted index](old-backup-revives-deleted-index.md) | Fixed |
 | [An old map denies an index, and acknowledges a deletion that does not hold](old-map-answers-for-indexes.md) | Fixed |
+| [An old snapshot stood in for a later index of its name](old-snapshot-hides-a-deleted-successor.md) | Fixed |
 | [After a group went on from an older disk, a third of its listings were in no search](orphans-after-rollback.md) | Fixed |
 | [One index's outage made another's searches partial](outage-of-another-index.md) | Fixed |
 | [A partial answer passed for a complete one while a router waited for a spare](own-relay-left-shares-unnamed.md) | Fixed |
@@ -227,8 +256,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`load` read a pair of ids as a decimal](pairs-of-ids-become-decimals.md) | Fixed |
 | [A router that was paused through a restore of the map kept a map of its own for good](paused-router-forks-its-map.md) | Fixed |
 | [A paused router counted by an old filter, and refused a valid sort](paused-router-uses-old-definition.md) | Fixed |
+| [`load` let a postcode be read as a geohash](postcode-is-read-as-a-geohash.md) | Fixed |
 | [A radius that just missed the other pole matched it](radius-to-the-other-pole.md) | Fixed |
 | [A range facet from 1e19 counted the largest long](range-facet-beyond-the-longs.md) | Fixed |
+| [A range facet put listings in the wrong bucket](range-facet-bounds-differ.md) | Fixed |
+| [A range facet counted a missing float below its bound](range-facet-misplaces-missing-float.md) | Fixed |
 | [Combinations of search options gave wrong answers](ranking-combinations.md) | Fixed |
 | [The `term` suggester took rare words for misspellings](rare-words-are-corrected.md) | Fixed |
 | [`_redefine` built nothing for a filter that was listed in one string](redefine-skips-listed-filter.md) | Fixed |
@@ -239,21 +271,26 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A reload doubled a listing once its namesakes were deleted](reload-doubles-after-deletes.md) | Fixed |
 | [A lone member resigned to an older disk, and undid writes that gets had shown](resigning-drops-shown-writes.md) | Fixed |
 | [A restore put an alias on an index and on its replacement, or failed on its filter](restore-gives-wrong-aliases.md) | Fixed |
+| [A restore made a read-only alias writable](restore-makes-read-only-alias-writable.md) | Fixed |
 | [A lost server that returned in an outage offered superseded listings as missing](return-in-an-outage-sets-aside-everything.md) | Fixed |
 | [A replaced server that returned put stale and deleted listings into scores](returned-server-skews-scores.md) | Fixed |
 | [A paused server gave a moment an old mapping and old aliases](returning-server-revives-an-old-definition.md) | Fixed |
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
+| [A scroll that began after a power cut lacked listings](scroll-after-a-power-cut-lacks-listings.md) | Fixed |
 | [A scroll skipped or repeated listings when its sort field was mapped meanwhile](scroll-by-a-field-mapped-meanwhile.md) | Fixed |
 | [One page of a scroll shows a listing twice](scroll-page-shows-a-listing-twice.md) | Fixed |
+| [A scroll with a facet and a suggester ended after one page](scroll-with-suggest-ends-after-a-page.md) | Fixed |
 | [A search that met an index's deletion stalled, and failed if it then met a second](search-fails-at-alias-switch.md) | Fixed |
 | [A search showed a hit whose new field its query excludes](search-shows-excluded-listing.md) | Fixed |
+| [A second dead machine set a wrong clock free](second-dead-machine-frees-a-wrong-clock.md) | Fixed |
 | [A second restart left acknowledged listings out of searches](second-restart-hides-listings.md) | Fixed |
 | [A server that was stopped while it rejoined hid listings from searches for good](second-stop-hides-listings.md) | Fixed |
 | [Searches of several indexes were refused as mapped differently when they were not](several-indexes-falsely-refused.md) | Fixed |
 | [`more_like_this` found nothing through a pattern of fields](similar-jobs-by-field-pattern.md) | Fixed |
 | [Adding servers left listings doubled, and deleted ones back, in searches](split-doubles-and-revives-listings.md) | Fixed |
 | [A stopped restore was reported as a success](stopped-restore-reports-success.md) | Fixed |
+| [An old snapshot stood in for an index that was rebuilt before an upgrade](successor-from-before-upgrade-is-hidden.md) | Fixed |
 | [A terms facet gave low counts with an error bound of 0](terms-error-bound-zero.md) | Fixed |
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
 | [A search that no server answered was a 200 with no hits](unanswered-search-is-a-200.md) | Fixed |
@@ -262,6 +299,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Fixed |
 | [A word list's first line kept its byte order mark](word-list-keeps-its-mark.md) | Fixed |
 | [A write during a restore took the name of its alias](write-during-restore-takes-the-alias.md) | Fixed |
+| [A machine with a wrong clock voted twice](wrong-machine-votes-twice.md) | Fixed |
 
 ## Security
 
@@ -286,20 +324,25 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [After every coordinator's disk was lost, a leader that missed the running servers never got their map](all-lost-leader-cut-off.md) | Fixed |
 | [Small bulks of updates ran a router out of heap](bulk-updates-kill-router.md) | Fixed |
 | [Edits were refused for good when a word's mean was 33 and a third](cap-rounded-below-its-limit.md) | Fixed |
+| [A checkpoint kept the last copy out of the cluster](checkpoint-keeps-the-last-copy-out.md) | Fixed |
 | [One listing's completions stalled its index](completions-stall-the-index.md) | Fixed |
 | [A search of a few large listings ran past its limit of CPU time](costly-search-never-ends.md) | Fixed |
 | [A server that reached no other server kept its groups of two, which refused writes](cut-off-server-keeps-its-pairs.md) | Fixed |
+| [A server on a full disk never started again once it was killed while opening](cut-opening-eats-the-start-reserve.md) | Fixed |
 | [A store with an unreadable sector, or on its own mount point, was never repaired](damage-never-repaired.md) | Fixed |
+| [A dead group failed the reads of other groups' ids](dead-group-fails-reads-of-healthy-ids.md) | Fixed |
 | [One listing ended a router in `dictionary_decompounder`](decompounder-ends-the-router.md) | Fixed |
 | [A stream of changes to a definition held a bulk up without end](definition-changes-starve-a-bulk.md) | Fixed |
 | [Deleting the index that filled the disks freed no room](deleted-index-frees-no-room.md) | Fixed |
 | [Optional fields ran servers out of heap](deltas-weighed-too-light.md) | Fixed |
 | [A name with many dots stalled a filter on `_source`](dotted-names-stall-source-filters.md) | Fixed |
 | [Empty sub-facets ended a router](empty-facets-kill-router.md) | Fixed |
+| [A group stayed down though a lost holder had returned with every write](empty-partners-keep-a-returned-disk-waiting.md) | Fixed |
 | [`export` waits for ever if a router goes silent in the middle of a reply](export-hangs.md) | Fixed |
 | [A page of an export read every tombstone](export-page-reads-every-tombstone.md) | Fixed |
 | [A fold met a null that the code cannot make](fold-meets-a-null.md) | Fixed |
 | [A frozen bucket stopped another repository's log](frozen-bucket-stops-other-backups.md) | Fixed |
+| [A full disk kept a returned server out of the cluster](full-disk-keeps-a-returned-server-out.md) | Fixed |
 | [A server that started on a full disk exited](full-disk.md) | Fixed |
 | [Full disks ended all searches, and health advised `declare-lost`](full-disks-end-searches.md) | Fixed |
 | [Searches at the limits ended a router with a small heap](hard-searches-end-a-small-router.md) | Fixed |
@@ -348,6 +391,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A router that could not reach the first server ranked nothing](router-cut-off-from-the-root.md) | Fixed |
 | [Routers ran out of memory in an overload](routers-run-out-of-memory.md) | Fixed |
 | [Listings that shared many values stopped every index's writes](shared-values-stop-writes.md) | Fixed |
+| [A frozen group still failed a very large read](silent-group-fails-reads-of-healthy-ids.md) | Fixed |
 | [One phrase with slop ended every server, or a router](sloppy-phrases-fill-the-heap.md) | Fixed |
 | [After a restart of every server, one slow index kept all the others from answering](slow-index-stops-others-at-restart.md) | Fixed |
 | [Deleting many listings that are slow to analyse held up other indexes' writes](slow-listings-hold-other-writes.md) | Fixed |
@@ -407,18 +451,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
-| [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Open |
+| [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Open |
 | [Cold small servers are slow](k21-cold-small-servers.md) | Open |
-| [Writes to one busy id get 429s on starved cores](k22-busy-id-on-small-cores.md) | Open |
-| [Smaller stalls](k26-smaller-stalls.md) | Open |
-| [A failure on starved cores stalled a write for 9.5 s](k37-failure-on-starved-cores.md) | Open |
+| [Writes to one busy id get 429s on starved cores](k22-busy-id-on-small-cores.md) | Partly fixed |
 | [Moments among writes that no member has kept are refused](moments-among-scanned-writes.md) | Partly fixed |
-| [A facet of 140 buckets was refused for having over 65,535](small-facet-refused.md) | Partly fixed |
-| [Slow bulks get 429s when their alias moves and the old index is deleted](swap-refuses-new-listings.md) | Open |
+| [A very slow bulk gives way to a delete that came before it](reload-gives-way-to-its-earlier-delete.md) | Open |
+| [A slow clock gives a name to the newer of two indexes](slow-clock-gives-the-name-to-the-new-index.md) | Open |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
 | [`bench` used connections as the router closed them](bench-meets-closed-connections.md) | Fixed |
+| [A bulk deleted a listing, and was refused when it put it back](bulk-is-refused-by-its-own-delete.md) | Fixed |
 | [A bulk got 429s for ids that no other request wrote](bulk-refused-for-another-id.md) | Fixed |
 | [A router that once fell behind on a busy id refused all writes to it](busy-id-stays-in-429s.md) | Fixed |
 | [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Fixed |
@@ -426,13 +469,16 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A completion with sub-fields refused weighted inputs](completion-with-sub-fields-refuses-weights.md) | Fixed |
 | [A changed component broke the templates that use it](component-breaks-its-template.md) | Fixed |
 | [A router's wrong clock dated a new index](creation-time-is-not-outvoted.md) | Fixed |
+| [A credentials file with a byte order mark named another user](credentials-with-a-byte-order-mark.md) | Fixed |
 | [A cut link made a write's refresh name a healthy server](cut-link-fails-a-refresh.md) | Fixed |
 | [A server that was cut off said that it was ready](cut-off-server-is-ready.md) | Fixed |
+| [One broken reply from S3 failed a request](cut-s3-listing-is-not-retried.md) | Fixed |
 | [A damaged round failed the moments of a later snapshot](damaged-round-fails-a-later-snapshot.md) | Fixed |
 | [Deleting one index failed a whole snapshot](deleted-index-fails-the-whole-snapshot.md) | Fixed |
 | [A load just after an index's deletion gave one server too few listings](deleted-index-skews-the-next-load.md) | Fixed |
 | [Writes that outran the indexes made searches partial](deletes-make-searches-partial.md) | Fixed |
 | [A deleted index's log was never closed](deletion-races-the-last-round.md) | Fixed |
+| [A drain beside a dead machine was accepted, and never ended](drain-beside-a-dead-machine-never-ends.md) | Fixed |
 | [A change to an index during a failover gave writes a 500](elasticdump-restore-drops-listings.md) | Fixed |
 | [An empty readonly folder fails the status of all snapshots](empty-readonly-folder-fails-status.md) | Fixed |
 | [An export through an alias failed when the alias moved](export-leaves-its-index.md) | Fixed |
@@ -448,7 +494,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [An idle router's write was refused for a request that had ended before it began](idle-router-gets-false-429.md) | Fixed |
 | [The official Java client threw on a finished redefinition's task](java-client-cannot-read-redefinition.md) | Fixed |
 | [Starved servers were evicted, and new ones marked down](k23-starved-servers-are-evicted.md) | Fixed |
+| [Smaller stalls](k26-smaller-stalls.md) | Fixed |
 | [Drains and redefinitions gave up levelling, and went ahead above 1.3x](k34-levelling-is-given-up.md) | Fixed |
+| [A failure on starved cores stalled a write for 9.5 s](k37-failure-on-starved-cores.md) | Fixed |
 | [Cut links made searches partial though every group could answer](k41-cuts-hide-a-member.md) | Fixed |
 | [Creating an index waited 30 s on full disks](k43-new-index-waits-on-a-full-disk.md) | Fixed |
 | [A router never told the keepers a mark again](keepers-not-told-again.md) | Fixed |
@@ -456,8 +504,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Many large pages at once came back short, and named healthy servers](large-pages-name-healthy-servers.md) | Fixed |
 | [A moment that a late log had yet to reach got a 400](late-log-refuses-for-good.md) | Fixed |
 | [Bulks got 429s for a later request that there had not been](later-request-falsely-seen.md) | Fixed |
+| [After a leader's pause, the later of two edits was refused](later-write-is-refused-as-earlier.md) | Fixed |
 | [`latest` refused a snapshot that no round had followed](latest-refuses-a-fresh-snapshot.md) | Fixed |
 | [`load` refused the definition that it had created the index from](load-refuses-its-own-word-list.md) | Fixed |
+| [`latest` was refused for a log that was turned on after every server was replaced](log-turned-on-after-new-servers-refuses-latest.md) | Fixed |
 | [A relay took its one frozen server for a general shortage of time](lone-frozen-server-looks-like-strain.md) | Fixed |
 | [The id of a large search's scroll did not fit in a URL](long-scroll-id-in-a-url.md) | Fixed |
 | [A long Spring Data stream ended in a 413](long-stream-ends-in-413.md) | Fixed |
@@ -476,6 +526,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A snapshot that another overtook had no moments](overlapping-snapshots-leave-a-gap.md) | Fixed |
 | [An overload's test judged the queue by one instant](overload-test-samples-one-instant.md) | Fixed |
 | [Paging by score got a 404 although its weights were still kept](pages-end-without-cause.md) | Fixed |
+| [A paused node could still read a request](pause-returns-before-the-freeze.md) | Fixed |
 | [Servers that were paused through a restore of the map kept one that differed from the coordinators'](paused-server-forks-its-map.md) | Fixed |
 | [A newly pinned word was above 1.3x on green](pin-is-green-above-limit.md) | Fixed |
 | [`pin --from` took a byte order mark for part of the first word](pin-list-with-a-byte-order-mark.md) | Fixed |
@@ -488,39 +539,53 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [While one index was rebuilt, the others refused writes by query](refresh-waits-for-another-index.md) | Fixed |
 | [An update that was refused stopped a delete by query](refused-update-stops-delete-by-query.md) | Fixed |
 | [The release archive had broken links, and unpacked where the systemd unit does not look](release-archive.md) | Fixed |
+| [New servers passed for old disks once one had restarted](replaced-servers-pass-for-old-disks.md) | Fixed |
 | [A restarted router stayed yellow for good](restarted-router-stays-yellow.md) | Fixed |
 | [`load` gives up on a dead router while the one that is resting is well](resting-router-starves-load.md) | Fixed |
+| [A restore under the name of the index's own alias failed](restore-under-its-alias-name.md) | Fixed |
 | [A restored map lost the pins that were made after its backup](restored-map-loses-pins.md) | Fixed |
 | [Bulks of updates with retries refused one another](retried-updates-get-429.md) | Fixed |
 | [A returning server failed a redefinition for a listing that had been mended](returning-server-fails-a-redefinition.md) | Fixed |
 | [A rolling restart ends a scroll that has deferred listings](rolling-restart-ends-a-scroll.md) | Fixed |
 | [One cut link makes a router refuse a third of its writes](router-cut-from-a-leader.md) | Fixed |
+| [A router's failover had a quiet index shipped again, and its moments refused](router-failover-rescans-a-quiet-index.md) | Fixed |
 | [A router started with a key that is not its certificate's](router-starts-with-a-wrong-key.md) | Fixed |
 | [`PUT _mapping` refused an unchanged field in another spelling](same-mapping-refused.md) | Fixed |
+| [A scroll's small facet was refused under writes](scroll-facet-is-refused-under-writes.md) | Fixed |
 | [A scroll under a feed sticks at the page that reaches its total](scroll-last-page-is-too-large.md) | Fixed |
 | [A scroll's test compared the weights of two routers](scroll-test-compares-two-routers.md) | Fixed |
 | [Some searches failed above the peak, and not with a 429](searches-fail-above-the-peak.md) | Fixed |
 | [A failed write held back the same id in another index](setback-crosses-indexes.md) | Fixed |
+| [Indexes that shared many aliases could not be restored](shared-aliases-refuse-a-restore.md) | Fixed |
 | [One client's timeout turned other clients' writes into 500s](shared-part-shares-a-500.md) | Fixed |
+| [Listings that had shrunk could fill a restoring router's heap](shrunk-listings-kill-a-restoring-router.md) | Fixed |
 | [A router dropped its requests on SIGTERM](sigterm-drops-requests.md) | Fixed |
 | [The placement simulator's leaders raced on one loop](simulated-leaders-share-a-loop.md) | Fixed |
 | [An overload of slow searches gave 503s and partial answers](slow-searches-overload-gives-503s.md) | Fixed |
 | [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |
+| [A facet of 140 buckets was refused for having over 65,535](small-facet-refused.md) | Fixed |
 | [A split during a load made searches partial](split-makes-searches-partial.md) | Fixed |
 | [A round of splits filled disks that were just under 85%](splits-fill-low-disks.md) | Fixed |
+| [Spring Data could not create, upsert or update by query](spring-cannot-create-or-upsert.md) | Fixed |
 | [A change that was never sent blamed the coordinators](stale-change-blames-the-coordinators.md) | Fixed |
 | [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Fixed |
 | [A client that read slowly but steadily was cut off](steady-reader-is-cut-off.md) | Fixed |
 | [Some stored alias filters no longer parsed](stored-alias-filter-breaks.md) | Fixed |
 | [A stored template refused every new index after the upgrade](stored-template-refuses-writes.md) | Fixed |
+| [A server that kept freezing was never evicted](stuttering-server-is-never-evicted.md) | Fixed |
+| [Slow bulks got 429s when their alias moved and the old index was deleted](swap-refuses-new-listings.md) | Fixed |
 | [A change of synonyms was refused for an unrelated field](synonyms-are-refused-after-an-added-field.md) | Fixed |
 | [The systemd unit forbade folder repositories](systemd-unit-forbids-backups.md) | Fixed |
 | [The high-level client could not list tasks](task-list-is-refused.md) | Fixed |
 | [A later layer did not always replace a template's field or setting](template-layer-does-not-replace.md) | Fixed |
+| [A restore was refused for its pinned words](too-many-pins-refuse-a-restore.md) | Fixed |
 | [A trending word stayed at 3x on a hollowed server](trending-word-piles-up.md) | Fixed |
+| [Two bulks replaced a listing, and both were refused when they put it back](two-replacements-leave-a-listing-absent.md) | Fixed |
 | [When two servers failed under a feed, a search with facets was a 503 and named none](unconfirmed-hits-refuse-the-search.md) | Fixed |
 | [An idle cluster refused most of a bulk of uneven edits](uneven-edits-are-refused.md) | Fixed |
-| [A write by query got new listings refused in other indexes](unrelated-query-refuses-new-listings.md) | Fixed |
+| [A test of unread responses raced its own cutoff](unread-response-test-races-its-cutoff.md) | Fixed |
+| [A write by query got new listings refused that it did not match](unrelated-query-refuses-new-listings.md) | Fixed |
+| [`up --secure` failed once the user `admin` was removed](up-needs-the-first-admin.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |
 | [A write during a redefinition altered the new field](write-alters-a-redefined-field.md) | Fixed |
 | [A write passed the `dynamic: strict` that its index was changing to](write-passes-a-new-strictness.md) | Fixed |

@@ -1,6 +1,6 @@
 # An old map with new servers hid the later writes of an undeleted index
 
-Status: fixed
+Status: partly fixed
 Kind: lost data
 
 **Found by** a tester of backups. An index was deleted. The coordinator was then put back from a disk that had it, and every server was declared lost and replaced. The index took writes, but a restore of its old snapshot to `latest` answered 200 with none of them.
@@ -13,4 +13,4 @@ Kind: lost data
 
 **Cost.** Until the new servers have noted a file, each check reads the snapshots' records, and the log back to each live index's newest round.
 
-**Limit.** If no index comes back, such an old map can go unnoticed. `latest` then has the shipped writes of both histories, as after a plain `declare-lost`.
+**Limit.** If no index comes back, such an old map can go unnoticed. `latest` then has the shipped writes of both histories, as after a plain `declare-lost`. `anOldMapWithNewServersMixesNoHistories` is its `@KnownBug`.

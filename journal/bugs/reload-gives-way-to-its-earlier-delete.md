@@ -5,7 +5,7 @@ Kind: other
 
 **Found by** a tester of [the fix that adds up waits](many-short-waits-follow-a-delete-by-query.md).
 
-**How it showed.** A client deleted by query, and at once sent 800 listings that each brought a new field. That took 31 s, and all got a 429. With 2 s between the requests they passed.
+**How it showed.** A client deleted by query, and at once sent 800 listings that each brought a new field. That took 31 s, and all got a 429, in 3 of 4 runs. With 2 s between the requests they passed.
 
 **Cause.** A request's date is uncertain by 2% of its age. After 12.5 s that exceeds the 0.25 s that is tolerated, and that fix made such a bulk subject to the check.
 

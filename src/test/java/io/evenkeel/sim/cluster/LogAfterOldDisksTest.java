@@ -7,8 +7,10 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.sim.SimDisk;
 import io.evenkeel.store.MemoryDisk;
+import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -93,6 +95,18 @@ class LogAfterOldDisksTest {
 
   @Test
   void anIndexThatAnOldMapBringsBackToNewServersIsLogged() {
+    assertAnOldMapWithNewServersBeginsABranch(run -> run.ok("DELETE", "/jobs", ""));
+  }
+
+  @Test
+  @KnownBug(
+      value = "old-map-and-new-servers-hide-later-writes",
+      failsAt = "writes after the return")
+  void anOldMapWithNewServersMixesNoHistories() {
+    assertAnOldMapWithNewServersBeginsABranch(run -> run.ok("PUT", "/jobs/_alias/later", ""));
+  }
+
+  private static void assertAnOldMapWithNewServersBeginsABranch(Consumer<BackupScript> undone) {
     new BackupScript(
             _ -> new SimCluster.Shape(1, 3, 1, 1, 3, 2),
             run -> {
@@ -101,7 +115,7 @@ class LogAfterOldDisksTest {
               byte[] oldMap = cluster.coordinators.disk(0).read();
               List<Integer> ids = cluster.map().servers().stream().map(ServerInfo::id).toList();
               run.add(2);
-              run.ok("DELETE", "/jobs", "");
+              undone.accept(run);
               run.pass(3);
               stop(run);
               cluster.coordinators.disk(0).restore(oldMap);
