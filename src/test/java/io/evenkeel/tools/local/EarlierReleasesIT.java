@@ -45,8 +45,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** If this fails after a change of format, teach the code the old one. Never remake a zip file. */
 class EarlierReleasesIT {
-  private static final Path WITH_REPOSITORY = Path.of("src/test/resources/releases/2e4dda70.zip");
-
   @TempDir Path dir;
   private ClusterClient client;
 
@@ -54,6 +52,11 @@ class EarlierReleasesIT {
     try (Stream<Path> files = Files.list(Path.of("src/test/resources/releases"))) {
       return files.sorted().toList();
     }
+  }
+
+  static Stream<Path> releasesWithRepositories() {
+    return Stream.of("2e4dda70.zip", "7b49efde.zip")
+        .map(name -> Path.of("src/test/resources/releases", name));
   }
 
   @ParameterizedTest
@@ -74,10 +77,11 @@ class EarlierReleasesIT {
         });
   }
 
-  @Test
-  void itsFilteredAliasesTemplatesAndPipelinesStillApply() throws IOException {
+  @ParameterizedTest
+  @MethodSource("releasesWithRepositories")
+  void itsFilteredAliasesTemplatesAndPipelinesStillApply(Path release) throws IOException {
     withFolder(
-        WITH_REPOSITORY,
+        release,
         cluster -> {
           cluster.up();
 
@@ -92,10 +96,11 @@ class EarlierReleasesIT {
         });
   }
 
-  @Test
-  void itsRepositoryRestoresAndTakesFurtherSnapshots() throws IOException {
+  @ParameterizedTest
+  @MethodSource("releasesWithRepositories")
+  void itsRepositoryRestoresAndTakesFurtherSnapshots(Path release) throws IOException {
     withFolder(
-        WITH_REPOSITORY,
+        release,
         cluster -> {
           cluster.up();
           send("PUT", "/_snapshot/backups/third?wait_for_completion=true", "").orThrow();
