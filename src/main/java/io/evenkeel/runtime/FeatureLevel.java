@@ -17,9 +17,9 @@ public final class FeatureLevel {
   public static final int FIRST = 15;
 
   /** The range that this release speaks. */
-  public static final int OLDEST = 15;
+  public static final int OLDEST = 16;
 
-  public static final int NEWEST = 16;
+  public static final int NEWEST = 17;
 
   private static final Codec<Message> MESSAGES = Codec.of(Message.class);
 

@@ -32,26 +32,30 @@ class AddedComponentsTest {
   private static boolean isExtended(Class<?> type) {
     return Arrays.stream(type.getRecordComponents())
         .map(component -> component.getAnnotatedType().getAnnotation(Since.class))
-        .anyMatch(since -> since != null && since.value() > FeatureLevel.OLDEST);
+        .anyMatch(since -> since != null && since.value() > FeatureLevel.FIRST);
   }
 
   @ParameterizedTest
   @MethodSource("extended")
-  <T> void whatWasReadAtTheOldestLevelCanBeSentAtTheNewest(Class<T> type) {
-    Codec<T> codec = Codec.of(type);
+  void whatWasReadAtAnEarlierLevelCanBeSentAtTheNewest(Class<?> type) {
+    for (int level = FeatureLevel.FIRST; level < FeatureLevel.NEWEST; level++) {
+      assertPassesOn(Codec.of(type), level);
+    }
+  }
+
+  private <T> void assertPassesOn(Codec<T> codec, int level) {
     int read = 0;
     for (int i = 0; i < 2000; i++) {
       T old;
       try {
-        old = codec.read(new ByteReader(smallNumbers()), FeatureLevel.OLDEST);
+        old = codec.read(new ByteReader(smallNumbers()), level);
       } catch (MalformedException _) {
         continue;
       }
       read++;
       T passedOn = codec.decode(encode(codec, old, FeatureLevel.NEWEST), FeatureLevel.NEWEST);
 
-      assertThat(encode(codec, passedOn, FeatureLevel.OLDEST))
-          .isEqualTo(encode(codec, old, FeatureLevel.OLDEST));
+      assertThat(encode(codec, passedOn, level)).isEqualTo(encode(codec, old, level));
     }
     assertThat(read).as("the inputs that were valid").isPositive();
   }
