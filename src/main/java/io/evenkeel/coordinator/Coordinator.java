@@ -193,7 +193,6 @@ public final class Coordinator {
   }
 
   private CompletableFuture<List<Address>> routersToPoll() {
-    parts.network().level().raise(map().featureLevel());
     return map().featureLevel() < Probe.AskCommits.LEVEL || !map().laidOut()
         ? completedFuture(List.of())
         : witnesses.all();
@@ -214,13 +213,13 @@ public final class Coordinator {
       duties.tick();
       levels.tick(map(), duties::submitOwn);
     }
-    parts.network().level().raise(map().featureLevel());
   }
 
   /**
    * While the log is replayed its maps are old ones, and a node that has none must not get them.
    */
   private void applied(Operation operation, ClusterMap map, MapState.Result result) {
+    parts.network().level().raise(map.featureLevel());
     if (!inTouch()) {
       return;
     }

@@ -141,8 +141,10 @@ final class LogStore implements RaftStore {
   }
 
   private void write(List<? extends Stored> records) {
-    List<Encoded> encoded = records.stream().map(Encoded::of).toList();
-    file.append(encoded);
+    if (file.isOutdated() && !file.isSuspect()) {
+      rewrite();
+    }
+    List<Encoded> encoded = file.append(records);
     for (int i = 0; i < records.size(); i++) {
       replay(records.get(i), encoded.get(i).bytes());
     }

@@ -1,5 +1,6 @@
 package io.evenkeel.coordinator;
 
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.wire.Codec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -26,7 +27,10 @@ import org.slf4j.LoggerFactory;
  * lack any number of committed entries.
  */
 final class RecordFile {
-  static final int FORMAT = 9;
+  static final int FORMAT = 17;
+
+  /** What is written while the cluster's feature level is below {@link #FORMAT}. */
+  static final int FORMER_FORMAT = 9;
 
   /** It lacks some commands. Its one optional index has the same bytes as a list of none or one. */
   private static final int OLDEST_FORMAT = 3;
@@ -46,7 +50,12 @@ final class RecordFile {
   /** A record as the file holds it. */
   record Encoded(MemorySegment payload, int format) {
     static Encoded of(Stored record) {
-      return new Encoded(MemorySegment.ofArray(CODEC.encode(record)), FORMAT);
+      return of(record, FORMAT);
+    }
+
+    private static Encoded of(Stored record, int format) {
+      byte[] payload = CODEC.encodeAfter(new byte[0], record, format);
+      return new Encoded(MemorySegment.ofArray(payload), format);
     }
 
     Stored decode() {
@@ -59,15 +68,24 @@ final class RecordFile {
   }
 
   private final DurableFile disk;
+  private final FeatureLevel level;
+  private int writtenFormat = FORMER_FORMAT;
   private boolean dirty;
 
   /** Whether the file may end in a torn record, which would hide everything appended after it. */
   private boolean suspect = true;
 
+  /** For use outside a running coordinator. */
   RecordFile(DurableFile disk) {
-    this.disk = disk;
+    this(disk, new FeatureLevel());
   }
 
+  RecordFile(DurableFile disk, FeatureLevel level) {
+    this.disk = disk;
+    this.level = level;
+  }
+
+  /** It raises the level to the file's, since a lower one could not carry the records. */
   List<Encoded> read() {
     MemorySegment in = disk.contents();
     long size = in.byteSize();
@@ -79,6 +97,9 @@ final class RecordFile {
     OptionalInt format = readHeader(start);
     if (format.isEmpty()) {
       return damagedAt(0);
+    }
+    if (format.getAsInt() == FORMAT) {
+      level.raise(FORMAT);
     }
     long good = start.position();
     for (MemorySegment payload;
@@ -123,10 +144,10 @@ final class RecordFile {
     if (in.getInt() != checksum(header(MAGIC, format))) {
       return OptionalInt.empty();
     }
-    if (format < OLDEST_FORMAT || format > FORMAT) {
+    if (format < OLDEST_FORMAT || (format > FORMER_FORMAT && format != FORMAT)) {
       throw new IllegalStateException(
-          "%s has format %d, and this release reads only formats %d to %d."
-              .formatted(disk, format, OLDEST_FORMAT, FORMAT));
+          "%s has format %d, and this release reads only formats %d to %d, and %d."
+              .formatted(disk, format, OLDEST_FORMAT, FORMER_FORMAT, FORMAT));
     }
     return OptionalInt.of(format);
   }
@@ -140,12 +161,23 @@ final class RecordFile {
         .array();
   }
 
-  /** The records must be in this release's format. */
-  void append(List<Encoded> records) {
+  /** Whether the feature level has risen since the file was replaced. */
+  boolean isOutdated() {
+    return writtenFormat != currentFormat();
+  }
+
+  private int currentFormat() {
+    return level.current() >= FORMAT ? FORMAT : FORMER_FORMAT;
+  }
+
+  /** Returns them as it has written them. */
+  List<Encoded> append(List<? extends Stored> added) {
+    List<Encoded> records = added.stream().map(each -> Encoded.of(each, writtenFormat)).toList();
     var out = new ByteArrayOutputStream();
     records.forEach(record -> out.writeBytes(frame(record)));
     onSoundFile(() -> disk.append(out.toByteArray()));
     dirty = true;
+    return records;
   }
 
   void sync() {
@@ -171,9 +203,11 @@ final class RecordFile {
 
   /** It holds only one of the records at a time. */
   void replace(Stream<? extends Stored> records) {
+    writtenFormat = currentFormat();
     Stream<byte[]> parts =
         Stream.concat(
-            Stream.of(fileHeader(FORMAT)), records.map(Encoded::of).map(RecordFile::frame));
+            Stream.of(fileHeader(writtenFormat)),
+            records.map(each -> frame(Encoded.of(each, writtenFormat))));
     suspect = true;
     disk.replace(parts.iterator());
     suspect = false;

@@ -20,7 +20,7 @@ final class Seat {
 
   Seat(RaftRunner.Parts parts, int index, DurableFile disk) {
     this.parts = parts;
-    file = new RecordFile(disk);
+    file = new RecordFile(disk, parts.network().level());
     store = LogStore.open(file, parts.cluster().clusterId(), index);
     if (store != null) {
       store.dropFutileOrders(parts.cluster().groupSize());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.map.MapState;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.sim.SimDisk;
 import io.evenkeel.wire.Hashes;
 import java.nio.ByteBuffer;
@@ -89,10 +90,26 @@ class LogStoreTest {
   }
 
   @Test
-  void theRecordsChangeOnlyWithTheFormatNumber() {
-    assertThat(RecordFile.FORMAT + ":" + Hashes.of(RecordFile.CODEC.describe()))
-        .as(RecordFile.CODEC.describe())
-        .isEqualTo("9:664332768771444238");
+  void theRecordsOfAReleasedFormatNeverChange() {
+    String layout = RecordFile.CODEC.describe(RecordFile.FORMER_FORMAT);
+
+    assertThat(Hashes.of(layout)).as(layout).isEqualTo(664332768771444238L);
+  }
+
+  @Test
+  void theFormatRisesWithTheFeatureLevelAndNeverFalls() {
+    var level = new FeatureLevel(16, 17);
+    var identity = new Stored.Identity("cluster", SELF, ROSTER);
+    LogStore store = LogStore.create(new RecordFile(disk, level), identity, List.of());
+    store.persistLogEntries(List.of(entry(1, 1)));
+    assertThat(disk.read()).startsWith(RecordFile.fileHeader(9));
+
+    level.raise(17);
+    store.persistLogEntries(List.of(entry(2, 1)));
+
+    assertThat(disk.read()).startsWith(RecordFile.fileHeader(17));
+    assertThat(open(disk).restored().getLogEntries()).containsExactly(entry(1, 1), entry(2, 1));
+    assertThat(disk.read()).startsWith(RecordFile.fileHeader(17));
   }
 
   private static LogStore filled(DurableFile disk) {
