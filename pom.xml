@@ -312,7 +312,7 @@
         <configuration>
           <archive>
             <manifest>
-              <mainClass>io.evenkeel.cli.Main</mainClass>
+              <mainClass>io.evenkeel.devtools.Main</mainClass>
               <addClasspath>true</addClasspath>
               <classpathPrefix>lib/</classpathPrefix>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>

@@ -1,7 +1,7 @@
 package io.evenkeel.cli;
 
-import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.local.SettingsFolder;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.tools.local.SettingsAdmin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -40,7 +40,7 @@ final class CertifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
-    var settings = new SettingsFolder(dir);
+    var settings = new SettingsAdmin(dir);
     if (step != null && step != Step.SWITCH && !routerHosts.isEmpty()) {
       throw new CommandException("That step issues no certificate, so it takes no --router-hosts.");
     }

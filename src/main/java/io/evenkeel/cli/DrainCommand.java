@@ -1,11 +1,11 @@
 package io.evenkeel.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.client.ClientOptions;
 import io.evenkeel.tools.client.ClusterClient;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Request;
-import io.evenkeel.tools.local.Wait;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

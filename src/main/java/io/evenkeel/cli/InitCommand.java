@@ -3,8 +3,8 @@ package io.evenkeel.cli;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.ClusterConfig.Placement;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.local.SettingsFolder;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.tools.local.SettingsAdmin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -74,8 +74,8 @@ final class InitCommand implements Callable<Integer> {
     int groupCount = Objects.requireNonNullElse(groups, ClusterConfig.defaultGroups(servers));
     var cluster =
         new ClusterConfig(
-            SettingsFolder.newClusterId(), addresses, servers, groupCount, groupSize, placement);
-    var settings = new SettingsFolder(dir);
+            SettingsAdmin.newClusterId(), addresses, servers, groupCount, groupSize, placement);
+    var settings = new SettingsAdmin(dir);
     settings.createSecure(cluster, routerHosts);
     System.out.printf(
         """
@@ -88,7 +88,7 @@ final class InitCommand implements Callable<Integer> {
         cluster.clusterId(),
         dir,
         routerHosts.getFirst(),
-        settings.authority(),
+        settings.folder().authority(),
         settings.credentials("admin"));
     return 0;
   }

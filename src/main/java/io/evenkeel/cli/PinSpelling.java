@@ -1,8 +1,8 @@
 package io.evenkeel.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.client.ClusterClient;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Terminal;
 import io.evenkeel.tools.load.Mappings;

@@ -2,12 +2,12 @@ package io.evenkeel.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClusterClient;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.load.Progress;
-import io.evenkeel.tools.local.Wait;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;

@@ -2,11 +2,11 @@ package io.evenkeel.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.runtime.FieldNames;
 import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClientOptions;
 import io.evenkeel.tools.client.ClusterClient;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Terminal;
 import io.evenkeel.tools.load.Mappings;

@@ -2,15 +2,15 @@ package io.evenkeel.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClientOptions;
 import io.evenkeel.tools.client.ClusterClient;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Terminal;
 import io.evenkeel.tools.load.Progress;
 import io.evenkeel.tools.load.Retry;
-import io.evenkeel.tools.local.Wait;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;

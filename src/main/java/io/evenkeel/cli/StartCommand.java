@@ -1,15 +1,16 @@
 package io.evenkeel.cli;
 
+import io.evenkeel.config.Lifetime;
+import io.evenkeel.launch.FirstStart;
+import io.evenkeel.launch.Location;
+import io.evenkeel.launch.SettingsFolder;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.local.FirstStart;
-import io.evenkeel.tools.local.Lifetime;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.local.NodeFolder;
 import io.evenkeel.tools.local.NodeLaunch;
 import io.evenkeel.tools.local.NodeLayout;
 import io.evenkeel.tools.local.NodeLog;
-import io.evenkeel.tools.local.SettingsFolder;
-import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

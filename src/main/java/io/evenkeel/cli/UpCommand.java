@@ -3,12 +3,12 @@ package io.evenkeel.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import io.evenkeel.config.ClusterConfig.Placement;
-import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.local.Lifetime;
+import io.evenkeel.config.Lifetime;
+import io.evenkeel.launch.SettingsFolder;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.local.LocalCluster;
 import io.evenkeel.tools.local.NodeFolder;
 import io.evenkeel.tools.local.NodeLayout;
-import io.evenkeel.tools.local.SettingsFolder;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -109,7 +109,7 @@ final class UpCommand implements Callable<Integer> {
     if (settings.isSecure()) {
       System.out.printf(
           "Connect with: --ca %s --credentials %s%n",
-          settings.authority(), settings.adminCredentials());
+          settings.authority(), cluster.admin().adminCredentials());
     }
     System.out.println("Stop it with: evenkeel down --dir " + dir);
   }

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.http.Credentials;
 import io.evenkeel.http.Role;
-import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.local.SettingsFolder;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.tools.local.SettingsAdmin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +44,7 @@ final class UserCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var settings = new SettingsFolder(dir);
+    var settings = new SettingsAdmin(dir);
     if ((action == Action.ADD) != (role != null)) {
       throw new CommandException("Give --role with add, and only with add.");
     }
@@ -53,7 +53,7 @@ final class UserCommand implements Callable<Integer> {
           "Give a name of up to 64 small letters, digits and ._@- that starts with a letter or digit.");
     }
     try (var _ = settings.lock()) {
-      Credentials users = Credentials.read(settings.users());
+      Credentials users = Credentials.read(settings.folder().users());
       if (action == Action.LIST) {
         var table = new TextTable("USER", "ROLE", "PASSWORDS");
         users
@@ -63,13 +63,15 @@ final class UserCommand implements Callable<Integer> {
       } else {
         change(users, settings);
         System.out.println(
-            "Copy " + settings.users() + " to every machine. Nodes read it within a second.");
+            "Copy "
+                + settings.folder().users()
+                + " to every machine. Nodes read it within a second.");
       }
     }
     return 0;
   }
 
-  private void change(Credentials users, SettingsFolder settings) throws IOException {
+  private void change(Credentials users, SettingsAdmin settings) throws IOException {
     Role known = users.roles().get(name);
     if ((known == null) != (action == Action.ADD)) {
       throw new CommandException(
@@ -82,15 +84,15 @@ final class UserCommand implements Callable<Integer> {
       if (!users.without(name).roles().containsValue(Role.ADMIN)) {
         throw new CommandException(name + " is the last admin; add another first.");
       }
-      users.without(name).write(settings.users());
+      users.without(name).write(settings.folder().users());
       Files.deleteIfExists(file);
     } else if (action == Action.RETIRE) {
-      users.withNewestPasswordOf(name).write(settings.users());
+      users.withNewestPasswordOf(name).write(settings.folder().users());
     } else {
       var login = Credentials.Login.random(name, requireNonNull(known == null ? role : known));
       // A password that routers take must never be one that nobody has.
       settings.keep(login);
-      users.with(login).write(settings.users());
+      users.with(login).write(settings.folder().users());
       System.out.println(
           "The password is in "
               + file

@@ -51,7 +51,7 @@ class DrainCommandTest {
                         ? status.apply(looks.incrementAndGet())
                         : "{\"map_version\": 7}"))) {
       String[] args = {"drain", "server-4", "--wait", "--url=" + router.url()};
-      return Main.commandLine(args).setErr(new PrintWriter(err)).execute(args);
+      return Main.COMMANDS.commandLine(args).setErr(new PrintWriter(err)).execute(args);
     }
   }
 }

@@ -2,6 +2,8 @@ package io.evenkeel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.launch.SettingsFolder;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Endpoint;
@@ -9,8 +11,7 @@ import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.NodeFolder;
 import io.evenkeel.tools.local.NodeLayout;
 import io.evenkeel.tools.local.PortBlock;
-import io.evenkeel.tools.local.SettingsFolder;
-import io.evenkeel.tools.local.Wait;
+import io.evenkeel.tools.local.SettingsAdmin;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -65,14 +66,16 @@ class MachinesIT {
           "--metrics-port=" + metrics);
       start("b", second);
       URI url = URI.create("https://localhost:" + ports.port());
-      var admin = Endpoint.of(List.of(url), settings.credentials("admin"), settings.authority());
+      var admin =
+          Endpoint.of(
+              List.of(url), new SettingsAdmin(settings).credentials("admin"), settings.authority());
       try (var client = new ClusterClient(admin)) {
         client.send(Request.get("/_cluster/health?wait_for_status=green&timeout=55s")).orThrow();
         client.send(Request.put("/jobs/_doc/1?refresh=true", "{\"title\":\"Nurse\"}")).orThrow();
       }
 
       String trust = "--ca=" + settings.authority();
-      String reader = "--credentials=" + settings.credentials("read");
+      String reader = "--credentials=" + new SettingsAdmin(settings).credentials("read");
       assertThat(Launcher.succeed("search", "nurse", "--url", url, trust, reader))
           .contains("1 matches");
       assertThat(Launcher.succeed("status", "--url", url, trust, reader))

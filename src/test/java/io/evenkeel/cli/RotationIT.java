@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.launch.SettingsFolder;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Endpoint;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.NodeFolder;
-import io.evenkeel.tools.local.SettingsFolder;
-import io.evenkeel.tools.local.Wait;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,7 +61,10 @@ class RotationIT {
           .containsPattern("Handed over [1-9]");
       try (var stale =
           new ClusterClient(
-              Endpoint.of(List.of(cluster.url()), settings.credentials("admin"), oldAuthority))) {
+              Endpoint.of(
+                  List.of(cluster.url()),
+                  cluster.local().admin().credentials("admin"),
+                  oldAuthority))) {
         assertThatThrownBy(() -> stale.send(Request.get("/")))
             .hasMessageContaining("No trusted TLS");
       }
@@ -106,7 +109,10 @@ class RotationIT {
   private static ClusterClient as(String user, TestCluster cluster) {
     SettingsFolder settings = cluster.local().settings();
     return new ClusterClient(
-        Endpoint.of(List.of(cluster.url()), settings.credentials(user), settings.authority()));
+        Endpoint.of(
+            List.of(cluster.url()),
+            cluster.local().admin().credentials(user),
+            settings.authority()));
   }
 
   /** On a connection that stays open. */

@@ -2,7 +2,7 @@ package io.evenkeel.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.tools.local.Wait;
+import io.evenkeel.runtime.Wait;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

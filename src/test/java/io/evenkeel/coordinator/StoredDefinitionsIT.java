@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.local.LocalCluster;
-import io.evenkeel.tools.local.Wait;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.evenkeel.fanout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.config.Lifetime;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;
-import io.evenkeel.tools.local.Lifetime;
 import io.evenkeel.tools.local.LocalCluster;
 import io.evenkeel.tools.local.NodeFolder;
 import io.evenkeel.tools.local.PortBlock;

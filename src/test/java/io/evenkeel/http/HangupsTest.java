@@ -3,7 +3,7 @@ package io.evenkeel.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.net.Sockets;
-import io.evenkeel.tools.local.Wait;
+import io.evenkeel.runtime.Wait;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInboundHandlerAdapter;

@@ -8,7 +8,7 @@ import io.evenkeel.http.RawClient.Reply;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.tools.local.Wait;
+import io.evenkeel.runtime.Wait;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;

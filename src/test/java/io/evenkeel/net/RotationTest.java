@@ -9,7 +9,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.ThreadLoop;
-import io.evenkeel.tools.local.Wait;
+import io.evenkeel.runtime.Wait;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

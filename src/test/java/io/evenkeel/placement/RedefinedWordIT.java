@@ -3,11 +3,11 @@ package io.evenkeel.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.ServerCounts;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
-import io.evenkeel.tools.local.Wait;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;

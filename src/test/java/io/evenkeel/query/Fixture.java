@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
-import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -46,18 +45,6 @@ final class Fixture {
 
   static List<String> listings(String prefix) {
     return read(prefix + "listings.jsonl").lines().toList();
-  }
-
-  /** The shared cluster, with the index {@code fixture} made of the files with that prefix. */
-  static TestCluster loaded(String prefix) {
-    TestCluster cluster = TestCluster.shared();
-    cluster.send("PUT", "/fixture", read(prefix + "index.json")).orThrow();
-    List<String> listings = listings(prefix);
-    for (int id = 0; id < listings.size(); id++) {
-      cluster.send("PUT", "/fixture/_doc/" + id, listings.get(id)).orThrow();
-    }
-    cluster.send("POST", "/fixture/_refresh", "").orThrow();
-    return cluster;
   }
 
   static List<String> searches() {

@@ -34,7 +34,7 @@ class HybridIT {
 
   @BeforeAll
   static void load() {
-    cluster = Fixture.loaded("boards/");
+    cluster = LoadedFixture.of("boards/");
     send("PUT", "/fixture/_alias/swedish", "{'filter':{'term':{'country':'se'}}}").orThrow();
   }
 

@@ -20,7 +20,7 @@ class InnerHitsIT {
 
   @BeforeAll
   static void load() {
-    cluster = Fixture.loaded("");
+    cluster = LoadedFixture.of("");
   }
 
   static Stream<Arguments> searches() {

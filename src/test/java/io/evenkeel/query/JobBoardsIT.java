@@ -16,7 +16,7 @@ class JobBoardsIT {
 
   @BeforeAll
   static void load() {
-    cluster = Fixture.loaded("boards/");
+    cluster = LoadedFixture.of("boards/");
   }
 
   static Stream<Arguments> lines() {

@@ -18,7 +18,7 @@ class NestedIT {
 
   @BeforeAll
   static void load() {
-    cluster = Fixture.loaded("nested/");
+    cluster = LoadedFixture.of("nested/");
   }
 
   static Stream<Arguments> searches() {

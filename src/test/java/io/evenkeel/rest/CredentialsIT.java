@@ -111,7 +111,7 @@ class CredentialsIT {
   }
 
   private static String login(String role) throws IOException {
-    return Files.readString(cluster.local().settings().credentials(role)).strip();
+    return Files.readString(cluster.local().admin().credentials(role)).strip();
   }
 
   private static List<Integer> statuses(String login, List<Request> requests) {

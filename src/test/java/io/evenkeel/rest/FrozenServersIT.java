@@ -3,11 +3,11 @@ package io.evenkeel.rest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
 import io.evenkeel.tools.local.NodeFolder;
-import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

@@ -3,9 +3,9 @@ package io.evenkeel.rest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
-import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.evenkeel.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.local.NodeFolder;
-import io.evenkeel.tools.local.Wait;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

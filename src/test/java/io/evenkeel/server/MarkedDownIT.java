@@ -2,9 +2,9 @@ package io.evenkeel.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.local.NodeFolder;
-import io.evenkeel.tools.local.Wait;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,7 +2,7 @@ package io.evenkeel.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.tools.local.Wait;
+import io.evenkeel.runtime.Wait;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;

@@ -1,10 +1,10 @@
 package io.evenkeel.testing;
 
 import io.evenkeel.config.ClusterConfig.Placement;
+import io.evenkeel.config.Lifetime;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
-import io.evenkeel.tools.local.Lifetime;
 import io.evenkeel.tools.local.LocalCluster;
 import io.evenkeel.tools.local.NodeFolder;
 import io.evenkeel.tools.local.NodeLayout;

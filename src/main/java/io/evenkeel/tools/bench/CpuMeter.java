@@ -1,6 +1,6 @@
 package io.evenkeel.tools.bench;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

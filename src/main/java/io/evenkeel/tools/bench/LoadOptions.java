@@ -1,7 +1,7 @@
 package io.evenkeel.tools.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.client.Terminal;
 import io.evenkeel.tools.corpus.Corpus;
 import io.evenkeel.tools.corpus.RealTexts;

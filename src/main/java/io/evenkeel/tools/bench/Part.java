@@ -1,6 +1,6 @@
 package io.evenkeel.tools.bench;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 
 /** Part {@code index} of {@code count} takes every count-th batch, write and search. */
 public record Part(int index, int count) {

@@ -1,8 +1,8 @@
 package io.evenkeel.tools.bench;
 
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.bench.oracle.Verdict.Outcome;
 import io.evenkeel.tools.client.ClientJson;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.corpus.Corpus;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package io.evenkeel.tools.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.evenkeel.net.Sockets;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.runtime.Futures;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Endpoint;
 import io.evenkeel.tools.client.Response;
 import io.netty.bootstrap.Bootstrap;

@@ -1,15 +1,15 @@
 package io.evenkeel.tools.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.bench.oracle.TimedReply;
 import io.evenkeel.tools.client.ClusterClient;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Endpoint;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
 import io.evenkeel.tools.corpus.Advert;
 import io.evenkeel.tools.corpus.Corpus;
-import io.evenkeel.tools.local.Wait;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;

@@ -3,7 +3,7 @@ package io.evenkeel.tools.bench;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.corpus.RealTexts;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -3,7 +3,7 @@ package io.evenkeel.tools.bench;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
 import io.evenkeel.tools.corpus.Advert;

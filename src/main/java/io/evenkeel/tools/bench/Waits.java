@@ -1,6 +1,6 @@
 package io.evenkeel.tools.bench;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 

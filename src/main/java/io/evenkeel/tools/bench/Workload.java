@@ -1,6 +1,6 @@
 package io.evenkeel.tools.bench;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.corpus.Searches.Mix;
 
 /** A mix of searches, with writes at a fixed rate plus so many for each search. */

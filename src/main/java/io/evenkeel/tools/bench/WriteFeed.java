@@ -1,7 +1,7 @@
 package io.evenkeel.tools.bench;
 
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.bench.oracle.WriteTimes;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.corpus.Corpus;
 import io.evenkeel.tools.corpus.Write;
 import io.evenkeel.tools.corpus.Writes;

@@ -2,6 +2,7 @@ package io.evenkeel.tools.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.runtime.TextFiles;
 import java.io.IOException;
 import java.net.URI;

@@ -3,6 +3,7 @@ package io.evenkeel.tools.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.CommandException;
 import java.io.UncheckedIOException;
 
 /** A whole HTTP reply, whatever its status. */

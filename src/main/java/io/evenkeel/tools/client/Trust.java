@@ -1,5 +1,6 @@
 package io.evenkeel.tools.client;
 
+import io.evenkeel.runtime.CommandException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

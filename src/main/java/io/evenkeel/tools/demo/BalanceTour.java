@@ -3,8 +3,8 @@ package io.evenkeel.tools.demo;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.client.ClusterClient;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Request;
 import java.time.Duration;
 import java.util.Comparator;

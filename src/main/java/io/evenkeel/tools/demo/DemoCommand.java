@@ -1,10 +1,10 @@
 package io.evenkeel.tools.demo;
 
 import io.evenkeel.config.ClusterConfig.Placement;
+import io.evenkeel.config.Lifetime;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.bench.Target;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.corpus.Corpus;
-import io.evenkeel.tools.local.Lifetime;
 import io.evenkeel.tools.local.LocalCluster;
 import io.evenkeel.tools.local.NodeLayout;
 import io.evenkeel.tools.local.PortBlock;

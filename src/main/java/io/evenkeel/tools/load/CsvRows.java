@@ -1,8 +1,8 @@
 package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.client.ClientJson;
-import io.evenkeel.tools.client.CommandException;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;

@@ -2,7 +2,7 @@ package io.evenkeel.tools.load;
 
 import static java.util.Objects.requireNonNull;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.load.FieldSurvey.Example;
 import java.util.List;
 import java.util.Locale;

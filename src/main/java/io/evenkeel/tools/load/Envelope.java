@@ -3,7 +3,7 @@ package io.evenkeel.tools.load;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

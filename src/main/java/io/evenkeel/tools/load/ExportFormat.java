@@ -2,8 +2,8 @@ package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.client.ClientJson;
-import io.evenkeel.tools.client.CommandException;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;

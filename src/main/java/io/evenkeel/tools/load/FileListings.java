@@ -3,7 +3,7 @@ package io.evenkeel.tools.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

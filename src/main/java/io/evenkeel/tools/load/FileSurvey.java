@@ -1,8 +1,8 @@
 package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.runtime.FieldNames;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Terminal;
 import java.util.ArrayList;
 import java.util.Collections;

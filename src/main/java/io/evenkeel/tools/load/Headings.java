@@ -2,7 +2,7 @@ package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.carrotsearch.hppc.LongArrayList;
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.wire.Codec;
 import java.io.Closeable;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.summingInt;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.load.BulkItem.Guard;
 import java.util.HashMap;
 import java.util.List;

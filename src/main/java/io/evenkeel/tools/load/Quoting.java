@@ -1,6 +1,6 @@
 package io.evenkeel.tools.load;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import java.util.List;
 
 /**

@@ -1,10 +1,10 @@
 package io.evenkeel.tools.load;
 
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.client.ClusterClient;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
-import io.evenkeel.tools.local.Wait;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Set;

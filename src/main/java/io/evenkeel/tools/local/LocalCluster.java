@@ -2,9 +2,13 @@ package io.evenkeel.tools.local;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.ClusterConfig.Placement;
+import io.evenkeel.config.Lifetime;
+import io.evenkeel.launch.FirstStart;
+import io.evenkeel.launch.SettingsFile;
+import io.evenkeel.launch.SettingsFolder;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.client.ClusterClient;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -82,15 +86,15 @@ public final class LocalCluster implements AutoCloseable {
     int groups = ClusterConfig.defaultGroups(layout.servers());
     var config =
         new ClusterConfig(
-            SettingsFolder.newClusterId(), coordinators, layout.servers(), groups, 3, placement);
+            SettingsAdmin.newClusterId(), coordinators, layout.servers(), groups, 3, placement);
     var cluster = new LocalCluster(dir, lifetime);
     // Checked before anything is written, so that a second try may choose another port.
     NodeLaunch.requireFree(layout.allPorts(COORDINATORS));
     try {
       if (secure) {
-        cluster.settings.createSecure(config, List.of());
+        cluster.admin().createSecure(config, List.of());
       } else {
-        cluster.settings.createInsecure(config);
+        cluster.admin().createInsecure(config);
       }
       for (int i = 0; i < COORDINATORS; i++) {
         FirstStart.prepare(config, i, NodeFolder.of(dir, "coordinator-" + i).data());
@@ -217,6 +221,10 @@ public final class LocalCluster implements AutoCloseable {
     return settings;
   }
 
+  public SettingsAdmin admin() {
+    return new SettingsAdmin(settings);
+  }
+
   /** All the routers, with an admin's credentials if the cluster is secure. */
   public Endpoint endpoint() {
     NodeLayout layout = layout();
@@ -226,7 +234,7 @@ public final class LocalCluster implements AutoCloseable {
             .mapToObj(i -> URI.create(scheme + HOST + ":" + layout.httpPort(i)))
             .toList();
     return settings.isSecure()
-        ? Endpoint.of(urls, settings.adminCredentials(), settings.authority())
+        ? Endpoint.of(urls, admin().adminCredentials(), settings.authority())
         : Endpoint.of(urls);
   }
 

@@ -2,7 +2,8 @@ package io.evenkeel.tools.local;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,10 @@
 package io.evenkeel.tools.local;
 
+import io.evenkeel.config.Lifetime;
+import io.evenkeel.launch.SettingsFolder;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

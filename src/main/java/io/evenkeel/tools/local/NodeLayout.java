@@ -1,6 +1,6 @@
 package io.evenkeel.tools.local;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -2,6 +2,7 @@ package io.evenkeel.tools.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenkeel.launch.StartLines;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -11,13 +12,7 @@ import java.util.regex.Pattern;
 
 /** What a node has logged since it was launched, which tells how far its start has come. */
 public record NodeLog(NodeFolder node, long fromByte) {
-  /** A node logs this after its name, once it is listening. */
-  public static final String STARTED = " has started";
-
-  /** A server logs this between its name and a map version, once that map holds this boot. */
-  public static final String JOINED = " has joined at map version ";
-
-  private static final Pattern JOINED_AT = Pattern.compile(JOINED + "(\\d+)\n");
+  private static final Pattern JOINED_AT = Pattern.compile(StartLines.JOINED + "(\\d+)\n");
 
   /** Whether this is a running server that the map does not know of yet. */
   public boolean isJoining() {
@@ -29,7 +24,7 @@ public record NodeLog(NodeFolder node, long fromByte) {
   }
 
   boolean hasStarted() {
-    return text().contains(node.name() + STARTED);
+    return text().contains(node.name() + StartLines.STARTED);
   }
 
   Optional<Long> joinedAtVersion() {

@@ -1,6 +1,6 @@
 package io.evenkeel.tools.local;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;

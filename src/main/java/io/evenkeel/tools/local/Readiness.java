@@ -2,8 +2,9 @@ package io.evenkeel.tools.local;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.placement.bank.Lapse;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.client.ClusterClient;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.evenkeel.tools.simulate;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;

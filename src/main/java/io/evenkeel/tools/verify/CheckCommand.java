@@ -1,6 +1,6 @@
 package io.evenkeel.tools.verify;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.verify.history.Event.Fault;
 import java.io.IOException;
 import java.io.PrintWriter;

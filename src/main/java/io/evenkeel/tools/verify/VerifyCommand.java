@@ -1,14 +1,14 @@
 package io.evenkeel.tools.verify;
 
 import io.evenkeel.config.ClusterConfig.Placement;
+import io.evenkeel.config.Lifetime;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.client.ClientOptions;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Endpoint;
-import io.evenkeel.tools.local.Lifetime;
 import io.evenkeel.tools.local.LocalCluster;
 import io.evenkeel.tools.local.NodeLayout;
 import io.evenkeel.tools.local.PortBlock;
-import io.evenkeel.tools.local.Wait;
 import io.evenkeel.tools.verify.clients.ClientThreads;
 import io.evenkeel.tools.verify.clients.Listings;
 import io.evenkeel.tools.verify.clients.Observer;

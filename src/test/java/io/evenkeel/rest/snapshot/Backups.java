@@ -3,11 +3,11 @@ package io.evenkeel.rest.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
 import io.evenkeel.tools.load.Retry;
-import io.evenkeel.tools.local.Wait;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.DurableFiles;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.local.PortBlock;
-import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

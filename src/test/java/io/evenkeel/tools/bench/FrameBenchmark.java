@@ -1,5 +1,6 @@
 package io.evenkeel.tools.bench;
 
+import io.evenkeel.config.Lifetime;
 import io.evenkeel.tools.bench.oracle.Oracle;
 import io.evenkeel.tools.bench.oracle.TimedReply;
 import io.evenkeel.tools.bench.oracle.Verdict;
@@ -7,7 +8,6 @@ import io.evenkeel.tools.bench.oracle.WriteTimes;
 import io.evenkeel.tools.corpus.Corpus;
 import io.evenkeel.tools.corpus.Search;
 import io.evenkeel.tools.corpus.Searches;
-import io.evenkeel.tools.local.Lifetime;
 import io.evenkeel.tools.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;

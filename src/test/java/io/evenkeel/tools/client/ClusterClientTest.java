@@ -4,9 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.StubServer;
 import io.evenkeel.testing.StubServer.Reply;
-import io.evenkeel.tools.local.Wait;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

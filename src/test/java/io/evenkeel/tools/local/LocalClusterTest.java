@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.config.ClusterConfig.Placement;
+import io.evenkeel.config.Lifetime;
 import io.evenkeel.http.Credentials;
 import io.evenkeel.http.Role;
+import io.evenkeel.launch.SettingsFolder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -35,9 +37,9 @@ class LocalClusterTest {
     var cluster = LocalCluster.create(dir, layout, Placement.TWO_CHOICE, true, Lifetime.BRIEF);
     SettingsFolder settings = cluster.settings();
     var zoe = Credentials.Login.random("zoe", Role.ADMIN);
-    settings.keep(zoe);
+    cluster.admin().keep(zoe);
     Credentials.read(settings.users()).with(zoe).without("admin").write(settings.users());
-    Files.delete(settings.credentials("admin"));
+    Files.delete(cluster.admin().credentials("admin"));
 
     assertThat(cluster.endpoint().credentials()).isEqualTo("zoe:" + zoe.password());
   }

@@ -2,6 +2,8 @@ package io.evenkeel.tools.local;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.config.ClusterConfig.Placement;
+import io.evenkeel.config.Lifetime;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;

@@ -1,6 +1,6 @@
 package io.evenkeel.tools.verify.clients;
 
-import io.evenkeel.tools.local.Wait;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.verify.history.AnchorQuestion;
 import io.evenkeel.tools.verify.history.AnchorQuestion.Shape;
 import io.evenkeel.tools.verify.history.BlockKind;

@@ -1,6 +1,6 @@
 package io.evenkeel.tools.verify.clients;
 
-import io.evenkeel.tools.local.Wait;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.verify.history.BlockKind;
 import io.evenkeel.tools.verify.history.WriteIntent;
 import io.evenkeel.tools.verify.history.WriteIntent.Condition;

@@ -1,9 +1,9 @@
 package io.evenkeel.tools.verify.clients;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.client.Request;
-import io.evenkeel.tools.local.Wait;
 import io.evenkeel.tools.verify.history.BlockKind;
 import io.evenkeel.tools.verify.history.Event;
 import io.evenkeel.tools.verify.history.Event.Awaited;

@@ -1,8 +1,8 @@
 package io.evenkeel.tools.verify.clients;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.client.Request;
-import io.evenkeel.tools.local.Wait;
 import io.evenkeel.tools.verify.history.AnchorQuestion;
 import io.evenkeel.tools.verify.history.Event.Awaited;
 import io.evenkeel.tools.verify.history.Event.Health;

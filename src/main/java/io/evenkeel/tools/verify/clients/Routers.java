@@ -2,8 +2,8 @@ package io.evenkeel.tools.verify.clients;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.client.ClusterClient;
-import io.evenkeel.tools.client.CommandException;
 import io.evenkeel.tools.client.Endpoint;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;

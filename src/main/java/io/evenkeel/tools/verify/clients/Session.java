@@ -3,9 +3,9 @@ package io.evenkeel.tools.verify.clients;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.Request;
-import io.evenkeel.tools.local.Wait;
 import io.evenkeel.tools.verify.clients.Routers.Reply;
 import io.evenkeel.tools.verify.history.AnchorQuestion;
 import io.evenkeel.tools.verify.history.Event;

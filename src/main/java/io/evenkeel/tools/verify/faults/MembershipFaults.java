@@ -1,10 +1,10 @@
 package io.evenkeel.tools.verify.faults;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.NodeFolder;
 import io.evenkeel.tools.local.NodeLayout;
-import io.evenkeel.tools.local.Wait;
 import io.evenkeel.tools.verify.clients.Observer;
 import java.io.IOException;
 import org.apache.lucene.util.IOUtils;

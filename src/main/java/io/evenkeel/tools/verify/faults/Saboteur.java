@@ -1,6 +1,6 @@
 package io.evenkeel.tools.verify.faults;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.local.NodeFolder;
 import io.evenkeel.tools.verify.history.Event.Awaited;
 import io.evenkeel.tools.verify.history.Event.Fault;

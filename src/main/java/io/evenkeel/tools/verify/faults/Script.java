@@ -1,7 +1,7 @@
 package io.evenkeel.tools.verify.faults;
 
-import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.local.Wait;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.verify.clients.Observer;
 import io.evenkeel.tools.verify.clients.Session;
 import io.evenkeel.tools.verify.history.BlockKind;

@@ -3,9 +3,9 @@ package io.evenkeel.tools.verify.faults;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.local.LocalCluster;
 import io.evenkeel.tools.local.NodeFolder;
-import io.evenkeel.tools.local.Wait;
 import io.evenkeel.tools.verify.clients.ClientThreads;
 import io.evenkeel.tools.verify.clients.Observer;
 import io.evenkeel.tools.verify.clients.Session;

@@ -1,4 +1,4 @@
-package io.evenkeel.tools.local;
+package io.evenkeel.config;
 
 /** How long a started node runs, if nobody stops it. */
 public enum Lifetime {
@@ -12,7 +12,7 @@ public enum Lifetime {
 
   private static final String VARIABLE = "EVENKEEL_EXIT_WITH_PID";
 
-  void applyTo(ProcessBuilder node) {
+  public void applyTo(ProcessBuilder node) {
     node.environment().remove(VARIABLE);
     if (this == BRIEF) {
       node.environment().put("EVENKEEL_BRIEF", "1");

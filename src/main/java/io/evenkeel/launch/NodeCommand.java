@@ -1,12 +1,10 @@
-package io.evenkeel.cli;
+package io.evenkeel.launch;
 
 import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.config.Lifetime;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.NativeFolder;
-import io.evenkeel.tools.local.Lifetime;
-import io.evenkeel.tools.local.NodeLog;
-import io.evenkeel.tools.local.SettingsFolder;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -46,7 +44,7 @@ abstract class NodeCommand implements Callable<Integer> {
         .putIfAbsent("io.netty.native.workdir", NativeFolder.temporaryOr(data).toString());
     AutoCloseable node = start(settings().cluster());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
-    LOG.info("{}{} as process {}", name, NodeLog.STARTED, ProcessHandle.current().pid());
+    LOG.info("{}{} as process {}", name, StartLines.STARTED, ProcessHandle.current().pid());
     new CountDownLatch(1).await();
     return 0;
   }

@@ -1,26 +1,27 @@
-package io.evenkeel.tools.local;
+package io.evenkeel.launch;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.runtime.DurableFiles;
-import io.evenkeel.tools.client.ClientJson;
-import io.evenkeel.tools.client.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A record kept as a JSON file that people can read, stamped with its format's version. */
-final class SettingsFile {
+public final class SettingsFile {
   private static final int FORMAT = 1;
+  private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private SettingsFile() {}
 
-  static void write(Path file, Record settings) {
-    ObjectNode json = ClientJson.object().put("format", FORMAT);
-    json.setAll(ClientJson.MAPPER.<ObjectNode>valueToTree(settings));
+  public static void write(Path file, Record settings) {
+    ObjectNode json = MAPPER.createObjectNode().put("format", FORMAT);
+    json.setAll(MAPPER.<ObjectNode>valueToTree(settings));
     try {
       DurableFiles.replace(file, json.toPrettyString() + "\n");
     } catch (IOException e) {
@@ -28,15 +29,15 @@ final class SettingsFile {
     }
   }
 
-  static <T extends Record> T read(Path file, Class<T> type) {
+  public static <T extends Record> T read(Path file, Class<T> type) {
     try {
-      JsonNode json = ClientJson.MAPPER.readTree(Files.readAllBytes(file));
+      JsonNode json = MAPPER.readTree(Files.readAllBytes(file));
       if (!(json instanceof ObjectNode fields) || json.path("format").asInt() != FORMAT) {
         throw new CommandException(
             file + " is not in format " + FORMAT + ", the only one that this release reads.");
       }
       fields.remove("format");
-      return ClientJson.MAPPER
+      return MAPPER
           .readerFor(type)
           .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .readValue(fields);

@@ -1,13 +1,13 @@
-package io.evenkeel.cli;
+package io.evenkeel.launch;
 
-import io.evenkeel.tools.client.CommandException;
+import io.evenkeel.runtime.CommandException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The labels that say which servers fail together: a picocli mixin. */
-final class Location {
+public final class Location {
   static final String NO_ZONE = "default";
 
   @Option(
@@ -18,15 +18,15 @@ final class Location {
   @Option(names = "--zone", description = "The rack or zone. Copies are spread over zones.")
   private String zone = NO_ZONE;
 
-  String machine() {
+  public String machine() {
     return label("--machine", machine == null ? hostName() : machine);
   }
 
-  String zone() {
+  public String zone() {
     return label("--zone", zone);
   }
 
-  static String hostName() {
+  public static String hostName() {
     try {
       return InetAddress.getLocalHost().getHostName();
     } catch (UnknownHostException e) {

@@ -1,4 +1,4 @@
-package io.evenkeel.tools.client;
+package io.evenkeel.runtime;
 
 /** A failure that a person can act on. The command line prints its message and nothing else. */
 public final class CommandException extends RuntimeException {

@@ -18,18 +18,18 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class SettingsFolderTest {
+class SettingsAdminTest {
   private static final String CLIENT_USE = "1.3.6.1.5.5.7.3.2";
   private static final ClusterConfig CLUSTER =
       new ClusterConfig(
           "c1", List.of(new Address("a.test", 1)), 3, 24, 3, ClusterConfig.Placement.HASH);
 
   @TempDir Path dir;
-  private SettingsFolder settings;
+  private SettingsAdmin settings;
 
   @BeforeEach
   void create() throws Exception {
-    settings = new SettingsFolder(dir);
+    settings = new SettingsAdmin(dir);
     settings.createSecure(CLUSTER, List.of("search.test", "192.0.2.1"));
   }
 
@@ -80,7 +80,7 @@ class SettingsFolderTest {
     List<Path> synced =
         Syncs.during(
             () -> {
-              new SettingsFolder(fresh).createSecure(CLUSTER, List.of());
+              new SettingsAdmin(fresh).createSecure(CLUSTER, List.of());
               return null;
             });
 
@@ -93,7 +93,7 @@ class SettingsFolderTest {
 
   @Test
   void anotherAuthoritysCertificateIsNotReplaced(@TempDir Path other) throws Exception {
-    new SettingsFolder(other).createSecure(CLUSTER, List.of("search.test"));
+    new SettingsAdmin(other).createSecure(CLUSTER, List.of("search.test"));
     String bought = Files.readString(other.resolve("https.pem"));
     Files.writeString(dir.resolve("https.pem"), bought);
     String key = Files.readString(dir.resolve("https.key"));
@@ -109,14 +109,14 @@ class SettingsFolderTest {
   void existingSettingsAreNeverReplaced() {
     assertThatThrownBy(() -> settings.createSecure(CLUSTER, List.of()))
         .hasMessageContaining("already");
-    assertThat(settings.cluster()).isEqualTo(CLUSTER);
+    assertThat(settings.folder().cluster()).isEqualTo(CLUSTER);
   }
 
   @Test
   void anUnknownFormatIsRefused() throws Exception {
     Files.writeString(dir.resolve("cluster.json"), "{\"format\": 2}");
 
-    assertThatThrownBy(settings::cluster).hasMessageContaining("not in format 1");
+    assertThatThrownBy(settings.folder()::cluster).hasMessageContaining("not in format 1");
   }
 
   private X509Certificate certificate(String name) throws Exception {

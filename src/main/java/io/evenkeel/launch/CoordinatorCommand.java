@@ -1,10 +1,9 @@
-package io.evenkeel.cli;
+package io.evenkeel.launch;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.coordinator.CoordinatorNode;
-import io.evenkeel.tools.client.CommandException;
-import io.evenkeel.tools.local.FirstStart;
+import io.evenkeel.runtime.CommandException;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;

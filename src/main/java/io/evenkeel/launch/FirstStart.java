@@ -1,9 +1,9 @@
-package io.evenkeel.tools.local;
+package io.evenkeel.launch;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.coordinator.CoordinatorNode;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.runtime.DurableFiles;
-import io.evenkeel.tools.client.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

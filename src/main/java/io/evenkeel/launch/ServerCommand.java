@@ -1,9 +1,8 @@
-package io.evenkeel.cli;
+package io.evenkeel.launch;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.server.Server;
-import io.evenkeel.tools.local.NodeLog;
 import java.io.IOException;
 import java.util.logging.Level;
 import org.slf4j.Logger;
@@ -31,7 +30,7 @@ final class ServerCommand extends NodeCommand {
     metrics.serve(node, settings());
     Server server = Server.start(cluster, node);
     metrics.readyWhen(server::isReady);
-    server.joined().thenAccept(version -> LOG.info("{}{}{}", name(), NodeLog.JOINED, version));
+    server.joined().thenAccept(version -> LOG.info("{}{}{}", name(), StartLines.JOINED, version));
     return server;
   }
 }

@@ -1,4 +1,4 @@
-package io.evenkeel.cli;
+package io.evenkeel.devtools;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,9 +15,10 @@ class MainTest {
 
   @Test
   void everyCommandHasHelp() {
-    for (String name : Main.commandLine().getSubcommands().keySet()) {
+    for (String name : Main.COMMANDS.commandLine().getSubcommands().keySet()) {
       var out = new StringWriter();
-      int exit = Main.commandLine(name).setOut(new PrintWriter(out)).execute(name, "--help");
+      int exit =
+          Main.COMMANDS.commandLine(name).setOut(new PrintWriter(out)).execute(name, "--help");
 
       assertThat(exit).as(name).isZero();
       assertThat(out.toString()).startsWith("Usage: evenkeel " + name);
@@ -46,7 +47,7 @@ class MainTest {
     String[] args = line.replace("DIR", dir.toString()).split(" ", -1);
     var err = new StringWriter();
 
-    int exit = Main.commandLine(args).setErr(new PrintWriter(err)).execute(args);
+    int exit = Main.COMMANDS.commandLine(args).setErr(new PrintWriter(err)).execute(args);
 
     assertThat(exit).isNotZero();
     assertThat(err.toString()).contains(cause).hasLineCount(1);

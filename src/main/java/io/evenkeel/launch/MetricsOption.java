@@ -1,4 +1,4 @@
-package io.evenkeel.cli;
+package io.evenkeel.launch;
 
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.http.Departure;
@@ -7,7 +7,6 @@ import io.evenkeel.http.HttpSettings;
 import io.evenkeel.rest.cluster.Monitoring;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
-import io.evenkeel.tools.local.SettingsFolder;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;

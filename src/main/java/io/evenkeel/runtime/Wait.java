@@ -1,6 +1,5 @@
-package io.evenkeel.tools.local;
+package io.evenkeel.runtime;
 
-import io.evenkeel.tools.client.CommandException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 

@@ -1,4 +1,4 @@
-package io.evenkeel.cli;
+package io.evenkeel.launch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

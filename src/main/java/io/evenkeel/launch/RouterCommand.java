@@ -1,4 +1,4 @@
-package io.evenkeel.cli;
+package io.evenkeel.launch;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;

@@ -5,10 +5,11 @@ import io.evenkeel.certs.Secrets;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.TlsFiles;
 import io.evenkeel.http.Credentials;
-import io.evenkeel.http.HttpSecurity;
 import io.evenkeel.http.Role;
+import io.evenkeel.launch.SettingsFile;
+import io.evenkeel.launch.SettingsFolder;
+import io.evenkeel.runtime.CommandException;
 import io.evenkeel.runtime.DurableFiles;
-import io.evenkeel.tools.client.CommandException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,25 +24,24 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The folder that {@code init} makes. Nodes need all of it except {@code private/}, which holds the
- * authority's key and the passwords.
+ * Makes and changes a settings folder. It alone uses {@code private/}, which holds the authority's
+ * key and the passwords.
  */
-public record SettingsFolder(Path dir) {
-  public static String newClusterId() {
-    return Secrets.randomHex(8);
+public record SettingsAdmin(SettingsFolder folder) {
+  public SettingsAdmin(Path dir) {
+    this(new SettingsFolder(dir));
   }
 
-  public boolean exists() {
-    return Files.exists(clusterFile());
+  public static String newClusterId() {
+    return Secrets.randomHex(8);
   }
 
   /** Creates settings without certificates, which are good for the loopback interface only. */
   public void createInsecure(ClusterConfig cluster) throws IOException {
     createFolder();
-    SettingsFile.write(clusterFile(), cluster);
+    SettingsFile.write(folder.clusterFile(), cluster);
   }
 
   /** Creates settings, certificates and credentials. The settings come last, to mark it whole. */
@@ -51,10 +51,10 @@ public record SettingsFolder(Path dir) {
     DurableFiles.createFolder(
         privateFolder(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    Authority.create(cluster.clusterId()).identity().write(authority(), authorityKey());
-    issue(Authority.read(authority(), authorityKey()), routerHosts);
+    Authority.create(cluster.clusterId()).identity().write(folder.authority(), authorityKey());
+    issue(Authority.read(folder.authority(), authorityKey()), routerHosts);
     createCredentials();
-    SettingsFile.write(clusterFile(), cluster);
+    SettingsFile.write(folder.clusterFile(), cluster);
   }
 
   /**
@@ -64,10 +64,10 @@ public record SettingsFolder(Path dir) {
    */
   public void issueCertificates(Collection<String> routerHosts)
       throws IOException, GeneralSecurityException {
-    Authority authority = Authority.read(authority(), authorityKey());
-    Path https = tlsFiles("https").certificate();
+    Authority authority = Authority.read(folder.authority(), authorityKey());
+    Path https = folder.tlsFiles("https").certificate();
     boolean present = Files.exists(https) && Files.size(https) > 0;
-    if (!present || Authority.anyHasSigned(authority(), https)) {
+    if (!present || Authority.anyHasSigned(folder.authority(), https)) {
       issue(authority, present && routerHosts.isEmpty() ? Authority.hostsOf(https) : routerHosts);
     } else if (routerHosts.isEmpty()) {
       issueForNodes(authority);
@@ -79,11 +79,11 @@ public record SettingsFolder(Path dir) {
 
   /** The first step of replacing the authority: a new one is trusted beside it. */
   public void addAuthority() throws IOException, GeneralSecurityException {
-    if (Authority.certificates(authority()).size() == 1) {
-      Authority next = Authority.create(cluster().clusterId());
+    if (Authority.certificates(folder.authority()).size() == 1) {
+      Authority next = Authority.create(folder.cluster().clusterId());
       next.identity().writeKey(nextAuthorityKey());
       Authority.writeTrusted(
-          authority(), List.of(Authority.read(authority(), authorityKey()), next));
+          folder.authority(), List.of(Authority.read(folder.authority(), authorityKey()), next));
     } else if (!Files.exists(nextAuthorityKey())) {
       throw new CommandException("The last change is unfinished; end it with --authority drop.");
     }
@@ -102,16 +102,17 @@ public record SettingsFolder(Path dir) {
   /** The third: the old one is trusted no more. */
   public void dropAuthority() throws IOException, GeneralSecurityException {
     requireTwoAuthorities();
-    Authority kept = Authority.read(authority(), authorityKey());
-    if (Files.exists(nextAuthorityKey()) || !kept.hasSigned(tlsFiles("node").certificate())) {
+    Authority kept = Authority.read(folder.authority(), authorityKey());
+    if (Files.exists(nextAuthorityKey())
+        || !kept.hasSigned(folder.tlsFiles("node").certificate())) {
       throw new CommandException(
           "The old authority is still in use; first run --authority switch.");
     }
-    Authority.writeTrusted(authority(), List.of(kept));
+    Authority.writeTrusted(folder.authority(), List.of(kept));
   }
 
   private void requireTwoAuthorities() throws IOException {
-    if (Authority.certificates(authority()).size() < 2) {
+    if (Authority.certificates(folder.authority()).size() < 2) {
       throw new CommandException(
           "There is only one authority; a change begins with --authority add.");
     }
@@ -121,7 +122,7 @@ public record SettingsFolder(Path dir) {
   public Closeable lock() throws IOException {
     if (!Files.isDirectory(privateFolder())) {
       throw new CommandException(
-          dir + " has no private/; use the folder that 'init' or 'up --secure' made.");
+          folder.dir() + " has no private/; use the folder that 'init' or 'up --secure' made.");
     }
     var file =
         FileChannel.open(
@@ -134,44 +135,14 @@ public record SettingsFolder(Path dir) {
       throws IOException, GeneralSecurityException {
     var hosts = new LinkedHashSet<>(routerHosts);
     hosts.addAll(List.of("localhost", "127.0.0.1"));
-    TlsFiles https = tlsFiles("https");
+    TlsFiles https = folder.tlsFiles("https");
     authority.issueForHttps(hosts).write(https.certificate(), https.key());
     issueForNodes(authority);
   }
 
   private void issueForNodes(Authority authority) throws IOException, GeneralSecurityException {
-    TlsFiles node = tlsFiles("node");
+    TlsFiles node = folder.tlsFiles("node");
     authority.issueForNodes().write(node.certificate(), node.key());
-  }
-
-  public ClusterConfig cluster() {
-    if (!exists()) {
-      throw new CommandException(dir + " has no cluster.json; make one with 'evenkeel init'.");
-    }
-    return SettingsFile.read(clusterFile(), ClusterConfig.class);
-  }
-
-  public boolean isSecure() {
-    return Files.exists(authority());
-  }
-
-  public @Nullable TlsFiles nodeTls() {
-    return isSecure() ? tlsFiles("node") : null;
-  }
-
-  public @Nullable HttpSecurity httpSecurity() {
-    TlsFiles https = tlsFiles("https");
-    return isSecure() ? new HttpSecurity(https.certificate(), https.key(), users()) : null;
-  }
-
-  /** The certificate that clients trust. */
-  public Path authority() {
-    return dir.resolve("ca.pem");
-  }
-
-  /** The routers' list of users, with their passwords' hashes. */
-  public Path users() {
-    return dir.resolve("users");
   }
 
   /** The file with {@code user:password} for a user. */
@@ -182,7 +153,7 @@ public record SettingsFolder(Path dir) {
   /** The file of the user {@code admin}, or once that is removed, of another with its role. */
   public Path adminCredentials() {
     try {
-      return Credentials.read(users()).roles().entrySet().stream()
+      return Credentials.read(folder.users()).roles().entrySet().stream()
           .filter(user -> user.getValue() == Role.ADMIN)
           .map(user -> credentials(user.getKey()))
           .filter(Files::exists)
@@ -195,15 +166,16 @@ public record SettingsFolder(Path dir) {
   }
 
   private void createFolder() throws IOException {
-    if (exists()) {
-      throw new CommandException(dir + " already holds a cluster's settings; choose a new folder.");
+    if (folder.exists()) {
+      throw new CommandException(
+          folder.dir() + " already holds a cluster's settings; choose a new folder.");
     }
-    DurableFiles.createFolder(dir);
+    DurableFiles.createFolder(folder.dir());
   }
 
   private void createCredentials() throws IOException {
-    Files.deleteIfExists(users()); // Left by an attempt that failed.
-    for (Credentials.Login login : Credentials.create(users())) {
+    Files.deleteIfExists(folder.users()); // Left by an attempt that failed.
+    for (Credentials.Login login : Credentials.create(folder.users())) {
       keep(login);
     }
   }
@@ -212,16 +184,8 @@ public record SettingsFolder(Path dir) {
     Secrets.write(credentials(login.user()), login.user() + ":" + login.password() + "\n");
   }
 
-  private TlsFiles tlsFiles(String name) {
-    return new TlsFiles(authority(), dir.resolve(name + ".pem"), dir.resolve(name + ".key"));
-  }
-
-  private Path clusterFile() {
-    return dir.resolve("cluster.json");
-  }
-
   private Path privateFolder() {
-    return dir.resolve("private");
+    return folder.dir().resolve("private");
   }
 
   private Path nextAuthorityKey() {
