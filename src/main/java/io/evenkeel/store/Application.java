@@ -125,6 +125,9 @@ final class Application {
     if (stored.hasHeader() && !headerOnly) {
       steps.add(RecordStore.delete(Keys.headerOf(key)));
     }
+    if (before != null && !headerOnly) {
+      store.disk().replaced(before.bytes());
+    }
     if (after == null) {
       steps.add(RecordStore.delete(key));
     } else {

@@ -5,13 +5,15 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.util.compress.LZ4;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompressionType;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -27,21 +29,28 @@ public final class BlobFile {
   private static final int RECORD_HEAD_BYTES = 32;
   private static final int FOOTER_BYTES = 32;
 
-  /** It has no checksum, but is the same in every file of this store. */
+  /** The header has no checksum. But for its compression, it is the same in every file. */
   private static final ByteBuffer HEADER =
       ByteBuffer.allocate(HEADER_BYTES)
           .order(LITTLE_ENDIAN)
           .putInt(0, 0x248f37) // The magic number.
-          .putInt(4, 1) // The version.
-          .put(13, RocksSettings.BLOB_COMPRESSION.getValue());
+          .putInt(4, 1); // The version.
+
+  private static final int COMPRESSION_AT = 13;
+
+  /** No block of LZ4 unpacks to more than this many times its size. */
+  private static final long MOST_LZ4_RATIO = 255;
 
   private BlobFile() {}
 
   /** Throws RocksDB's own kind of damage, unless the file is sound. It must be finished. */
-  static void check(Path file) throws IOException, RocksDBException {
+  static void check(Path file, boolean direct) throws IOException, RocksDBException {
     long footerAt = Files.size(file) - FOOTER_BYTES;
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(file), 1 << 16)) {
-      require(read(in, HEADER_BYTES).equals(HEADER) && footerAt >= HEADER_BYTES, file, 0);
+    try (InputStream in = direct ? new DirectInput(file) : new BufferedInputStream(Files.newInputStream(file), 1 << 16)) {
+      ByteBuffer header = read(in, HEADER_BYTES);
+      boolean saysLz4 = header.get(COMPRESSION_AT) == CompressionType.LZ4_COMPRESSION.getValue();
+      header.put(COMPRESSION_AT, (byte) 0);
+      require(header.equals(HEADER) && footerAt >= HEADER_BYTES, file, 0);
       for (long at = HEADER_BYTES; at < footerAt; ) {
         ByteBuffer head = read(in, RECORD_HEAD_BYTES);
         require(RocksChecksum.of(head, 0, 24) == head.getInt(24), file, at);
@@ -49,6 +58,10 @@ public final class BlobFile {
         require(length <= footerAt - at - RECORD_HEAD_BYTES, file, at);
         ByteBuffer body = read(in, (int) length);
         require(RocksChecksum.of(body, 0, body.limit()) == head.getInt(28), file, at);
+        if (at == HEADER_BYTES && !saysLz4) {
+          // Each file has its own compression, so only its values can show that byte to be wrong.
+require(unpack(body.position((int) head.getLong(0))) == null, file, COMPRESSION_AT);
+        }
         at += RECORD_HEAD_BYTES + length;
       }
       ByteBuffer footer = read(in, FOOTER_BYTES);
@@ -56,7 +69,7 @@ public final class BlobFile {
     }
   }
 
-  /** Gives the records that pass their checksums. */
+  /** Gives the records that pass their checksums, and are compressed with LZ4. */
   public static void soundRows(ByteBuffer file, Consumer<Disk.Row> rows) {
     for (int at = HEADER_BYTES; at + RECORD_HEAD_BYTES <= file.limit(); ) {
       long keyBytes = file.getLong(at);
@@ -72,21 +85,29 @@ public final class BlobFile {
       int length = (int) (keyBytes + valueBytes);
       if (RocksChecksum.of(file, body, body + length) == file.getInt(at + 28)) {
         ByteBuffer record = file.slice(body, length);
-        rows.accept(new Disk.Row(RocksBytes.take(record, (int) keyBytes), unpack(record)));
+        byte[] key = RocksBytes.take(record, (int) keyBytes);
+        byte[] value = unpack(record);
+        if (value != null) {
+          rows.accept(new Disk.Row(key, value));
+        }
       }
       at = body + length;
     }
   }
 
-  /** A value is its whole length, and one block of LZ4. */
-  private static byte[] unpack(ByteBuffer packed) {
-    byte[] value = new byte[RocksBytes.length(packed)];
-    var block = new ByteArrayDataInput(RocksBytes.take(packed, packed.remaining()));
+  /** Null unless the bytes are a value's whole length and one block of LZ4. */
+  private static byte @Nullable [] unpack(ByteBuffer packed) {
     try {
-      LZ4.decompress(block, value.length, value, 0);
-      return value;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      int length = RocksBytes.length(packed);
+      if (length > MOST_LZ4_RATIO * packed.remaining()) {
+        return null;
+      }
+      byte[] value = new byte[length];
+      var block = new ByteArrayDataInput(RocksBytes.take(packed, packed.remaining()));
+      LZ4.decompress(block, length, value, 0);
+      return block.eof() ? value : null;
+    } catch (IOException | BufferUnderflowException | IndexOutOfBoundsException _) {
+      return null;
     }
   }
 

@@ -92,6 +92,13 @@ public interface Disk extends AutoCloseable {
    */
   default void wroteInBulk() {}
 
+  /** Notes that records of about that size are being replaced or deleted, one by one. */
+  default void replaced(long bytes) {}
+
+  default StoreFigures figures() {
+    return StoreFigures.NONE;
+  }
+
   default DiskSpace.Level space() {
     return DiskSpace.Level.AMPLE;
   }

@@ -299,6 +299,10 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return disk.borrowedBytes();
   }
 
+  public StoreFigures figures() {
+    return disk.figures();
+  }
+
   public boolean takesCopies() {
     return disk.takesCopies();
   }

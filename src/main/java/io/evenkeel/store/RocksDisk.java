@@ -233,6 +233,16 @@ public final class RocksDisk implements Disk {
     janitor.flushSoon();
   }
 
+  @Override
+  public void replaced(long bytes) {
+    janitor.recordsReplaced(bytes);
+  }
+
+  @Override
+  public StoreFigures figures() {
+    return janitor.figures();
+  }
+
   /** Blocks until nothing is in the write-ahead log alone. */
   public void flush() {
     try {
@@ -267,6 +277,7 @@ public final class RocksDisk implements Disk {
   /** Does now what is otherwise done every few seconds. */
   void tidy() throws RocksDBException {
     janitor.tidy();
+    janitor.measure();
   }
 
   /** Checks as much of the files now as is otherwise checked in a second. */

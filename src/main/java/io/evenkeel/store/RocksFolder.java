@@ -46,7 +46,7 @@ public record RocksFolder(Path path) {
   private static final String FAILED_READ_MARK = "UNREADABLE";
   private static final String UNRESCUED_MARK = "UNRESCUED";
   private static final Pattern DATA_FILE = Pattern.compile("[0-9]+\\.(blob|sst)");
-  private static final String CURRENT = "CURRENT";
+  static final String CURRENT = "CURRENT";
   private static final Pattern MANIFEST = Pattern.compile("MANIFEST-([0-9]{1,18})\n");
 
   static boolean isDamage(Exception e) {

@@ -1,5 +1,7 @@
 package io.evenkeel.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.runtime.Background;
 import io.evenkeel.runtime.DiskSpace;
 import java.io.File;
@@ -32,7 +34,10 @@ import org.rocksdb.Slice;
  * {@link SyncMark} on disk.
  *
  * <p>RocksDB's own blob collection rewrites the oldest files at every compaction, garbage or not,
- * and never starts a compaction itself. So it is off, except for the compactions started here.
+ * whatever room the disk has. So it is off, except for the compactions started here.
+ *
+ * <p>RocksDB counts a blob as garbage only once a compaction has dropped its key. Keys are so small
+ * that most listings can be replaced before it starts one, so those are started here too.
  */
 final class RocksJanitor implements AutoCloseable {
   private interface Chore {
@@ -49,6 +54,9 @@ final class RocksJanitor implements AutoCloseable {
   /** The same for both after a drop, which is rare and is often made to get space back. */
   private static final int DROPPED_ONE_IN = 32;
 
+  /** Keys are rewritten at most once for each such part of the store that has been replaced. */
+  private static final int REPLACED_ONE_IN = 16;
+
   private final RocksDB db;
   private final Path folder;
   private final Reserves reserves;
@@ -58,11 +66,15 @@ final class RocksJanitor implements AutoCloseable {
   private final FileRounds rounds;
   private final LiveRows liveRows;
   private final AtomicLong droppedBytes = new AtomicLong();
+
+  /** At most so much garbage is hidden behind keys that no compaction has met. */
+  private final AtomicLong replacedBytes = new AtomicLong();
+
   private final AtomicBoolean flushWanted = new AtomicBoolean();
 
   /** One for each chore, so that checks never wait for a compaction. */
   private final ScheduledExecutorService background =
-      Executors.newScheduledThreadPool(3, Background.threads("store-janitor"));
+      Executors.newScheduledThreadPool(4, Background.threads("store-janitor"));
 
   /** Passes failures on: they start threads, which must not inherit a low priority. */
   private final ScheduledExecutorService prompt =
@@ -71,6 +83,8 @@ final class RocksJanitor implements AutoCloseable {
 
   private int toleratedOneIn = START_ONE_IN;
   private long compactedSequence;
+  private volatile boolean stopping;
+  private volatile StoreFigures figures = StoreFigures.NONE;
 
   RocksJanitor(
       RocksDB db,
@@ -79,7 +93,7 @@ final class RocksJanitor implements AutoCloseable {
       Reserves reserves,
       RocksRoom room,
       Consumer<Exception> onFailure,
-      Consumer<Exception> onFailedRead) {
+      Consumer<Exception> onFailedRead) throws RocksDBException {
     this.db = db;
     liveRows = new LiveRows(db, tables);
     this.reserves = reserves;
@@ -87,9 +101,11 @@ final class RocksJanitor implements AutoCloseable {
     this.folder = folder.path();
     this.tables = tables;
     records = tables.of(Disk.Table.RECORDS);
+    replacedBytes.set(blobBytes()); // The count of earlier runs is lost.
     prompt.execute(() -> {}); // Starts its thread, at this one's priority.
     every(Duration.ofSeconds(10), this::tidy, onFailure);
     every(Duration.ofSeconds(1), this::flushIfWanted, onFailure);
+    every(Duration.ofSeconds(5), this::measure, onFailure);
     rounds = new FileRounds(db, folder);
     every(FileRounds.PERIOD, this::checkFiles, onFailedRead);
   }
@@ -100,7 +116,9 @@ final class RocksJanitor implements AutoCloseable {
           try {
             chore.run();
           } catch (RocksDBException | IOException e) {
-            prompt.execute(() -> onFailure.accept(e));
+            if (!stopping) {
+ prompt.execute(() -> onFailure.accept(e));
+}
           }
         };
     var _ =
@@ -127,6 +145,21 @@ final class RocksJanitor implements AutoCloseable {
   /** Notes that ranges of records were deleted, whose space must not wait for further writes. */
   void recordsDropped(long bytes) {
     droppedBytes.addAndGet(bytes);
+  }
+
+  /** As {@link Disk#replaced}. */
+  void recordsReplaced(long bytes) {
+    replacedBytes.addAndGet(bytes);
+  }
+
+  /** Up to a few seconds old, since asking RocksDB takes its lock. */
+  StoreFigures figures() {
+    return figures;
+  }
+
+  void measure() throws RocksDBException {
+    String micros = db.getMapProperty("rocksdb.dbstats").get("db.user_write_stall_micros");
+    figures = new StoreFigures(Long.parseLong(requireNonNull(micros)) / 1e6, blobBytes(), garbageBytes());
   }
 
   void checkFiles() throws RocksDBException, IOException {
@@ -159,8 +192,10 @@ final class RocksJanitor implements AutoCloseable {
         DiskSpace.of(folder).level().isFull() && db.getLatestSequenceNumber() != compactedSequence;
     if (deleted || droppedBytes.get() >= WORTHWHILE_BYTES) {
       compactWhatFits();
+    } else if (mayHideGarbage()) {
+      compactRecordsIfTheyFit();
     }
-    long garbage = db.getLongProperty(records, "rocksdb.live-blob-file-garbage-size");
+    long garbage = garbageBytes();
     if (garbage > Math.max(WORTHWHILE_BYTES, blobBytes() / toleratedOneIn)) {
       toleratedOneIn = Math.max(toleratedOneIn, STOP_ONE_IN);
       rewriteWhatFits(blobBytes() - garbage);
@@ -169,13 +204,30 @@ final class RocksJanitor implements AutoCloseable {
     }
   }
 
+  /** Whether compacting the keys could show enough garbage to collect. */
+  private boolean mayHideGarbage() throws RocksDBException {
+    long hidden = replacedBytes.get();
+    long blobs = blobBytes();
+    return hidden >= Math.max(WORTHWHILE_BYTES, (blobs + tableBytes(records)) / REPLACED_ONE_IN)
+        && hidden + garbageBytes() > blobs / START_ONE_IN;
+  }
+
+  private boolean compactRecordsIfTheyFit() throws RocksDBException {
+    long replaced = replacedBytes.get();
+    boolean fits = compactIfItFits(records);
+    if (fits) {
+      replacedBytes.addAndGet(-replaced);
+    }
+    return fits;
+  }
+
   /** Only a compaction frees deleted rows, and finds out which blobs they held. */
   private void compactWhatFits() throws RocksDBException {
     long sequence = db.getLatestSequenceNumber();
     long dropped = droppedBytes.get();
     // The log's table is first, since it is mostly entries that have died.
     compactIfItFits(tables.of(Disk.Table.LOG));
-    if (compactIfItFits(records)) {
+    if (compactRecordsIfTheyFit()) {
       compactedSequence = sequence;
       droppedBytes.addAndGet(-dropped);
       toleratedOneIn = DROPPED_ONE_IN;
@@ -228,6 +280,10 @@ final class RocksJanitor implements AutoCloseable {
 
   private long blobBytes() throws RocksDBException {
     return db.getLongProperty(records, "rocksdb.live-blob-file-size");
+  }
+
+  private long garbageBytes() throws RocksDBException {
+    return db.getLongProperty(records, "rocksdb.live-blob-file-garbage-size");
   }
 
   /**
@@ -301,8 +357,13 @@ final class RocksJanitor implements AutoCloseable {
             .build());
   }
 
+  /** Gives up any compaction that is under way. The database takes no more writes after that. */
   @Override
   public void close() {
+    if (!stopping) {
+      stopping = true;
+      db.cancelAllBackgroundWork(/* wait= */ false);
+    }
     background.close();
     prompt.close();
   }

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
@@ -35,7 +36,12 @@ public final class RocksSettings implements AutoCloseable {
   static final long MOST_LOG_BYTES = 64 * MIB;
   static final int LEAST_BLOB_BYTES = 256;
   private static boolean loaded;
-  static final CompressionType BLOB_COMPRESSION = CompressionType.LZ4_COMPRESSION;
+
+  /**
+   * RocksDB's default rises with its releases. This one is what the last release of Evenkeel opens,
+   * and what a rescue can read from a damaged file.
+   */
+  private static final int TABLE_FORMAT = 7;
 
   private final LRUCache cache = new LRUCache(32 * MIB, 2);
   private final BloomFilter filter = new BloomFilter(10);
@@ -110,15 +116,15 @@ public final class RocksSettings implements AutoCloseable {
     }
   }
 
-  /** RocksDB's threads, one to flush and one to compact, inherit their starter's priority. */
+  /**
+   * RocksDB's threads inherit their starter's priority. Compactions can give way. Flushes cannot,
+   * since every write stops while all the write buffers wait for one.
+   */
   private static void startThreads() {
+    Env.getDefault().setBackgroundThreads(1, Priority.HIGH);
     try (ExecutorService starter =
         Executors.newSingleThreadExecutor(Background.threads("rocksdb"))) {
-      starter.execute(
-          () ->
-              Env.getDefault()
-                  .setBackgroundThreads(1, Priority.HIGH)
-                  .setBackgroundThreads(1, Priority.LOW));
+      starter.execute(() -> Env.getDefault().setBackgroundThreads(1, Priority.LOW));
     }
   }
 
@@ -141,7 +147,8 @@ public final class RocksSettings implements AutoCloseable {
     return table()
         .setEnableBlobFiles(true)
         .setMinBlobSize(LEAST_BLOB_BYTES)
-        .setBlobCompressionType(BLOB_COMPRESSION)
+        // A rescue unpacks no other kind from a damaged file.
+        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
 
         // Spares nearly every read a walk through the write buffer.
         .setMemtablePrefixBloomSizeRatio(0.005)
@@ -156,7 +163,7 @@ public final class RocksSettings implements AutoCloseable {
         .setMaxBytesForLevelBase(32 * MIB)
         .setTargetFileSizeBase(16 * MIB)
         .setTableFormatConfig(
-            new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
+            new BlockBasedTableConfig().setFormatVersion(TABLE_FORMAT).setChecksumType(ChecksumType.kXXH3).setBlockCache(cache).setFilterPolicy(filter));
   }
 
   @Override

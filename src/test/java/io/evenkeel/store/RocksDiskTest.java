@@ -1,7 +1,10 @@
 package io.evenkeel.store;
 
 import static io.evenkeel.store.Disk.Table.RECORDS;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -11,6 +14,7 @@ import io.evenkeel.runtime.Niceness;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.testing.Syncs;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -31,6 +35,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 
 class RocksDiskTest {
   @TempDir Path parent;
@@ -180,22 +188,83 @@ class RocksDiskTest {
     Files.write(file, bytes, StandardOpenOption.WRITE);
   }
 
-  @Test
-  void everyByteOfABlobFileIsChecked() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyByteOfABlobFileIsChecked(boolean direct) throws Exception {
     Path blob = storeADeadAndALiveValue();
-    BlobFile.check(blob);
+    assumeTrue(!direct || DirectInput.canRead(blob), "the file system has no direct I/O");
+    BlobFile.check(blob, direct);
     for (int at = 0; at < Files.size(blob); at++) {
       flip(blob, at);
-      assertThatThrownBy(() -> BlobFile.check(blob), "byte %d", at)
+      assertThatThrownBy(() -> BlobFile.check(blob, direct), "byte %d", at)
           .matches(RocksDiskTest::isDamage);
       flip(blob, at);
     }
     byte[] whole = Files.readAllBytes(blob);
     for (int length = 0; length < whole.length; length++) {
       Files.write(blob, Arrays.copyOf(whole, length));
-      assertThatThrownBy(() -> BlobFile.check(blob), "%d long", length)
+      assertThatThrownBy(() -> BlobFile.check(blob, direct), "%d long", length)
           .matches(RocksDiskTest::isDamage);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NO_COMPRESSION", "SNAPPY_COMPRESSION", "ZSTD_COMPRESSION"})
+  void aBlobFileWithAnotherCompressionIsSound(CompressionType compression) throws Exception {
+    RocksSettings.loadLibrary(parent);
+    try (var options =
+            new Options()
+                .setCreateIfMissing(true)
+                .setEnableBlobFiles(true)
+                .setBlobCompressionType(compression);
+        var flush = new FlushOptions();
+        RocksDB db = RocksDB.open(options, folder().toString())) {
+      db.put(key(1), "a listing ".repeat(100).getBytes(UTF_8));
+      db.flush(flush);
+    }
+    Path blob = fileEndingIn(".blob");
+
+    assertThatCode(() -> BlobFile.check(blob, false)).doesNotThrowAnyException();
+    var rescued = new ArrayList<Disk.Row>();
+    BlobFile.soundRows(ByteBuffer.wrap(Files.readAllBytes(blob)).order(LITTLE_ENDIAN), rescued::add);
+    assertThat(rescued).as("rows unpacked in the wrong way").isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  @EnabledOnOs(OS.LINUX)
+  void aRoundReadsTheDeviceAndNotThePageCache(Disk.Table table) throws IOException {
+    byte[] value = noise(3_000_000); // The log keeps it in a table file.
+    try (RocksDisk disk = RocksDisk.open(folder())) {
+      sync(disk, List.of(new Disk.Step.Put(table, key(1), value)));
+      disk.flush();
+      assertThat(disk.get(table, key(1))).isEqualTo(value);
+      long atFirst = bytesReadFromDevices();
+      boolean direct = DirectInput.canRead(folder().resolve(RocksFolder.CURRENT));
+      long before = bytesReadFromDevices();
+      assumeTrue(direct && before > atFirst, "the folder is not on a device");
+
+      IntStream.range(0, 22).forEach(_ -> disk.checkFiles());
+
+      assertThat(bytesReadFromDevices() - before).isGreaterThanOrEqualTo(value.length);
+      assertThat(disk.failure()).isNotDone();
+    }
+  }
+
+  private static long bytesReadFromDevices() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/io")).stream()
+        .filter(line -> line.startsWith("read_bytes"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
+  }
+
+  @Test
+  void tablesHaveTheFormatThatTheLastReleaseOpens() throws Exception {
+    storeALargeValue();
+    byte[] table = Files.readAllBytes(fileEndingIn(".sst"));
+
+    // The footer ends with the format and a magic number.
+    assertThat(ByteBuffer.wrap(table).order(LITTLE_ENDIAN).getInt(table.length - 12)).isEqualTo(7);
   }
 
   private static boolean isDamage(Throwable thrown) {
@@ -289,11 +358,11 @@ class RocksDiskTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void flushesAndCompactionsGiveWayToOtherThreads() {
+  void compactionsGiveWayToOtherThreadsAndFlushesDoNot() {
     RocksDisk.open(folder()).close();
 
     assertThat(Niceness.of("rocksdb:low")).containsExactly(Niceness.lowered());
-    assertThat(Niceness.of("rocksdb:high")).containsExactly(Niceness.lowered());
+    assertThat(Niceness.of("rocksdb:high")).containsExactly(Niceness.own());
   }
 
   private static byte[] noise(int length) {
