@@ -62,6 +62,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.server }} holds up searches."
+      - alert: EvenkeelWritesStalling
+        expr: max by (server) (rate(evenkeel_server_write_stall_seconds[5m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes wait for the record store of {{ $labels.server }}, which is short of disk speed or CPU."
       - alert: EvenkeelRequestsFailing
         expr: sum by (kind) (rate(evenkeel_router_operations_total{outcome="failed"}[5m])) / sum by (kind) (rate(evenkeel_router_operations_total[5m])) > 0.01
         for: 5m

@@ -29,10 +29,11 @@ tests:
       - {series: 'evenkeel_server_disk_free_bytes{server="a"}', values: 0+0x40}
       - {series: 'evenkeel_server_disk_size_bytes{server="a"}', values: 1000+0x40}
       - {series: 'evenkeel_server_late_ms{server="a"}', values: 12+0x40}
+      - {series: 'evenkeel_server_write_stall_seconds{server="a"}', values: 0+6x40}
       - {series: 'evenkeel_router_operations_total{kind="search",outcome="failed"}', values: 0+5x40}
       - {series: 'evenkeel_router_operations_total{kind="search",outcome="ok"}', values: 0+100x40}
       - {series: 'evenkeel_snapshot_jobs_held_up{kind="log"}', values: 1+0x40}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: '{}', value: 12}]
+        exp_samples: [{labels: '{}', value: 13}]

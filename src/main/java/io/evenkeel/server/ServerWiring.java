@@ -205,7 +205,8 @@ public final class ServerWiring implements AutoCloseable {
         vitals,
         tree,
         shared,
-        new VitalsMeter.Sources(server::work, () -> Resources.of(host.folder)));
+        new VitalsMeter.Sources(
+            server::work, () -> Resources.of(host.folder), host.store::figures));
     Logbook.start(vitals, host.network, host.calls);
     return server;
   }

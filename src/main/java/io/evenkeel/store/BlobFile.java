@@ -46,7 +46,10 @@ public final class BlobFile {
   /** Throws RocksDB's own kind of damage, unless the file is sound. It must be finished. */
   static void check(Path file, boolean direct) throws IOException, RocksDBException {
     long footerAt = Files.size(file) - FOOTER_BYTES;
-    try (InputStream in = direct ? new DirectInput(file) : new BufferedInputStream(Files.newInputStream(file), 1 << 16)) {
+    try (InputStream in =
+        direct
+            ? new DirectInput(file)
+            : new BufferedInputStream(Files.newInputStream(file), 1 << 16)) {
       ByteBuffer header = read(in, HEADER_BYTES);
       boolean saysLz4 = header.get(COMPRESSION_AT) == CompressionType.LZ4_COMPRESSION.getValue();
       header.put(COMPRESSION_AT, (byte) 0);
@@ -60,7 +63,7 @@ public final class BlobFile {
         require(RocksChecksum.of(body, 0, body.limit()) == head.getInt(28), file, at);
         if (at == HEADER_BYTES && !saysLz4) {
           // Each file has its own compression, so only its values can show that byte to be wrong.
-require(unpack(body.position((int) head.getLong(0))) == null, file, COMPRESSION_AT);
+          require(unpack(body.position((int) head.getLong(0))) == null, file, COMPRESSION_AT);
         }
         at += RECORD_HEAD_BYTES + length;
       }

@@ -19,8 +19,8 @@ import org.rocksdb.SstFileReader;
  * needs no other server, and makes no exception for replaced values: a disk that loses those will
  * lose others. One thread at a time may use it.
  *
- * <p>It reads with direct I/O, or the page cache would answer for a device that has gone bad. A file
- * system that has none is read in the ordinary way.
+ * <p>It reads with direct I/O, or the page cache would answer for a device that has gone bad. A
+ * file system that has none is read in the ordinary way.
  */
 final class FileRounds {
   /** How often {@link #step} is to be called. */

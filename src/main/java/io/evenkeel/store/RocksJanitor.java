@@ -93,7 +93,8 @@ final class RocksJanitor implements AutoCloseable {
       Reserves reserves,
       RocksRoom room,
       Consumer<Exception> onFailure,
-      Consumer<Exception> onFailedRead) throws RocksDBException {
+      Consumer<Exception> onFailedRead)
+      throws RocksDBException {
     this.db = db;
     liveRows = new LiveRows(db, tables);
     this.reserves = reserves;
@@ -117,8 +118,8 @@ final class RocksJanitor implements AutoCloseable {
             chore.run();
           } catch (RocksDBException | IOException e) {
             if (!stopping) {
- prompt.execute(() -> onFailure.accept(e));
-}
+              prompt.execute(() -> onFailure.accept(e));
+            }
           }
         };
     var _ =
@@ -159,7 +160,8 @@ final class RocksJanitor implements AutoCloseable {
 
   void measure() throws RocksDBException {
     String micros = db.getMapProperty("rocksdb.dbstats").get("db.user_write_stall_micros");
-    figures = new StoreFigures(Long.parseLong(requireNonNull(micros)) / 1e6, blobBytes(), garbageBytes());
+    figures =
+        new StoreFigures(Long.parseLong(requireNonNull(micros)) / 1e6, blobBytes(), garbageBytes());
   }
 
   void checkFiles() throws RocksDBException, IOException {

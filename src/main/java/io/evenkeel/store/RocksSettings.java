@@ -163,7 +163,11 @@ public final class RocksSettings implements AutoCloseable {
         .setMaxBytesForLevelBase(32 * MIB)
         .setTargetFileSizeBase(16 * MIB)
         .setTableFormatConfig(
-            new BlockBasedTableConfig().setFormatVersion(TABLE_FORMAT).setChecksumType(ChecksumType.kXXH3).setBlockCache(cache).setFilterPolicy(filter));
+            new BlockBasedTableConfig()
+                .setFormatVersion(TABLE_FORMAT)
+                .setChecksumType(ChecksumType.kXXH3)
+                .setBlockCache(cache)
+                .setFilterPolicy(filter));
   }
 
   @Override

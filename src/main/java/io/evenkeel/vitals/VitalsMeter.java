@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.SearchWork;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.store.StoreFigures;
 import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Question;
 import io.evenkeel.tree.SharedWork;
@@ -30,7 +31,10 @@ public final class VitalsMeter {
   private static final Duration TIMEOUT = Duration.ofMillis(1_500);
 
   /** Where the figures come from. */
-  public record Sources(Function<Lane, SearchWork> work, Supplier<Resources> resources) {}
+  public record Sources(
+      Function<Lane, SearchWork> work,
+      Supplier<Resources> resources,
+      Supplier<StoreFigures> store) {}
 
   record Ask() implements Question<Answer> {}
 
@@ -115,6 +119,7 @@ public final class VitalsMeter {
         own.perSecond(at -> at.costly.cpuNanos()) / 1e9,
         own.perSecond(at -> at.cheap.droppedFrames() + at.costly.droppedFrames()),
         own.perSecond(Counters::stalledNanos) / 1e9,
-        sources.resources().get());
+        sources.resources().get(),
+        sources.store().get());
   }
 }

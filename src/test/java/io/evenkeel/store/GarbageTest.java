@@ -86,7 +86,16 @@ class GarbageTest {
       long seqNo = position * LISTINGS + i;
       var listing =
           new Listing(
-              INDEX, Hashes.of(id), id, deletes ? null : source, 1, false, seqNo, 1, 1, Owner.of(0));
+              INDEX,
+              Hashes.of(id),
+              id,
+              deletes ? null : source,
+              1,
+              false,
+              seqNo,
+              1,
+              1,
+              Owner.of(0));
       edits.add(new Edit.Write(listing, position == 1));
     }
     var entry = new Entry(new LogPoint(1, position), MARKS, edits, null);

@@ -226,7 +226,8 @@ class RocksDiskTest {
 
     assertThatCode(() -> BlobFile.check(blob, false)).doesNotThrowAnyException();
     var rescued = new ArrayList<Disk.Row>();
-    BlobFile.soundRows(ByteBuffer.wrap(Files.readAllBytes(blob)).order(LITTLE_ENDIAN), rescued::add);
+    BlobFile.soundRows(
+        ByteBuffer.wrap(Files.readAllBytes(blob)).order(LITTLE_ENDIAN), rescued::add);
     assertThat(rescued).as("rows unpacked in the wrong way").isEmpty();
   }
 

@@ -2,6 +2,7 @@ package io.evenkeel.rest.cluster;
 
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.store.StoreFigures;
 import io.evenkeel.vitals.Delay;
 import io.evenkeel.vitals.Vitals;
 import io.evenkeel.vitals.VitalsClient.Overview;
@@ -34,6 +35,15 @@ record ServerFigure(
               "huge_page_share",
               "The part of its memory in 2 MiB pages",
               vitals -> vitals.resources().hardware().hugePageShare()),
+          store(
+              "write_stall_seconds",
+              "How long writes have waited for its record store's flushes and compactions",
+              StoreFigures::stalledSeconds),
+          store("blob_bytes", "Its files of listings", StoreFigures::blobBytes),
+          store(
+              "blob_garbage_bytes",
+              "The part of those that is known to be replaced or deleted",
+              StoreFigures::garbageBytes),
           disk("disk_free_bytes", "Room on its disk", DiskSpace::freeBytes),
           disk("disk_size_bytes", "Its disk's size", DiskSpace::sizeBytes));
 
@@ -60,7 +70,13 @@ record ServerFigure(
                 .orElse(working.of(all, server)));
   }
 
-  private static ServerFigure own(String name, String help, Function<Vitals, Number> figure) {
+  private static ServerFigure store(
+      String name, String help, Function<StoreFigures, Number> figure) {
+    return own(name, help, vitals -> vitals.store() == null ? null : figure.apply(vitals.store()));
+  }
+
+  private static ServerFigure own(
+      String name, String help, Function<Vitals, @Nullable Number> figure) {
     return new ServerFigure(
         name,
         help,
