@@ -2,11 +2,11 @@ package io.evenkeel.store;
 
 import static java.nio.file.StandardOpenOption.READ;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 
 /** Reads a finished file from its device, past the page cache, which it also leaves as it was. */
@@ -18,7 +18,17 @@ final class DirectInput extends InputStream {
   private final ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES).flip();
 
   DirectInput(Path path) throws IOException {
-    file = FileChannel.open(path, READ, ExtendedOpenOption.DIRECT);
+    file = FileChannel.open(path, READ, direct());
+  }
+
+  /** The compiler warns of any mention of this option, and nothing can suppress that. */
+  private static OpenOption direct() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new UnsupportedOperationException("this Java has no direct I/O", e);
+    }
   }
 
   /** Some file systems refuse direct I/O when a file is opened, and others only when it is read. */
