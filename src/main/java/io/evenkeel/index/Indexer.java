@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.shelf.NoRoomException;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
@@ -70,6 +71,7 @@ final class Indexer implements AutoCloseable {
   private volatile boolean closed;
   private volatile boolean foldEnded;
   private volatile boolean folding;
+  private volatile boolean lacksMemory;
   private volatile Analysis.@Nullable Unreadable unreadable;
 
   private @Nullable StoreFollower follower;
@@ -152,6 +154,11 @@ final class Indexer implements AutoCloseable {
     return stored != null && Arrays.equals(stored.source(), met.listing.source()) ? met : null;
   }
 
+  /** Whether the index cannot be opened, or a fold waits, for want of memory. */
+  boolean lacksMemory() {
+    return lacksMemory;
+  }
+
   boolean isFailing() {
     return failures >= FAILURES_BEFORE_EMPTYING;
   }
@@ -185,6 +192,7 @@ final class Indexer implements AutoCloseable {
     maintain(current);
     publishIfChanged(current);
     folding = current.index().isFolding();
+    lacksMemory = current.index().lacksMemory();
     unreadable = current.unreadable();
     return backlog.peek() != null ? 0 : rest;
   }
@@ -298,9 +306,14 @@ final class Indexer implements AutoCloseable {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes it.
   private void failed(Throwable cause) {
-    LOG.error("indexing failed; the search index will be checked against the record store", cause);
+    if (!(cause instanceof NoMemoryException)) {
+      LOG.error("indexing failed; the search index will be checked against the record store", cause);
+    } else if (!lacksMemory) {
+      LOG.warn("{}, so other servers answer for this one until it has", cause.getMessage());
+      lacksMemory = true;
+    }
     retryAtNanos = clock.nowNanos() + Math.min(failures, 30) * NAP_NANOS;
-    if (cause instanceof StoreException || cause instanceof NoRoomException) {
+    if (cause instanceof StoreException || cause instanceof NoRoomException || cause instanceof NoMemoryException) {
       retryAtNanos += NAP_NANOS;
     } else {
       failures++;

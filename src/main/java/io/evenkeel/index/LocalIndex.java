@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.base.Base;
 import com.carrotsearch.hppc.LongHashSet;
 import io.evenkeel.index.base.SlotContents;
 import io.evenkeel.index.segment.GroupFilter;
@@ -53,6 +54,7 @@ final class LocalIndex implements AutoCloseable {
     Path folder = folderOf(serversFolder, edition);
     // An earlier release, if the server is taken back to it, would trust this file over the store.
     Files.deleteIfExists(folder.resolve("checkpoint"));
+    Base.requireRoomForAll(folder);
     served =
         new Shelf(
             folder.resolve("served"),
@@ -227,6 +229,10 @@ final class LocalIndex implements AutoCloseable {
 
   boolean isBehind() {
     return shelves().anyMatch(Shelf::isBehind);
+  }
+
+  boolean lacksMemory() {
+    return shelves().anyMatch(Shelf::lacksMemory);
   }
 
   boolean isFolding() {

@@ -151,6 +151,10 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
     return indexer.isFailing();
   }
 
+  boolean lacksMemory() {
+    return indexer.lacksMemory();
+  }
+
   Analysis.@Nullable Unreadable unreadable() {
     return indexer.unreadable();
   }

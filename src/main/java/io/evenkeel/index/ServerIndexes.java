@@ -167,6 +167,11 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     return new Unsearchable(copies);
   }
 
+  /** Whether an index is closed, or cannot grow, for want of memory. */
+  public boolean lacksMemory() {
+    return feeds.values().stream().anyMatch(feed -> feed.index.lacksMemory());
+  }
+
   /** Reads this server's shares of an index as of a map. Their segments must not escape. */
   public <T> T readServed(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
     ServerIndex index = index(edition);

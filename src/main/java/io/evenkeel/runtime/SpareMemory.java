@@ -1,5 +1,6 @@
 package io.evenkeel.runtime;
 
+import java.util.function.LongUnaryOperator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,20 +15,31 @@ import java.util.List;
 public record SpareMemory(Path root) {
   public static final SpareMemory OF_PROCESS = new SpareMemory(Path.of("/"));
 
-  private static final long LEAST_RESERVE_BYTES = 256 << 20;
+  private static final long LEAST_RESERVE_BYTES = Long.getLong("evenkeel.memoryReserveMiB", 256) << 20;
 
   /** Where one version of control groups has its figures. */
-  private record Layout(String folder, String limit, String usage, String statPrefix) {}
+  private record Layout(String folder, List<String> limits, String usage, String statPrefix) {}
 
   private static final Layout V1 =
       new Layout(
-          "sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_");
-  private static final Layout V2 = new Layout("sys/fs/cgroup", "memory.max", "memory.current", "");
+          "sys/fs/cgroup/memory", List.of("memory.limit_in_bytes"), "memory.usage_in_bytes", "total_");
 
-  /** It is negative once some of a reserve is in use. */
+  /** Linux ends a process at the first limit, and throttles it at the second. */
+  private static final Layout V2 = new Layout("sys/fs/cgroup", List.of("memory.max", "memory.high"), "memory.current", "");
+
+  /** With a reserve of a tenth, or more. It is negative once some of a reserve is in use. */
   public long bytes() {
+    return bytes(total -> Math.max(LEAST_RESERVE_BYTES, total / 10));
+  }
+
+  /** The same with the least reserve, for what the process cannot do without. */
+  public long lastBytes() {
+    return bytes(_ -> LEAST_RESERVE_BYTES);
+  }
+
+  private long bytes(LongUnaryOperator reserveOf) {
     List<String> machine = lines(root.resolve("proc/meminfo"));
-    long spare = spare(number(machine, "MemTotal:") << 10, number(machine, "MemAvailable:") << 10);
+    long spare = (number(machine, "MemAvailable:") << 10) - reserveOf.applyAsLong(number(machine, "MemTotal:") << 10);
     for (String line : lines(root.resolve("proc/self/cgroup"))) {
       String[] parts = line.split(":", 3);
       if (parts[1].isEmpty() || parts[1].equals("memory")) {
@@ -36,15 +48,15 @@ public record SpareMemory(Path root) {
         for (Path group = top.resolve(parts[2].substring(1));
             group != null && group.startsWith(top);
             group = group.getParent()) {
-          spare = Math.min(spare, spareIn(group, layout));
+          spare = Math.min(spare, spareIn(group, layout, reserveOf));
         }
       }
     }
     return spare;
   }
 
-  private static long spareIn(Path group, Layout layout) {
-    long limit = number(lines(group.resolve(layout.limit)), "");
+  private static long spareIn(Path group, Layout layout, LongUnaryOperator reserveOf) {
+    long limit = layout.limits.stream().mapToLong(file -> number(lines(group.resolve(file)), "")).filter(set -> set > 0).min().orElse(0);
     if (limit == 0) {
       return Long.MAX_VALUE;
     }
@@ -52,12 +64,8 @@ public record SpareMemory(Path root) {
     long cached =
         number(stat, layout.statPrefix + "active_file ")
             + number(stat, layout.statPrefix + "inactive_file ");
-    return spare(
-        limit, limit - Math.max(0, number(lines(group.resolve(layout.usage)), "") - cached));
-  }
-
-  private static long spare(long total, long free) {
-    return free - Math.max(LEAST_RESERVE_BYTES, total / 10);
+    long used = Math.max(0, number(lines(group.resolve(layout.usage)), "") - cached);
+    return limit - used - reserveOf.applyAsLong(limit);
   }
 
   /** The number in the first line that starts so, or 0 if there is none. */

@@ -1,5 +1,9 @@
 package io.evenkeel.index;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.evenkeel.schema.analysis.TextLibraries;
+import java.util.zip.CRC32C;
+import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -128,6 +132,29 @@ class DamagedIndexTest extends OneIndexedServer {
     assertAgreesWithStore();
     server.close();
     assertThat(Files.exists(largest) ? Files.readAllBytes(largest) : null).isNotEqualTo(bytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1 << 24, 1 << 8})
+  void termsThatAnotherJavaOrLuceneMadeAreMadeAgain(int step) throws IOException {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    server.close();
+    turnNursesIntoPurses();
+    for (Path file : files().toList()) {
+      byte[] bytes = Files.readAllBytes(file);
+      ByteBuffer whole = ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder());
+      whole.putInt(bytes.length - 3 * Integer.BYTES, TextLibraries.STAMP - step);
+      var checksum = new CRC32C();
+      checksum.update(bytes, 0, bytes.length - Integer.BYTES);
+      whole.putInt(bytes.length - Integer.BYTES, (int) checksum.getValue());
+      Files.write(file, bytes);
+    }
+
+    server.start().refresh();
+
+    assertThat(nursesFound()).isEqualTo(FOLDED);
   }
 
   @Test

@@ -30,6 +30,24 @@ class SpareMemoryTest {
   }
 
   @Test
+  void theLimitAtWhichLinuxThrottlesCountsToo() throws IOException {
+    write("proc/self/cgroup", "0::/unit");
+    write("sys/fs/cgroup/unit/memory.max", "max");
+    write("sys/fs/cgroup/unit/memory.high", "4000000000");
+    write("sys/fs/cgroup/unit/memory.current", "4000000000");
+    assertThat(new SpareMemory(root).bytes()).isEqualTo(-400_000_000);
+
+    write("sys/fs/cgroup/unit/memory.max", "3000000000");
+    write("sys/fs/cgroup/unit/memory.current", "3000000000");
+    assertThat(new SpareMemory(root).bytes()).isEqualTo(-300_000_000);
+  }
+
+  @Test
+  void theLastBytesLeaveTheSameReserveOnAnyMachine() {
+    assertThat(new SpareMemory(root).lastBytes()).isEqualTo((12_000_000L << 10) - (256 << 20));
+  }
+
+  @Test
   void aContainerOfTheFirstVersionSeesItsOwnGroupAtTheTop() throws IOException {
     write("proc/self/cgroup", "5:cpu:/docker/a\n4:memory:/docker/a");
     write("sys/fs/cgroup/memory/memory.limit_in_bytes", "4000000000");

@@ -1,5 +1,7 @@
 package io.evenkeel.index.base;
 
+import java.util.stream.Stream;
+import java.nio.file.Files;
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.Cohorts;
 import io.evenkeel.index.segment.Memory;
@@ -28,11 +30,11 @@ import org.apache.lucene.util.BytesRefBuilder;
 /** A segment in a file, held in memory until its last holder releases it. Thread-safe. */
 public final class Base extends Segment {
   /** Changes whenever a file written before could be misread. Such a file is deleted. */
-  public static final int FORMAT = 13;
+  public static final int FORMAT = 14;
 
   private static final int SIGHTS_KEPT = 64;
 
-  private final MappedFile file;
+  private final BaseFile file;
   private final int size;
   private final List<Visibility> roles;
   private final Cohorts cohorts;
@@ -50,7 +52,7 @@ public final class Base extends Segment {
   /** Those of the file, which the segments of its nested objects share. */
   private final AtomicInteger holders;
 
-  private Base(MappedFile file, Contents contents, AtomicInteger holders) {
+  private Base(BaseFile file, Contents contents, AtomicInteger holders) {
     this.holders = holders;
     this.file = file;
     long start = file.address();
@@ -87,14 +89,39 @@ public final class Base extends Segment {
   /**
    * Opens a file, which the caller then holds.
    *
-   * @throws IOException also if it is unfinished, damaged or of another format
+   * @throws NoMemoryException if its copy does not fit
+   * @throws IOException also if it is unfinished, damaged, of another format or has stale terms
    */
   public static Base open(Path path, Cancellation cancellation) throws IOException {
-    MappedFile file = MappedFile.open(path, CopyRoom.OF_PROCESS, cancellation);
+    BaseFile file = BaseFile.open(path, CopyRoom.ofProcess, cancellation);
     return new Base(file, Contents.CODEC.decode(file.table()), new AtomicInteger(1));
   }
 
-  MappedFile file() {
+  /** Whether memory now has room to open bases of that many bytes. */
+  public static boolean fits(long bytes) {
+    CopyRoom room = CopyRoom.ofProcess;
+    return room.maps() || room.has(bytes, 0);
+  }
+
+  /** Throws unless memory has room to open all the bases below a folder, without reading them. */
+  public static void requireRoomForAll(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(Files.createDirectories(folder))) {
+      long bytes = files.filter(Files::isRegularFile).mapToLong(Base::bytesToOpen).sum();
+      if (bytes > 0 && !fits(bytes)) {
+        throw new NoMemoryException(bytes);
+      }
+    }
+  }
+
+  private static long bytesToOpen(Path path) {
+    try {
+      return BaseFile.checkFooter(path);
+    } catch (IOException _) {
+      return 0; // It will be deleted.
+    }
+  }
+
+  BaseFile file() {
     return file;
   }
 

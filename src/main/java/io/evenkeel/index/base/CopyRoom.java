@@ -12,53 +12,73 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which {@link MappedFile}s are copies. Linux cannot evict those, so they give way to their
- * files while memory is short, and come back when it is not. Thread-safe.
+ * The memory for the copies of {@link BaseFile}s, which Linux cannot evict. A base that does not fit
+ * is not opened. Only if the room {@link #maps} do copies give way to their files while memory is
+ * short, and come back when it is not. Thread-safe.
  */
 final class CopyRoom {
   private static final Logger LOG = LoggerFactory.getLogger(CopyRoom.class);
 
-  /** A new copy must leave this much, so that it need not give way at once. */
+  /**
+   * Lets a server search an index that is larger than its memory. It is off because Linux reads a
+   * mapped page again unchecked, so a faulty disk can then give wrong hits or end the process. Turn
+   * it on if servers cannot be given the memory. See journal/bugs/damaged-mapped-page.md.
+   */
+  private static final boolean MAP_INDEX = Boolean.getBoolean("evenkeel.mapIndex");
+
+  /** A copy that can give way must leave this much, so that it need not do so at once. */
   private static final long MARGIN_BYTES = 128 << 20;
 
-  static final CopyRoom OF_PROCESS = new CopyRoom(SpareMemory.OF_PROCESS::bytes, 32 << 20);
+  /** Only tests replace it. */
+  static volatile CopyRoom ofProcess =
+      new CopyRoom(
+          MAP_INDEX ? SpareMemory.OF_PROCESS::bytes : SpareMemory.OF_PROCESS::lastBytes,
+          32 << 20,
+          MAP_INDEX);
 
   static {
-    var _ =
-        MappedFile.CLOSER.scheduleWithFixedDelay(
-            OF_PROCESS::shrink, 200, 200, TimeUnit.MILLISECONDS);
-    var _ = MappedFile.CLOSER.scheduleWithFixedDelay(OF_PROCESS::grow, 1, 1, TimeUnit.SECONDS);
+    if (MAP_INDEX) {
+      var _ = BaseFile.CLOSER.scheduleWithFixedDelay(ofProcess::shrink, 200, 200, TimeUnit.MILLISECONDS);
+      var _ = BaseFile.CLOSER.scheduleWithFixedDelay(ofProcess::grow, 1, 1, TimeUnit.SECONDS);
+    }
   }
 
   private final LongSupplier spareBytes;
   private final long assuredBytes;
-  private final Set<MappedFile> files = ConcurrentHashMap.newKeySet();
+  private final boolean maps;
+  private final Set<BaseFile> files = ConcurrentHashMap.newKeySet();
   private boolean warned;
 
   /** Copies may take {@code assuredBytes} in all, however little is spare. */
-  CopyRoom(LongSupplier spareBytes, long assuredBytes) {
+  CopyRoom(LongSupplier spareBytes, long assuredBytes, boolean maps) {
     this.spareBytes = spareBytes;
     this.assuredBytes = assuredBytes;
+    this.maps = maps;
+  }
+
+  /** Whether a file is mapped when its copy does not fit. */
+  boolean maps() {
+    return maps;
   }
 
   /** Whether a copy fits, of which a part is already made. */
   boolean has(long bytes, long madeBytes) {
     return copiedBytes() + bytes <= assuredBytes
-        || spareBytes.getAsLong() >= bytes - madeBytes + MARGIN_BYTES;
+        || spareBytes.getAsLong() >= bytes - madeBytes + (maps ? MARGIN_BYTES : 0);
   }
 
-  void add(MappedFile file) {
+  void add(BaseFile file) {
     files.add(file);
   }
 
-  void remove(MappedFile file) {
+  void remove(BaseFile file) {
     files.remove(file);
   }
 
   /** The largest go last, since those have the served listings. */
   void shrink() {
-    for (MappedFile file : smallestFirst(true)) {
-      if (copiedBytes() <= assuredBytes || spareBytes.getAsLong() >= 0) {
+    for (BaseFile file : smallestFirst(true)) {
+      if (!maps || copiedBytes() <= assuredBytes || spareBytes.getAsLong() >= 0) {
         return;
       }
       exchange(file);
@@ -71,7 +91,7 @@ final class CopyRoom {
         .filter(file -> has(file.bytes(), 0))
         .findFirst()
         .ifPresent(this::exchange);
-    long lacking = smallestFirst(false).stream().mapToLong(MappedFile::bytes).sum();
+    long lacking = smallestFirst(false).stream().mapToLong(BaseFile::bytes).sum();
     if (lacking > 0 && !warned) {
       LOG.warn(
           "memory is short, so {} MiB of the search index are read from the disk, and checked only every five minutes",
@@ -80,7 +100,7 @@ final class CopyRoom {
     warned = lacking > 0;
   }
 
-  private void exchange(MappedFile file) {
+  private void exchange(BaseFile file) {
     try {
       file.exchange();
     } catch (IOException | InternalError e) {
@@ -91,13 +111,13 @@ final class CopyRoom {
   }
 
   private long copiedBytes() {
-    return files.stream().filter(MappedFile::isCopied).mapToLong(MappedFile::bytes).sum();
+    return files.stream().filter(BaseFile::isCopied).mapToLong(BaseFile::bytes).sum();
   }
 
-  private List<MappedFile> smallestFirst(boolean copied) {
+  private List<BaseFile> smallestFirst(boolean copied) {
     return files.stream()
         .filter(file -> file.isCopied() == copied)
-        .sorted(Comparator.comparingLong(MappedFile::bytes))
+        .sorted(Comparator.comparingLong(BaseFile::bytes))
         .toList();
   }
 }

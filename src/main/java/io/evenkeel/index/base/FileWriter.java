@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.schema.analysis.TextLibraries;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,7 +13,7 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
- * Writes a {@link MappedFile} from start to end. It never syncs: a file that a crash cuts short
+ * Writes a {@link BaseFile} from start to end. It never syncs: a file that a crash cuts short
  * fails its checksum, and its listings are indexed again.
  */
 final class FileWriter implements AutoCloseable {
@@ -76,7 +77,7 @@ final class FileWriter implements AutoCloseable {
   void finish(byte[] table) throws IOException {
     long start = section(MemorySegment.ofArray(table));
     append(MemorySegment.ofArray(new long[] {start}));
-    append(MemorySegment.ofArray(new int[] {Base.FORMAT}));
+    append(MemorySegment.ofArray(new int[] {TextLibraries.STAMP, Base.FORMAT}));
     flush();
     append(MemorySegment.ofArray(new int[] {(int) checksum.getValue()}));
     flush();

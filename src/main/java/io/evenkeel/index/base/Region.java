@@ -87,7 +87,7 @@ public final class Region {
       return;
     }
     if (capacity > BLOCK_BYTES[1]) {
-      MappedFile.CLOSER.execute(this::free);
+      BaseFile.CLOSER.execute(this::free);
     } else {
       free();
     }

@@ -1,5 +1,6 @@
 package io.evenkeel.index.shelf;
 
+import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.segment.LiveSegment;
@@ -39,6 +40,8 @@ final class BaseFolder {
       for (Path file : files.sorted().toList()) {
         try {
           bases.add(Base.open(file, new Cancellation()));
+        } catch (NoMemoryException e) {
+          throw e;
         } catch (IOException e) {
           LOG.warn("{}; its listings will be indexed again", e.getMessage());
           IOUtils.rm(file);
@@ -69,6 +72,14 @@ final class BaseFolder {
   boolean hasRoomToFold(List<LiveSegment> sources) {
     return DiskSpace.of(path)
         .has(2 * sources.stream().mapToLong(live -> live.segment().bytes()).sum());
+  }
+
+  /** Whether the new base is likely to fit in memory, beside its sources. */
+  static boolean hasMemoryToFold(List<LiveSegment> sources) {
+    return Base.fits(
+        sources.stream()
+            .mapToLong(live -> live.segment().bytes() * live.liveCount() / Math.max(1, live.segment().size()))
+            .sum());
   }
 
   Path newFile() {

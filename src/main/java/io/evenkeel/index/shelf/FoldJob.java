@@ -1,5 +1,6 @@
 package io.evenkeel.index.shelf;
 
+import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Fold;
@@ -76,7 +77,7 @@ final class FoldJob {
    */
   private boolean lackedRoom(Throwable failure, BaseFolder folder) {
     return failure instanceof IOException
-        && (folder.isLow() || !folder.hasRoomToFold(sources))
+        && (failure instanceof NoMemoryException || folder.isLow() || !folder.hasRoomToFold(sources))
         && sources.stream()
             .noneMatch(
                 live -> live.segment() instanceof Base base && !base.isIntact(new Cancellation()));

@@ -1,5 +1,6 @@
 package io.evenkeel.index.shelf;
 
+import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.delta.Delta;
@@ -47,10 +48,10 @@ public final class Shelf implements AutoCloseable {
   private static final int MOST_SEALED = 2;
 
   /**
-   * The same while the disk has no room to fold them. Writes are refused by then, so this is for
+   * The same while there is no room to fold them. Writes wait or are refused by then, so this is for
    * those under way, and for what a restart must index again.
    */
-  private static final int MOST_SEALED_WITHOUT_DISK = 4;
+  private static final int MOST_SEALED_WITHOUT_ROOM = 4;
 
   /** At so many times their part of the heap, such deltas are behind, and then take no more. */
   private static final double HEAP_BEHIND = 1.25;
@@ -89,8 +90,11 @@ public final class Shelf implements AutoCloseable {
 
   private boolean searched;
 
-  /** Whether sealed deltas wait for room on the disk. They are searched as they are meanwhile. */
-  private boolean lacksDisk;
+  /** Whether sealed deltas wait for disk or memory. They are searched as they are meanwhile. */
+  private boolean lacksRoom;
+
+  /** Whether the last fold that was due, of deltas or of bases, did not fit in memory. */
+  private boolean lacksMemory;
 
   private long maintainedNanos;
 
@@ -168,9 +172,9 @@ public final class Shelf implements AutoCloseable {
     rate.add(1);
     room.hold(sealedBytes + delta.weight());
     makeRoom();
-    if (delta.fullness() >= 1 || (room.isTooLarge() && !lacksDisk)) {
+    if (delta.fullness() >= 1 || (room.isTooLarge() && !lacksRoom)) {
       foldUntil(() -> sealedDeltas().size() < MOST_SEALED);
-      if (sealedDeltas().size() >= MOST_SEALED_WITHOUT_DISK) {
+      if (sealedDeltas().size() >= MOST_SEALED_WITHOUT_ROOM) {
         throw new NoRoomException(null);
       }
       seal(true, nowNanos);
@@ -193,16 +197,16 @@ public final class Shelf implements AutoCloseable {
 
   private void makeRoom() throws IOException {
     foldUntil(() -> !room.isTooLarge() || sealedBytes == 0);
-    if (lacksDisk && room.exceeds(HEAP_SPENT)) {
+    if (lacksRoom && room.exceeds(HEAP_SPENT)) {
       throw new NoRoomException(null);
     }
   }
 
-  /** It stops short if the disk has no room. */
+  /** It stops short if there is no room to fold. */
   private void foldUntil(BooleanSupplier enough) throws IOException {
     while (!enough.getAsBoolean()) {
       startFolds();
-      if (lacksDisk && folds.stream().noneMatch(FoldJob::isUrgent)) {
+      if (lacksRoom && folds.stream().noneMatch(FoldJob::isUrgent)) {
         return;
       }
       if (!folds.isEmpty()) {
@@ -213,8 +217,8 @@ public final class Shelf implements AutoCloseable {
 
   /** Whether the next full delta will have to wait. */
   public boolean isBehind() {
-    return lacksDisk
-        ? sealedDeltas().size() >= MOST_SEALED_WITHOUT_DISK || room.exceeds(HEAP_BEHIND)
+    return lacksRoom
+        ? sealedDeltas().size() >= MOST_SEALED_WITHOUT_ROOM || room.exceeds(HEAP_BEHIND)
         : sealedDeltas().size() >= MOST_SEALED;
   }
 
@@ -357,18 +361,19 @@ public final class Shelf implements AutoCloseable {
         (live.segment() instanceof Base ? bases : deltas).add(live);
       }
     }
-    lacksDisk = false;
+    lacksRoom = false;
     // A full delta never queues behind folds that give way, so add() waits for none of those.
     boolean urgent = pouring && !deltas.isEmpty();
     if (folds.size() < (deltas.isEmpty() ? 1 : 2)
         || (urgent && folds.stream().noneMatch(FoldJob::isUrgent))) {
+      lacksMemory &= maintainedNanos - refoldNanos < 0;
       double ratio = policy.ratio(rate.perSecond());
       int most = folds.isEmpty() && deltas.isEmpty() ? Segment.MAX_SLOTS : MOST_IN_SMALL_FOLD;
       List<LiveSegment> first = deltas.stream().limit(MOST_SEALED).toList();
       boolean started =
           startIfRoom(FoldPolicy.choose(first, bases, ratio, most), urgent)
               || startIfRoom(first, urgent);
-      lacksDisk = !started && !deltas.isEmpty();
+      lacksRoom = !started && !deltas.isEmpty();
     }
     return deltas.size() + bases.size() < idle.size();
   }
@@ -383,7 +388,10 @@ public final class Shelf implements AutoCloseable {
             && (folder.hasRoomToFold(sources)
                 || (!folder.isFull()
                     && sources.stream().noneMatch(live -> live.segment() instanceof Base)));
-    if (starts) {
+    if (starts && !BaseFolder.hasMemoryToFold(sources)) {
+      lacksMemory = true;
+      return false;
+    } else if (starts) {
       folds.add(new FoldJob(sources, folder, urgent, wake));
     }
     return starts;
@@ -393,7 +401,8 @@ public final class Shelf implements AutoCloseable {
     folds.remove(fold);
     try {
       replaceSources(fold);
-    } catch (NoRoomException _) {
+    } catch (NoRoomException e) {
+      lacksMemory = e.getCause() instanceof NoMemoryException;
       refoldNanos = maintainedNanos + REFOLD_PAUSE_NANOS;
     }
   }
@@ -421,6 +430,11 @@ public final class Shelf implements AutoCloseable {
     sealed.remove(live);
     weighDeltas();
     live.discard();
+  }
+
+  /** Whether a fold waits for memory. */
+  public boolean lacksMemory() {
+    return lacksMemory;
   }
 
   /** Whether no fold is running. */

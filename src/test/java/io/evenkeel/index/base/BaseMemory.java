@@ -10,13 +10,20 @@ import java.util.concurrent.CompletableFuture;
 public final class BaseMemory {
   private BaseMemory() {}
 
-  /** Leaves no room for the base's copy, so that its file is mapped from now on. */
+  /** Leaves no room for any further copy, until the result is run. */
+  public static Runnable exhaust() {
+    CopyRoom real = CopyRoom.ofProcess;
+    CopyRoom.ofProcess = new CopyRoom(() -> -1, 0, real.maps());
+    return () -> CopyRoom.ofProcess = real;
+  }
+
+  /** Allows mapping, and leaves no room for the base's copy, so that its file is mapped from now on. */
   public static void starve(Base base) {
-    MappedFile file = base.file();
-    var none = new CopyRoom(() -> -1, 0);
-    CopyRoom.OF_PROCESS.remove(file);
+    BaseFile file = base.file();
+    var none = new CopyRoom(() -> -1, 0, true);
+    CopyRoom.ofProcess.remove(file);
     none.add(file);
-    CompletableFuture.runAsync(none::shrink, MappedFile.CLOSER).join();
+    CompletableFuture.runAsync(none::shrink, BaseFile.CLOSER).join();
     if (file.isCopied()) {
       throw new IllegalStateException(base.path() + " is still a copy");
     }

@@ -1,8 +1,8 @@
 package io.evenkeel.index.base;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.MemorySegment;
@@ -20,8 +20,8 @@ class CopyRoomTest {
   private static final long AMPLE = 1L << 40;
 
   private volatile long spareBytes = AMPLE;
-  private final CopyRoom room = new CopyRoom(() -> spareBytes, 0);
-  private MappedFile file;
+  private final CopyRoom room = new CopyRoom(() -> spareBytes, 0, true);
+  private BaseFile file;
 
   @BeforeEach
   void open(@TempDir Path folder) throws IOException {
@@ -30,7 +30,7 @@ class CopyRoomTest {
       out.section(MemorySegment.ofArray(new SplittableRandom(1).longs(700_000).toArray()));
       out.finish(new byte[1]);
     }
-    file = MappedFile.open(path, room, new Cancellation());
+    file = BaseFile.open(path, room, new Cancellation());
   }
 
   @AfterEach
@@ -75,14 +75,21 @@ class CopyRoomTest {
   }
 
   @Test
-  @KnownBug(value = "damaged-mapped-page", failsAt = "what searches read")
   void damageDoesNotReachABaseThatHasNoRoom() throws IOException {
-    assertThat(isCopiedWith(-1)).isFalse();
+    var unmapped = new CopyRoom(() -> spareBytes, 0, false);
+    BaseFile open = BaseFile.open(file.path(), unmapped, new Cancellation());
+    spareBytes = -1;
+    unmapped.shrink();
+    assertThatThrownBy(() -> BaseFile.open(file.path(), unmapped, new Cancellation()))
+        .isInstanceOf(NoMemoryException.class);
     try (var damaged = new RandomAccessFile(file.path().toFile(), "rw")) {
       damaged.write(1);
+      assertThat(open.isIntact(new Cancellation())).as("what searches read").isTrue();
+      damaged.setLength(0);
+      assertThat(open.isIntact(new Cancellation())).as("once the file is cut short").isTrue();
+    } finally {
+      open.close();
     }
-
-    assertThat(file.isIntact(new Cancellation())).as("what searches read").isTrue();
   }
 
   private boolean isCopiedWith(long spare) {

@@ -1,5 +1,7 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.schema.analysis.TextLibraries;
+import java.nio.ByteOrder;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.evenkeel.index.segment.Memory;
@@ -7,7 +9,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -16,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file that {@link FileWriter} wrote: sections, a table, and a footer. The footer is where the
- * table starts, the format, and the checksum of all that comes before the checksum.
+ * table starts, the {@link TextLibraries} that made its terms, the format, and the checksum of all that comes before the checksum.
  *
  * <p>Its memory is a <em>copy</em> that was checked after it was read, so no damage to the file can
- * reach it. While there is no {@link CopyRoom room} for that, the file itself is mapped at the same
- * address.
+ * reach it. If its {@link CopyRoom} allows that, the file itself is mapped at the same address while
+ * the copy has no room.
  */
-final class MappedFile {
-  private static final int FOOTER_BYTES = 16;
+final class BaseFile {
+  private static final int FOOTER_BYTES = 20;
   private static final int BYTES_AT_ONCE = 4 << 20;
 
   /**
@@ -40,7 +41,7 @@ final class MappedFile {
   private final int checksum;
   private volatile boolean copied;
 
-  private MappedFile(Path path, MemorySegment memory, boolean copied, CopyRoom room) {
+  private BaseFile(Path path, MemorySegment memory, boolean copied, CopyRoom room) {
     this.path = path;
     this.memory = memory;
     this.copied = copied;
@@ -49,17 +50,37 @@ final class MappedFile {
   }
 
   /** Checks it, and throws if it is not whole. */
-  static MappedFile open(Path path, CopyRoom room, Cancellation cancellation) throws IOException {
-    long bytes = Files.size(path);
-    if (bytes < FOOTER_BYTES) {
-      throw unusable(path);
-    }
+  static BaseFile open(Path path, CopyRoom room, Cancellation cancellation) throws IOException {
+    long bytes = checkFooter(path);
     MemorySegment copy = copy(path, bytes, room);
+    if (copy == null && !room.maps()) {
+      throw new NoMemoryException(bytes);
+    }
     MemorySegment memory =
         checked(path, copy != null ? copy : Pages.ofFile(path, bytes), cancellation);
-    var file = new MappedFile(path, memory, copy != null, room);
+    var file = new BaseFile(path, memory, copy != null, room);
     room.add(file);
     return file;
+  }
+
+  /** Returns the file's length, or throws if its footer shows that it is of no use. */
+  static long checkFooter(Path path) throws IOException {
+    try (var channel = FileChannel.open(path)) {
+      long bytes = channel.size();
+      ByteBuffer footer = ByteBuffer.allocate(FOOTER_BYTES).order(ByteOrder.nativeOrder());
+      if (bytes < FOOTER_BYTES
+          || channel.read(footer, bytes - FOOTER_BYTES) < FOOTER_BYTES
+          || footer.getInt(Long.BYTES + Integer.BYTES) != Base.FORMAT) {
+        throw unusable(path);
+      }
+      int libraries = footer.getInt(Long.BYTES);
+      if (libraries != TextLibraries.STAMP) {
+        throw new IOException(
+            "%s has the terms of %s, and this server runs %s"
+                .formatted(path, TextLibraries.describe(libraries), TextLibraries.describe(TextLibraries.STAMP)));
+      }
+      return bytes;
+    }
   }
 
   /** Gives null if there is no room, which other processes may also take meanwhile. */
@@ -143,8 +164,7 @@ final class MappedFile {
           cancellation.check();
         }
       }
-      return (int) checksum.getValue() == checksumIn(memory)
-          && Memory.i32(memory.address() + checked - Integer.BYTES) == Base.FORMAT;
+      return (int) checksum.getValue() == checksumIn(memory);
     } catch (InternalError unreadable) {
       return false;
     }
