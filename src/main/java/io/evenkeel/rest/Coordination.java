@@ -150,6 +150,7 @@ public final class Coordination {
             Stream.concat(waiting.join().stream(), troubles.disks().stream()).toList());
     Health health = health(map, silent, mayBeRunning(waiting.join())).withPartialIndexes(partial);
     health = health.withStuck(map, roll.troubles(Stuck.class).stream().map(Stuck::server).toList());
+    health = troubles.addMemoryTo(health);
     for (Lapse lapse : roll.troubles(Lapse.class)) {
       health = health.with(Health.Status.YELLOW, lapse.problem(map));
     }

@@ -1,13 +1,12 @@
 package io.evenkeel.schema;
 
-import io.evenkeel.wire.Codec;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /**
  * A listing's values as the search index holds them: see {@link LuceneLayout}. The router makes it
- * while it checks the listing, and it travels {@linkplain #pack packed} beside the write, so no
+ * while it checks the listing, and it travels {@linkplain Schema#pack packed} beside the write, so no
  * member analyses the listing again. It is never stored.
  *
  * @param tokens the text and keyword fields that have a value
@@ -18,23 +17,8 @@ public record AnalysedListing(
     List<Numbers> numbers,
     Map<String, float[]> vectors,
     Map<String, List<AnalysedListing>> children) {
-  private static final Codec<AnalysedListing> CODEC = Codec.of(AnalysedListing.class);
-
   /** One field's stored numbers or encoded points, in the order given. */
   public record Numbers(String field, boolean points, long[] values) {}
-
-  /**
-   * Gives no bytes if they would be several times the source's, as with n-grams. Each member then
-   * analyses the source, and no message or queue holds much more than clients have sent.
-   */
-  public byte[] pack(int sourceBytes) {
-    byte[] packed = CODEC.encode(this);
-    return packed.length > 3L * sourceBytes + 512 ? new byte[0] : packed;
-  }
-
-  static AnalysedListing unpack(byte[] packed) {
-    return CODEC.decode(packed);
-  }
 
   /** Its placement words, in that {@linkplain WordKeys word space}. */
   public PlacementWords words(int space) {

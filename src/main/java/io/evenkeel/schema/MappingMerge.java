@@ -1,5 +1,6 @@
 package io.evenkeel.schema;
 
+import io.evenkeel.schema.analysis.AnalysisVersion;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -38,7 +39,7 @@ final class MappingMerge {
           "_field_names",
           "_ignored");
 
-  private static final Analyzers BUILT_IN = Analyzers.of(StrictJson.newObject());
+  private static final Analyzers BUILT_IN = Analyzers.of(StrictJson.newObject(), AnalysisVersion.NEWEST);
 
   private final List<String> addedPaths = new ArrayList<>();
   private Analyzers analyzers = BUILT_IN;

@@ -1,5 +1,6 @@
 package io.evenkeel.schema;
 
+import io.evenkeel.schema.analysis.AnalysisVersion;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class Schema {
   /** The version of the definition's layout. */
   private static final int FORMAT = 1;
+
+  /** The key of an edition's {@link AnalysisVersion}. */
+  static final String ANALYSIS_VERSION = "analysis_version";
 
   /** Wraps a listing's new fields when only the edition that is being built lacks any. */
   static final String FOR_NEXT = "next";
@@ -115,7 +119,7 @@ public final class Schema {
               + "], but this release reads "
               + FORMAT);
     }
-    analyzers = Analyzers.of(analysisOf(definition));
+    analyzers = Analyzers.of(analysisOf(definition), AnalysisVersion.numbered(definition.path(ANALYSIS_VERSION).asInt(1)));
     if (definition.path("settings").has("analysis")) {
       definition.withObjectProperty("settings").set("analysis", analyzers.settings());
     }
@@ -171,6 +175,13 @@ public final class Schema {
         definition.path("settings").get("analysis"), StrictJson.newObject());
   }
 
+  /** The first is left unnamed, as in the definitions of the releases that have no other. */
+  static ObjectNode setAnalysisVersion(ObjectNode definition, AnalysisVersion version) {
+    return version == AnalysisVersion.FIRST
+        ? definition.without(ANALYSIS_VERSION)
+        : definition.put(ANALYSIS_VERSION, version.number());
+  }
+
   /** Checks the body of a request to create an index, which may be empty, and defines it. */
   public static String define(byte[] body) {
     ObjectNode definition = define(body, new MappingMerge());
@@ -190,6 +201,7 @@ public final class Schema {
     var request =
         new Options(StrictJson.body(body, "parse_exception"), "create index", "parse_exception");
     ObjectNode definition = StrictJson.newObject().put("format", FORMAT);
+    setAnalysisVersion(definition, AnalysisVersion.NEWEST);
     JsonNode settings = request.get("settings");
     definition.set(
         "settings", settings == null ? StrictJson.newObject() : IndexSettings.normalize(settings));
@@ -305,6 +317,11 @@ public final class Schema {
   /** The definition with that {@linkplain WordKeys word space}, which no other index may have. */
   public String inWordSpace(int space) {
     return definition.deepCopy().put("word_space", space).toString();
+  }
+
+  /** The definition of a new index, with the newest analysis that all its cluster's nodes have. */
+  public String atFeatureLevel(int level) {
+    return setAnalysisVersion(definition(), AnalysisVersion.at(level)).toString();
   }
 
   /** The editions whose words are counted: this one, and the next once it has its own space. */
@@ -508,13 +525,20 @@ public final class Schema {
 
   /**
    * As {@link #analyse}, from the {@linkplain Checked#analysis check's analysis} unless that is
-   * empty or an earlier edition's. Nor is it used where there are completions, since a router whose
+   * empty, an earlier edition's, or of another Java or Lucene. Nor is it used where there are completions, since a router whose
    * newest feature level is 15 leaves out those without terms.
    */
   public AnalysedListing analyse(byte[] source, int mappingVersion, byte[] analysis) {
-    return analysis.length > 0 && wasSearchedAt(mappingVersion) && !hasCompletions
-        ? AnalysedListing.unpack(analysis)
-        : analyse(source, mappingVersion);
+    AnalysedListing shipped =
+        analysis.length > 0 && wasSearchedAt(mappingVersion) && !hasCompletions
+            ? AnalysisPacker.OF_PROCESS.unpack(analysis)
+            : null;
+    return shipped != null ? shipped : analyse(source, mappingVersion);
+  }
+
+  /** An analysis as it travels to other nodes. It is empty if they should make their own. */
+  public byte[] pack(AnalysedListing analysed, int sourceBytes) {
+    return AnalysisPacker.OF_PROCESS.pack(analysed, sourceBytes, analyzers.version());
   }
 
   /** What holds a listing's nested objects. Its own values are left unread. */

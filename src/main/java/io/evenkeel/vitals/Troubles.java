@@ -1,13 +1,24 @@
 package io.evenkeel.vitals;
 
+import java.util.Objects;
+import io.evenkeel.wire.Since;
+import io.evenkeel.map.Health;
 import io.evenkeel.index.Unsearchable;
 import io.evenkeel.tree.RollCall;
 import io.evenkeel.wire.Codec;
 import java.util.List;
 
-/** What servers tell a roll call is wrong with them. Empty lists mean that all is well. */
-public record Troubles(Unsearchable unsearchable, List<DiskReport> disks) {
-  public static final Troubles NONE = new Troubles(Unsearchable.NONE, List.of());
+/**
+ * What servers tell a roll call is wrong with them. Empty lists mean that all is well.
+ *
+ * @param shortOfMemory the names of those whose search index lacks memory
+ */
+public record Troubles(Unsearchable unsearchable, List<DiskReport> disks, @Since(17) List<String> shortOfMemory) {
+  public static final Troubles NONE = new Troubles(Unsearchable.NONE, List.of(), List.of());
+
+  public Troubles {
+    shortOfMemory = Objects.requireNonNullElse(shortOfMemory, List.of());
+  }
 
   /** Lets this process read them in a roll call. */
   public static void expect() {
@@ -22,7 +33,18 @@ public record Troubles(Unsearchable unsearchable, List<DiskReport> disks) {
     return new Troubles(
         new Unsearchable(
             all.stream().flatMap(each -> each.unsearchable.copies().stream()).toList()),
-        all.stream().flatMap(each -> each.disks.stream()).toList());
+        all.stream().flatMap(each -> each.disks.stream()).toList(),
+        all.stream().flatMap(each -> each.shortOfMemory.stream()).sorted().toList());
+  }
+
+  /** That health, but at best yellow while a server is short of memory. */
+  public Health addMemoryTo(Health health) {
+    return shortOfMemory.isEmpty()
+        ? health
+        : health.with(
+            Health.Status.YELLOW,
+            "The search index does not fit in memory on %s. Other servers answer where it is closed, and writes may wait. Add memory, or start the servers with -Devenkeel.mapIndex=true."
+                .formatted(shortOfMemory));
   }
 
   /** As a roll call carries them. */

@@ -57,7 +57,7 @@ class EditionsOnAServerTest {
   private void begin() {
     byte[] request =
         "{\"mappings\":{\"properties\":{\"pay\":{\"type\":\"long\"}}}}".getBytes(UTF_8);
-    publish(Editions.begin(server.schema(), StrictJson.object(request, "test"), 2, 0));
+    publish(Editions.begin(server.schema(), StrictJson.object(request, "test"), 2, 0, 17));
   }
 
   private Build awaitBuild(Predicate<Build> condition) {

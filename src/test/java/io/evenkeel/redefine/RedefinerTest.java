@@ -41,7 +41,7 @@ class RedefinerTest {
     Schema schema = Schema.parse(Schema.define("{}".getBytes(UTF_8)));
     maps.apply(
         new Command.CreateIndex(
-            "jobs", Editions.begin(schema, StrictJson.newObject(), 1, 0), 0, 1));
+            "jobs", Editions.begin(schema, StrictJson.newObject(), 1, 0, 17), 0, 1));
     nodes.forEach(this::start);
   }
 

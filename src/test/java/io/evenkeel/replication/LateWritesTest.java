@@ -150,7 +150,7 @@ class LateWritesTest {
 
   private void begin() {
     Schema schema = Schema.parse(index().definition());
-    define(Editions.begin(schema, StrictJson.newObject(), index().mappingVersion() + 1, 0));
+    define(Editions.begin(schema, StrictJson.newObject(), index().mappingVersion() + 1, 0, 17));
   }
 
   private @Nullable Outcome outcome() {

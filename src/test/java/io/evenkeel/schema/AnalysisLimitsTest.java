@@ -302,7 +302,7 @@ class AnalysisLimitsTest {
     String synonyms = "'filter':{'it':{'type':'synonym','synonyms':['" + rule + "']}}";
     assertRefused(() -> analysing(synonyms + ",'analyzer':{'own':{'type':'simple'}}"), "32 MiB");
     var request = StrictJson.object(bytes("{'settings':{'analysis':{" + synonyms + "}}}"), "test");
-    assertRefused(() -> Editions.begin(define("{}"), request, 1, 0), "32 MiB");
+    assertRefused(() -> Editions.begin(define("{}"), request, 1, 0, 17), "32 MiB");
     String chain = String.join(",", Collections.nCopies(51, "'trim'"));
     assertRefused(
         () -> analysing("'analyzer':{'own':{'tokenizer':'keyword','filter':[" + chain + "]}}"),
@@ -320,7 +320,7 @@ class AnalysisLimitsTest {
             """
                 .formatted(chain));
     assertThat(stored.check(listing(" nurse ")).words()).contains(stored.keyOf("nurse"));
-    assertThat(Schema.parse(Editions.begin(stored, StrictJson.newObject(), 1, 0)).next())
+    assertThat(Schema.parse(Editions.begin(stored, StrictJson.newObject(), 1, 0, 17)).next())
         .isNotNull();
   }
 

@@ -41,7 +41,7 @@ class EditionsTest {
   }
 
   private static Schema begun(Schema schema, String request) {
-    return Schema.parse(Editions.begin(schema, json(request), 5, 0));
+    return Schema.parse(Editions.begin(schema, json(request), 5, 0, 17));
   }
 
   private static Schema ended(Schema schema, Redefinition.Outcome outcome) {
@@ -148,7 +148,7 @@ class EditionsTest {
     var task =
         RedefinitionTask.of(new IndexInfo(1, "jobs", building.definition().toString(), 5, 0));
     String again =
-        Editions.begin(ended(building, Redefinition.Outcome.SWITCHED), json("{}"), 10, 2);
+        Editions.begin(ended(building, Redefinition.Outcome.SWITCHED), json("{}"), 10, 2, 17);
     var indexes = List.of(new IndexInfo(1, "jobs", again, 10, 0));
 
     RedefinitionTask found = task.in(new ClusterMap(1, List.of(), List.of(), indexes, List.of()));

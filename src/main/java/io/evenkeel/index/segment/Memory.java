@@ -10,7 +10,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /**
- * Reads and writes mapped memory by address, in the machine's byte order, with no checks. Two rules
+ * Reads and writes memory by address, in the machine's byte order, with no checks. Two rules
  * stand in for them: a file is read only after its checksum has passed, and only by a thread that
  * holds its {@link Segment}.
  *

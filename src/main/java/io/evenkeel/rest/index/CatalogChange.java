@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogChange {
   private final Catalog before;
+  private final int featureLevel;
 
   /** The aliases that each index will have, by its name. */
   private final SortedMap<String, ObjectNode> aliases = new TreeMap<>();
@@ -34,7 +35,8 @@ final class CatalogChange {
   private Command.ChangeIndexes.@Nullable NewIndex created;
   private boolean restores;
 
-  CatalogChange(Catalog before) {
+  CatalogChange(Catalog before, int featureLevel) {
+    this.featureLevel = featureLevel;
     this.before = before;
     before.all().forEach(index -> aliases.put(index.name(), index.schema().aliases()));
   }
@@ -54,7 +56,8 @@ final class CatalogChange {
       throw before.absent(name);
     }
     checkFilters(name, schema, ownAliases);
-    String definition = Schema.parse(schema.inWordSpace(freeWordSpace())).withAliases(ownAliases);
+    Schema shared = Schema.parse(schema.atFeatureLevel(featureLevel));
+    String definition = Schema.parse(shared.inWordSpace(freeWordSpace())).withAliases(ownAliases);
     created = new Command.ChangeIndexes.NewIndex(name, definition, nowMillis);
     aliases.put(name, ownAliases);
   }

@@ -181,7 +181,7 @@ public final class Indexes {
     }
     catchUp(); // It may be an alias that was just added.
     while (create && catalog().resolve(name).isEmpty()) {
-      var change = new CatalogChange(catalog());
+      var change = new CatalogChange(catalog(), coordination.map().featureLevel());
       if (change.before().resolve(name).isEmpty()) {
         create(change, name, Definition.of(templates.under(name, Json.object()), false), false);
         submit(change, permit);
@@ -221,7 +221,7 @@ public final class Indexes {
     catchUp();
     CatalogChange change;
     do {
-      change = new CatalogChange(catalog());
+      change = new CatalogChange(catalog(), coordination.map().featureLevel());
       plan.accept(change);
       permit.require(); // After the catalog was read, so that no later index is in the plan.
     } while (!submit(change, permit));

@@ -33,14 +33,13 @@ import org.jspecify.annotations.Nullable;
 public final class Analyzers {
   private static final String ERROR = "illegal_argument_exception";
   static final Analyzer STANDARD = new StandardAnalyzer();
-  private static final Map<String, Analyzer> BUILT_IN =
+  private static final Map<String, Analyzer> UNVERSIONED =
       Map.of(
           "standard", STANDARD,
           "simple", new SimpleAnalyzer(),
           "whitespace", new WhitespaceAnalyzer(),
           "keyword", new KeywordAnalyzer(),
-          "stop", new StopAnalyzer(EnglishAnalyzer.getDefaultStopSet()),
-          "jobs", JobsAnalyzer.LISTINGS);
+          "stop", new StopAnalyzer(EnglishAnalyzer.getDefaultStopSet()));
   private static final Analyzer LOWERCASE =
       new Chain(
           List.of(), KeywordTokenizer::new, List.of(Chain.Step.ofSpelling(LowerCaseFilter::new)));
@@ -62,21 +61,26 @@ public final class Analyzers {
   private static final List<String> OTHER_LISTS =
       List.of("filter", "char_filter", "token_chars", "escaped_tags", "mappings");
 
-  /** By the settings' text. Every version of a definition has the same, and they can be large. */
+  /** By the version and the settings' text. Every version of a definition has the same, and they can be large. */
   private static final Cache<String, Analyzers> IN_USE =
       Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
   private final JsonNode settings;
+  private final AnalysisVersion version;
+  private final Map<String, Analyzer> builtIn = new HashMap<>(UNVERSIONED);
 
   /** Whether the settings were once accepted, and so must open even if new ones would not. */
   private final boolean stored;
 
-  private final Map<String, Analyzer> analyzers = new ConcurrentHashMap<>(BUILT_IN);
+  private final Map<String, Analyzer> analyzers = new ConcurrentHashMap<>();
   private final Map<String, Analyzer> normalizers = new HashMap<>(Map.of("lowercase", LOWERCASE));
   private LongSupplier bytes = () -> 0;
 
-  private Analyzers(JsonNode settings, boolean stored) {
+  private Analyzers(JsonNode settings, AnalysisVersion version, boolean stored) {
     this.settings = settings;
+    this.version = version;
+    builtIn.put("jobs", version.jobs().ofListings);
+    analyzers.putAll(builtIn);
     this.stored = stored;
   }
 
@@ -84,16 +88,16 @@ public final class Analyzers {
    * Those of a stored definition's {@code analysis} settings, which must not be changed later. It
    * is quick: those that are slow to build are built by whoever first uses them.
    */
-  public static Analyzers of(JsonNode settings) {
+  public static Analyzers of(JsonNode settings, AnalysisVersion version) {
     return IN_USE.get(
-        settings.toString(),
+        version.name() + settings,
         _ -> {
           try {
-            Analyzers built = Budget.run(Budget.For.LIGHT_DEFINITION, () -> stored(settings));
-            return SpareAnalyzers.takeRoom(built) ? built : standIns(settings);
+            Analyzers built = Budget.run(Budget.For.LIGHT_DEFINITION, () -> stored(settings, version));
+            return SpareAnalyzers.takeRoom(built) ? built : standIns(settings, version);
           } catch (Budget.Exceeded _) {
             checkWithoutWords(settings);
-            return standIns(settings);
+            return standIns(settings, version);
           }
         });
   }
@@ -111,26 +115,26 @@ public final class Analyzers {
           });
     }
     try {
-      var _ = Budget.run(Budget.For.LIGHT_DEFINITION, () -> stored(bare));
+      var _ = Budget.run(Budget.For.LIGHT_DEFINITION, () -> stored(bare, AnalysisVersion.NEWEST));
     } catch (Budget.Exceeded _) {
       // What was built had no mistake.
     }
   }
 
-  private static Analyzers stored(JsonNode settings) {
-    return new Analyzers(settings, true).buildAll();
+  private static Analyzers stored(JsonNode settings, AnalysisVersion version) {
+    return new Analyzers(settings, version, true).buildAll();
   }
 
   /** The same analyzers, in a form that neither builds them nor keeps them on the heap. */
-  private static Analyzers standIns(JsonNode settings) {
+  private static Analyzers standIns(JsonNode settings, AnalysisVersion version) {
     var spare =
         new SpareAnalyzers(
-            () -> Budget.runAside(Budget.For.STORED_DEFINITION, () -> stored(settings)));
-    var light = new Analyzers(settings, true);
+            () -> Budget.runAside(Budget.For.STORED_DEFINITION, () -> stored(settings, version)));
+    var light = new Analyzers(settings, version, true);
     light.bytes = spare::weigh;
     var all = new Options(settings, "analysis", ERROR);
     for (String name : all.object("analyzer").remaining()) {
-      Analyzer plain = withoutOptions(settings.path("analyzer").path(name).path("type").asText());
+      Analyzer plain = light.withoutOptions(settings.path("analyzer").path(name).path("type").asText());
       light.analyzers.put(name, plain != null ? plain : spare.standIn(own -> own.analyzer(name)));
     }
     for (String name : all.object("normalizer").remaining()) {
@@ -140,8 +144,8 @@ public final class Analyzers {
   }
 
   /** The built-in analyzer that a definition of this type always is, if there is one. */
-  private static @Nullable Analyzer withoutOptions(String type) {
-    return type.equals("standard") || type.equals("stop") ? null : BUILT_IN.get(type);
+  private @Nullable Analyzer withoutOptions(String type) {
+    return type.equals("standard") || type.equals("stop") ? null : builtIn.get(type);
   }
 
   /** Blocks until they have been built once, which can take many seconds. */
@@ -156,18 +160,22 @@ public final class Analyzers {
 
   /** Throws a 400 if new settings have a mistake, or are past a limit. */
   public static void check(JsonNode settings) {
-    var _ = Budget.run(Budget.For.DEFINITION, () -> new Analyzers(settings, false).buildAll());
+    var _ = Budget.run(Budget.For.DEFINITION, () -> new Analyzers(settings, AnalysisVersion.NEWEST, false).buildAll());
   }
 
   /** The same for settings from an export, which may be past the limits of new ones. */
   public static void checkRestored(JsonNode settings) {
     var _ =
-        Budget.run(Budget.For.RESTORED_DEFINITION, () -> new Analyzers(settings, true).buildAll());
+        Budget.run(Budget.For.RESTORED_DEFINITION, () -> new Analyzers(settings, AnalysisVersion.NEWEST, true).buildAll());
   }
 
   /** Builds one analyzer of new settings, and only the parts that it names. */
   public static Analyzer only(JsonNode settings, String name) {
-    return Budget.run(Budget.For.DEFINITION, () -> new Analyzers(settings, false).analyzer(name));
+    return Budget.run(Budget.For.DEFINITION, () -> new Analyzers(settings, AnalysisVersion.NEWEST, false).analyzer(name));
+  }
+
+  public AnalysisVersion version() {
+    return version;
   }
 
   /** What they were built from. It must not be changed. */
@@ -206,7 +214,7 @@ public final class Analyzers {
 
   /** The form of an analyzer that reads queries, which is itself for all but {@code jobs}. */
   public static Analyzer forQueries(Analyzer analyzer) {
-    return JobsAnalyzer.LISTINGS.equals(analyzer) ? JobsAnalyzer.QUERIES : analyzer;
+    return JobsAnalyzer.forQueries(analyzer);
   }
 
   /** The analyzer called {@code name} if the index defines one, else the fallback. */
@@ -298,7 +306,7 @@ public final class Analyzers {
       case "standard" -> new StandardAnalyzer(Languages.stopWords(options, "_none_"));
       case "stop" -> new StopAnalyzer(Languages.stopWords(options, "_english_"));
       default ->
-          BUILT_IN.containsKey(type) ? BUILT_IN.get(type) : Languages.analyzer(type, options);
+          builtIn.containsKey(type) ? builtIn.get(type) : Languages.analyzer(type, options);
     };
   }
 

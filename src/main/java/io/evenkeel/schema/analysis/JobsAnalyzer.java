@@ -1,5 +1,7 @@
 package io.evenkeel.schema.analysis;
 
+import org.apache.lucene.analysis.TokenStream;
+import java.util.function.UnaryOperator;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
@@ -14,21 +16,38 @@ import org.jspecify.annotations.Nullable;
  * accents, stems English lightly, and finds words in scripts that have no spaces.
  */
 public final class JobsAnalyzer {
-  static final Analyzer LISTINGS = create(true);
-  static final Analyzer QUERIES = create(false);
+  static final JobsAnalyzer WITH_KSTEM = new JobsAnalyzer(KStemFilter::new);
+  static final JobsAnalyzer WITH_PLURALS = new JobsAnalyzer(Plurals::stem);
+  private static final List<JobsAnalyzer> ALL = List.of(WITH_KSTEM, WITH_PLURALS);
 
   /** The pluses of a name such as C++, where a word starts. */
   public static final Pattern PLUSES_IN_A_NAME =
       Pattern.compile("(?i)(?<=(?<![a-z0-9])[" + JobsTokenizer.LANGUAGES + "])\\+\\+");
 
-  private JobsAnalyzer() {}
+  final Analyzer ofListings;
+  private final Analyzer ofQueries;
+
+  private JobsAnalyzer(UnaryOperator<TokenStream> stemmer) {
+    ofListings = create(true, stemmer);
+    ofQueries = create(false, stemmer);
+  }
 
   /** Whether this is the analyzer as it reads queries. */
   public static boolean readsQueries(@Nullable Analyzer analyzer) {
-    return QUERIES.equals(analyzer);
+    return ALL.stream().anyMatch(jobs -> jobs.ofQueries.equals(analyzer));
   }
 
-  private static Analyzer create(boolean listings) {
+  /** Its form for queries if it is this analyzer, and otherwise itself. */
+  static Analyzer forQueries(Analyzer analyzer) {
+    for (JobsAnalyzer jobs : ALL) {
+      if (jobs.ofListings.equals(analyzer)) {
+        return jobs.ofQueries;
+      }
+    }
+    return analyzer;
+  }
+
+  private static Analyzer create(boolean listings, UnaryOperator<TokenStream> stemmer) {
     return new Chain(
         List.of(new Chain.CharStep(Markup::stripped, false)),
         () -> new JobsTokenizer(listings),
@@ -36,6 +55,6 @@ public final class JobsAnalyzer {
             Chain.Step.ofSpelling(FoldingFilter::new),
             Chain.Step.ofWords(EnglishPossessiveFilter::new),
             Chain.Step.ofWords(in -> new ElisionFilter(in, FrenchAnalyzer.DEFAULT_ARTICLES)),
-            Chain.Step.ofWords(KStemFilter::new)));
+            Chain.Step.ofWords(stemmer)));
   }
 }

@@ -9,12 +9,13 @@ import org.apache.lucene.util.Version;
 public final class TextLibraries {
   /** Java takes on a new version of Unicode only with a feature release. */
   public static final int STAMP =
-      Runtime.version().feature() << 24
-          | Version.LATEST.major << 16
-          | Version.LATEST.minor << 8
-          | Version.LATEST.bugfix;
+      stamp(Runtime.version().feature(), Version.LATEST.major, Version.LATEST.minor, Version.LATEST.bugfix);
 
   private TextLibraries() {}
+
+  public static int stamp(int java, int luceneMajor, int luceneMinor, int luceneBugfix) {
+    return java << 24 | luceneMajor << 16 | luceneMinor << 8 | luceneBugfix;
+  }
 
   public static String describe(int stamp) {
     return "Java %d and Lucene %d.%d.%d"

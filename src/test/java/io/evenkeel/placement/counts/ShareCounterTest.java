@@ -41,7 +41,7 @@ class ShareCounterTest extends CountingServer {
   void twoEditionsAreCountedSideBySideThoughTheirIndexesStandAtOtherPositions(
       long seed, Redefinition.Outcome outcome) {
     random = new SplittableRandom(seed);
-    String begun = Editions.begin(Schema.parse(DEFINITION), StrictJson.newObject(), 2, 0);
+    String begun = Editions.begin(Schema.parse(DEFINITION), StrictJson.newObject(), 2, 0, 17);
     maps.apply(new Command.UpdateIndex(indexId(), 1, begun));
     play(1_000);
     String both = Editions.countNext(Schema.parse(begun), 1);
@@ -137,7 +137,7 @@ class ShareCounterTest extends CountingServer {
     // The question overtakes the news of a switch, and the new edition has nothing to count yet.
     toldOfMaps = false;
 
-    String begun = Editions.begin(Schema.parse(DEFINITION), StrictJson.newObject(), 2, 0);
+    String begun = Editions.begin(Schema.parse(DEFINITION), StrictJson.newObject(), 2, 0, 17);
     var end = new Redefinition.End(Redefinition.Outcome.SWITCHED, 0, 0, "");
     maps.apply(new Command.UpdateIndex(indexId(), 1, begun));
     maps.apply(new Command.UpdateIndex(indexId(), 2, Editions.end(Schema.parse(begun), end, 3)));

@@ -65,11 +65,11 @@ class AnalysisLimitTest {
     Catalog catalog = catalog(0, 1);
     OpenIndex index = catalog.index("jobs0");
     var request = StrictJson.body(heavy(2), "parse_exception");
-    Schema applied = Schema.parse(Editions.begin(index.schema(), request, 2, 0));
+    Schema applied = Schema.parse(Editions.begin(index.schema(), request, 2, 0, 17));
     assertThatCode(() -> AnalysisLimit.check(catalog, index, applied)).doesNotThrowAnyException();
 
     request.withObject("/mappings/properties/title").put("type", "text").put("analyzer", "a0");
-    Schema building = Schema.parse(Editions.begin(index.schema(), request, 2, 0));
+    Schema building = Schema.parse(Editions.begin(index.schema(), request, 2, 0, 17));
     assertThatThrownBy(() -> AnalysisLimit.check(catalog, index, building))
         .hasMessageContaining("limited to 96 MiB");
   }
