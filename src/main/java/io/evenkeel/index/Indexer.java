@@ -307,13 +307,16 @@ final class Indexer implements AutoCloseable {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes it.
   private void failed(Throwable cause) {
     if (!(cause instanceof NoMemoryException)) {
-      LOG.error("indexing failed; the search index will be checked against the record store", cause);
+      LOG.error(
+          "indexing failed; the search index will be checked against the record store", cause);
     } else if (!lacksMemory) {
       LOG.warn("{}, so other servers answer for this one until it has", cause.getMessage());
       lacksMemory = true;
     }
     retryAtNanos = clock.nowNanos() + Math.min(failures, 30) * NAP_NANOS;
-    if (cause instanceof StoreException || cause instanceof NoRoomException || cause instanceof NoMemoryException) {
+    if (cause instanceof StoreException
+        || cause instanceof NoRoomException
+        || cause instanceof NoMemoryException) {
       retryAtNanos += NAP_NANOS;
     } else {
       failures++;

@@ -1,7 +1,7 @@
 package io.evenkeel.index;
 
-import io.evenkeel.index.base.Base;
 import com.carrotsearch.hppc.LongHashSet;
+import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.SlotContents;
 import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.Identity;

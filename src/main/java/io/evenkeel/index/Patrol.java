@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Verifies the bases' checksums now and then, since memory can fail and the page of a base that is mapped
- * can be read from the disk again, and soon after a search has failed.
+ * Verifies the bases' checksums now and then, since memory can fail and the page of a base that is
+ * mapped can be read from the disk again, and soon after a search has failed.
  */
 final class Patrol {
   private static final Duration PERIOD = Duration.ofMinutes(5);

@@ -1,10 +1,10 @@
 package io.evenkeel.runtime;
 
-import java.util.function.LongUnaryOperator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * How much more memory the process can take, and still leave a <em>reserve</em> on its machine and
@@ -15,17 +15,22 @@ import java.util.List;
 public record SpareMemory(Path root) {
   public static final SpareMemory OF_PROCESS = new SpareMemory(Path.of("/"));
 
-  private static final long LEAST_RESERVE_BYTES = Long.getLong("evenkeel.memoryReserveMiB", 256) << 20;
+  private static final long LEAST_RESERVE_BYTES =
+      Long.getLong("evenkeel.memoryReserveMiB", 256) << 20;
 
   /** Where one version of control groups has its figures. */
   private record Layout(String folder, List<String> limits, String usage, String statPrefix) {}
 
   private static final Layout V1 =
       new Layout(
-          "sys/fs/cgroup/memory", List.of("memory.limit_in_bytes"), "memory.usage_in_bytes", "total_");
+          "sys/fs/cgroup/memory",
+          List.of("memory.limit_in_bytes"),
+          "memory.usage_in_bytes",
+          "total_");
 
   /** Linux ends a process at the first limit, and throttles it at the second. */
-  private static final Layout V2 = new Layout("sys/fs/cgroup", List.of("memory.max", "memory.high"), "memory.current", "");
+  private static final Layout V2 =
+      new Layout("sys/fs/cgroup", List.of("memory.max", "memory.high"), "memory.current", "");
 
   /** With a reserve of a tenth, or more. It is negative once some of a reserve is in use. */
   public long bytes() {
@@ -39,7 +44,9 @@ public record SpareMemory(Path root) {
 
   private long bytes(LongUnaryOperator reserveOf) {
     List<String> machine = lines(root.resolve("proc/meminfo"));
-    long spare = (number(machine, "MemAvailable:") << 10) - reserveOf.applyAsLong(number(machine, "MemTotal:") << 10);
+    long spare =
+        (number(machine, "MemAvailable:") << 10)
+            - reserveOf.applyAsLong(number(machine, "MemTotal:") << 10);
     for (String line : lines(root.resolve("proc/self/cgroup"))) {
       String[] parts = line.split(":", 3);
       if (parts[1].isEmpty() || parts[1].equals("memory")) {
@@ -56,7 +63,12 @@ public record SpareMemory(Path root) {
   }
 
   private static long spareIn(Path group, Layout layout, LongUnaryOperator reserveOf) {
-    long limit = layout.limits.stream().mapToLong(file -> number(lines(group.resolve(file)), "")).filter(set -> set > 0).min().orElse(0);
+    long limit =
+        layout.limits.stream()
+            .mapToLong(file -> number(lines(group.resolve(file)), ""))
+            .filter(set -> set > 0)
+            .min()
+            .orElse(0);
     if (limit == 0) {
       return Long.MAX_VALUE;
     }

@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 
 /**
  * A listing's values as the search index holds them: see {@link LuceneLayout}. The router makes it
- * while it checks the listing, and it travels {@linkplain Schema#pack packed} beside the write, so no
- * member analyses the listing again. It is never stored.
+ * while it checks the listing, and it travels {@linkplain Schema#pack packed} beside the write, so
+ * no member analyses the listing again. It is never stored.
  *
  * @param tokens the text and keyword fields that have a value
  * @param children by path, its nested objects in order. Those within them are their own children

@@ -1,11 +1,11 @@
 package io.evenkeel.schema;
 
-import io.evenkeel.schema.analysis.AnalysisVersion;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.schema.analysis.AnalysisVersion;
 import io.evenkeel.schema.analysis.Analyzers;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
@@ -26,7 +26,14 @@ public final class Editions {
 
   /** What an edition has to itself. The rest of a definition, such as its aliases, goes on. */
   private static final List<String> OWN =
-      List.of("settings", "mappings", "added", AMENDED, "edition", "word_space", Schema.ANALYSIS_VERSION);
+      List.of(
+          "settings",
+          "mappings",
+          "added",
+          AMENDED,
+          "edition",
+          "word_space",
+          Schema.ANALYSIS_VERSION);
 
   /** So many may follow a redefinition before whoever waits for it has looked. */
   private static final int MOST_EARLIER = 8;
@@ -35,10 +42,11 @@ public final class Editions {
 
   /**
    * Starts to build an edition with the request's settings and mappings, unless only the reading of
-   * queries changes and every field already applies to every listing. An edition that is built has the
-   * newest analysis that a cluster at that feature level can use.
+   * queries changes and every field already applies to every listing. An edition that is built has
+   * the newest analysis that a cluster at that feature level can use.
    */
-  public static String begin(Schema schema, JsonNode request, int mappingVersion, long nowMillis, int featureLevel) {
+  public static String begin(
+      Schema schema, JsonNode request, int mappingVersion, long nowMillis, int featureLevel) {
     ObjectNode definition = schema.definition();
     ObjectNode next = definition.deepCopy().retain("format", "settings", "mappings", "word_space");
     var options = new Options(request, "_redefine", "parse_exception");

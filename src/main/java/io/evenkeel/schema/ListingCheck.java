@@ -71,6 +71,8 @@ final class ListingCheck {
 
   private Checked passed(AnalysedListing analysed, @Nullable JsonNode newFields) {
     return new Checked(
-        analysed.words(schema.wordSpace()).hashes(), schema.pack(analysed, source.length), newFields);
+        analysed.words(schema.wordSpace()).hashes(),
+        schema.pack(analysed, source.length),
+        newFields);
   }
 }

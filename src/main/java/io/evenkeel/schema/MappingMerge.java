@@ -1,11 +1,11 @@
 package io.evenkeel.schema;
 
-import io.evenkeel.schema.analysis.AnalysisVersion;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.FieldNames;
+import io.evenkeel.schema.analysis.AnalysisVersion;
 import io.evenkeel.schema.analysis.Analyzers;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
@@ -39,7 +39,8 @@ final class MappingMerge {
           "_field_names",
           "_ignored");
 
-  private static final Analyzers BUILT_IN = Analyzers.of(StrictJson.newObject(), AnalysisVersion.NEWEST);
+  private static final Analyzers BUILT_IN =
+      Analyzers.of(StrictJson.newObject(), AnalysisVersion.NEWEST);
 
   private final List<String> addedPaths = new ArrayList<>();
   private Analyzers analyzers = BUILT_IN;

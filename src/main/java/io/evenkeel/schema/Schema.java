@@ -1,6 +1,5 @@
 package io.evenkeel.schema;
 
-import io.evenkeel.schema.analysis.AnalysisVersion;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +9,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.analysis.AnalysisVersion;
 import io.evenkeel.schema.analysis.Analyzers;
 import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.json.Options;
@@ -119,7 +119,10 @@ public final class Schema {
               + "], but this release reads "
               + FORMAT);
     }
-    analyzers = Analyzers.of(analysisOf(definition), AnalysisVersion.numbered(definition.path(ANALYSIS_VERSION).asInt(1)));
+    analyzers =
+        Analyzers.of(
+            analysisOf(definition),
+            AnalysisVersion.numbered(definition.path(ANALYSIS_VERSION).asInt(1)));
     if (definition.path("settings").has("analysis")) {
       definition.withObjectProperty("settings").set("analysis", analyzers.settings());
     }
@@ -525,8 +528,8 @@ public final class Schema {
 
   /**
    * As {@link #analyse}, from the {@linkplain Checked#analysis check's analysis} unless that is
-   * empty, an earlier edition's, or of another Java or Lucene. Nor is it used where there are completions, since a router whose
-   * newest feature level is 15 leaves out those without terms.
+   * empty, an earlier edition's, or of another Java or Lucene. Nor is it used where there are
+   * completions, since a router whose newest feature level is 15 leaves out those without terms.
    */
   public AnalysedListing analyse(byte[] source, int mappingVersion, byte[] analysis) {
     AnalysedListing shipped =

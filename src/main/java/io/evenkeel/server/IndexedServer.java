@@ -57,7 +57,14 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
         .history()
         .start(host.loop(), () -> Shipper.isNeededBy(host.maps().current()) ? agreed.millis() : 0);
     wiring.replication().history().keepAfter(() -> Shipper.shippedMillis(host.maps().current()));
-    wiring.findTroublesWith(() -> new Troubles(index.unsearchable(), disks.get(), index.lacksMemory() ? List.of(host.maps().current().server(self.server()).name()) : List.of()));
+    wiring.findTroublesWith(
+        () ->
+            new Troubles(
+                index.unsearchable(),
+                disks.get(),
+                index.lacksMemory()
+                    ? List.of(host.maps().current().server(self.server()).name())
+                    : List.of()));
     Redefiner.start(
         new Redefiner.Parts(
             host.threads().loop("redefiner"),

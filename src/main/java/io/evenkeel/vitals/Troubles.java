@@ -1,19 +1,20 @@
 package io.evenkeel.vitals;
 
-import java.util.Objects;
-import io.evenkeel.wire.Since;
-import io.evenkeel.map.Health;
 import io.evenkeel.index.Unsearchable;
+import io.evenkeel.map.Health;
 import io.evenkeel.tree.RollCall;
 import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.Since;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What servers tell a roll call is wrong with them. Empty lists mean that all is well.
  *
  * @param shortOfMemory the names of those whose search index lacks memory
  */
-public record Troubles(Unsearchable unsearchable, List<DiskReport> disks, @Since(17) List<String> shortOfMemory) {
+public record Troubles(
+    Unsearchable unsearchable, List<DiskReport> disks, @Since(17) List<String> shortOfMemory) {
   public static final Troubles NONE = new Troubles(Unsearchable.NONE, List.of(), List.of());
 
   public Troubles {

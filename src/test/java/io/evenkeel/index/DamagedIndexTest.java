@@ -1,9 +1,5 @@
 package io.evenkeel.index;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.evenkeel.schema.analysis.TextLibraries;
-import java.util.zip.CRC32C;
-import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,9 +8,11 @@ import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.BaseMemory;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.schema.analysis.TextLibraries;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,10 +23,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An index whose files are damaged or removed is rebuilt from the store. */
 class DamagedIndexTest extends OneIndexedServer {

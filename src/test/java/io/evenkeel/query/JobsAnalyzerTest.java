@@ -67,7 +67,7 @@ class JobsAnalyzerTest {
           C&#43;&#43; C&plus;&plus; C&num; &Ccaron;ech R&D &nope; | c++ c++ c# cech r d nope
           nurse&#146;s nurse&apos;s nurseʼs O'Brien | nurse nurse nurse o'brien
           &lt;p&gt;Night&amp;nbsp;nurse&lt;/p&gt;  | night nurse
-          List&lt;String&gt; <5 years, pay >30k    | list string 5 years pay 30k
+          List&lt;String&gt; <5 years, pay >30k    | list string 5 year pay 30k
           <li>Java</li><li>SQL</li>a<br/>b<style>p{}</style><!-- c --> | java sql a b
           調理師 Java開発                          | 調 調理 理 理師 師 java 開 開発 発
           ｶﾞｲﾄﾞ カ\u3099イ                          | ガ ガイ イ イド ド ガ ガイ イ

@@ -30,15 +30,46 @@ class AnalysisVersionsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "waitress waitresses", "mechanic mechanics", "nurse nurses", "year years",
-        "resource resources", "facility facilities", "guideline guidelines", "credential credentials",
-        "filing filings", "sale sales", "toolbox toolboxes", "fax faxes", "dish dishes",
-        "coach coaches", "niche niches", "cache caches", "movie movies", "techie techies",
-        "caddy caddies", "retiree retirees", "bus buses", "campus campuses", "lens lenses",
-        "atlas atlases", "hero heroes", "shoe shoes", "chef chefs", "midwife midwives",
-        "shelf shelves", "foreman foremen", "saleswoman saleswomen", "salesperson salespeople",
-        "child children", "analysis analyses", "criterion criteria", "quiz quizzes",
-        "specimen specimens", "rn rns", "api apis", "logistical logistics"
+        "waitress waitresses",
+        "mechanic mechanics",
+        "nurse nurses",
+        "year years",
+        "resource resources",
+        "facility facilities",
+        "guideline guidelines",
+        "credential credentials",
+        "filing filings",
+        "sale sales",
+        "toolbox toolboxes",
+        "fax faxes",
+        "dish dishes",
+        "coach coaches",
+        "niche niches",
+        "cache caches",
+        "movie movies",
+        "techie techies",
+        "caddy caddies",
+        "retiree retirees",
+        "bus buses",
+        "campus campuses",
+        "lens lenses",
+        "atlas atlases",
+        "hero heroes",
+        "shoe shoes",
+        "chef chefs",
+        "midwife midwives",
+        "shelf shelves",
+        "foreman foremen",
+        "saleswoman saleswomen",
+        "salesperson salespeople",
+        "child children",
+        "analysis analyses",
+        "criterion criteria",
+        "quiz quizzes",
+        "specimen specimens",
+        "rn rns",
+        "api apis",
+        "logistical logistics"
       })
   void aPluralHasTheTermOfItsSingular(String pair) {
     String[] words = pair.split(" ");
@@ -65,7 +96,9 @@ class AnalysisVersionsTest {
     Schema cancelled =
         Schema.parse(
             Editions.end(
-                begin(OLD, "{}", 17), new Redefinition.End(Redefinition.Outcome.CANCELLED, 0, 0, ""), 3));
+                begin(OLD, "{}", 17),
+                new Redefinition.End(Redefinition.Outcome.CANCELLED, 0, 0, ""),
+                3));
 
     assertThat(applied.next()).isNull();
     assertThat(List.of(OLD, grown, applied, cancelled))
@@ -78,7 +111,8 @@ class AnalysisVersionsTest {
 
     assertThat(term(building, "Waitresses")).isEqualTo("waitresse");
     assertThat(term(building.next(), "Waitresses")).isEqualTo("waitress");
-    assertThat(term(Schema.parse(Editions.end(building, SWITCH, 3)), "Waitresses")).isEqualTo("waitress");
+    assertThat(term(Schema.parse(Editions.end(building, SWITCH, 3)), "Waitresses"))
+        .isEqualTo("waitress");
   }
 
   @Test
@@ -103,7 +137,8 @@ class AnalysisVersionsTest {
     var unstamped = new AnalysisPacker(AnalysisPacker.UNSTAMPED);
     byte[] ofLater = later.pack(other, source.length, AnalysisVersion.NEWEST);
 
-    assertThat(NEW.analyse(source, 1, ofLater).words(0).hashes()).containsExactly(NEW.keyOf("nurse"));
+    assertThat(NEW.analyse(source, 1, ofLater).words(0).hashes())
+        .containsExactly(NEW.keyOf("nurse"));
     assertThat(later.unpack(ofLater).words(0).hashes()).containsExactly(NEW.keyOf("purse"));
     assertThat(later.unpack(unstamped.pack(other, source.length, AnalysisVersion.FIRST))).isNull();
     assertThat(later.pack(other, source.length, AnalysisVersion.FIRST))
@@ -119,12 +154,15 @@ class AnalysisVersionsTest {
     return StrictJson.stored(text.replace('\'', '"'));
   }
 
-  /** The one term that the word has, in listings and in queries, by each way to name the analyzer. */
+  /**
+   * The one term that the word has, in listings and in queries, by each way to name the analyzer.
+   */
   private static String term(Schema schema, String word) {
     var field = (FieldType.Text) schema.field("t").type();
     List<String> terms = new ArrayList<>();
     for (Analyzer each :
-        List.of(field.analyzer(), field.searchAnalyzer(), schema.analyzers().searchAnalyzer("own"))) {
+        List.of(
+            field.analyzer(), field.searchAnalyzer(), schema.analyzers().searchAnalyzer("own"))) {
       Tokens.forEach(each, word, term -> terms.add(term.utf8ToString()));
     }
     assertThat(terms).hasSize(3).containsOnly(terms.getFirst());

@@ -1,7 +1,5 @@
 package io.evenkeel.index.base;
 
-import java.util.stream.Stream;
-import java.nio.file.Files;
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.Cohorts;
 import io.evenkeel.index.segment.Memory;
@@ -15,6 +13,7 @@ import io.evenkeel.index.segment.VectorField;
 import io.evenkeel.index.segment.Visibility;
 import io.evenkeel.schema.LuceneLayout;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 

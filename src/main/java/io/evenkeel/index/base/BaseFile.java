@@ -1,13 +1,13 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.schema.analysis.TextLibraries;
-import java.nio.ByteOrder;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.evenkeel.index.segment.Memory;
+import io.evenkeel.schema.analysis.TextLibraries;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
@@ -17,11 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file that {@link FileWriter} wrote: sections, a table, and a footer. The footer is where the
- * table starts, the {@link TextLibraries} that made its terms, the format, and the checksum of all that comes before the checksum.
+ * table starts, the {@link TextLibraries} that made its terms, the format, and the checksum of all
+ * that comes before the checksum.
  *
  * <p>Its memory is a <em>copy</em> that was checked after it was read, so no damage to the file can
- * reach it. If its {@link CopyRoom} allows that, the file itself is mapped at the same address while
- * the copy has no room.
+ * reach it. If its {@link CopyRoom} allows that, the file itself is mapped at the same address
+ * while the copy has no room.
  */
 final class BaseFile {
   private static final int FOOTER_BYTES = 20;
@@ -77,7 +78,10 @@ final class BaseFile {
       if (libraries != TextLibraries.STAMP) {
         throw new IOException(
             "%s has the terms of %s, and this server runs %s"
-                .formatted(path, TextLibraries.describe(libraries), TextLibraries.describe(TextLibraries.STAMP)));
+                .formatted(
+                    path,
+                    TextLibraries.describe(libraries),
+                    TextLibraries.describe(TextLibraries.STAMP)));
       }
       return bytes;
     }

@@ -12,9 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The memory for the copies of {@link BaseFile}s, which Linux cannot evict. A base that does not fit
- * is not opened. Only if the room {@link #maps} do copies give way to their files while memory is
- * short, and come back when it is not. Thread-safe.
+ * The memory for the copies of {@link BaseFile}s, which Linux cannot evict. A base that does not
+ * fit is not opened. Only if the room {@link #maps} do copies give way to their files while memory
+ * is short, and come back when it is not. Thread-safe.
  */
 final class CopyRoom {
   private static final Logger LOG = LoggerFactory.getLogger(CopyRoom.class);
@@ -38,7 +38,9 @@ final class CopyRoom {
 
   static {
     if (MAP_INDEX) {
-      var _ = BaseFile.CLOSER.scheduleWithFixedDelay(ofProcess::shrink, 200, 200, TimeUnit.MILLISECONDS);
+      var _ =
+          BaseFile.CLOSER.scheduleWithFixedDelay(
+              ofProcess::shrink, 200, 200, TimeUnit.MILLISECONDS);
       var _ = BaseFile.CLOSER.scheduleWithFixedDelay(ofProcess::grow, 1, 1, TimeUnit.SECONDS);
     }
   }

@@ -1,9 +1,9 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.schema.analysis.TextLibraries;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.evenkeel.schema.analysis.TextLibraries;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -13,8 +13,8 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
- * Writes a {@link BaseFile} from start to end. It never syncs: a file that a crash cuts short
- * fails its checksum, and its listings are indexed again.
+ * Writes a {@link BaseFile} from start to end. It never syncs: a file that a crash cuts short fails
+ * its checksum, and its listings are indexed again.
  */
 final class FileWriter implements AutoCloseable {
   /** Whole, aligned writes of this size let Linux hold the file in huge pages. */

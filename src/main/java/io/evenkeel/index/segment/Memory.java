@@ -10,9 +10,9 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /**
- * Reads and writes memory by address, in the machine's byte order, with no checks. Two rules
- * stand in for them: a file is read only after its checksum has passed, and only by a thread that
- * holds its {@link Segment}.
+ * Reads and writes memory by address, in the machine's byte order, with no checks. Two rules stand
+ * in for them: a file is read only after its checksum has passed, and only by a thread that holds
+ * its {@link Segment}.
  *
  * <p>It calls {@code sun.misc.Unsafe}. A read from a {@code MemorySegment} is ten calls deep, which
  * the compiler does not always flatten, and that made a search a fifth dearer: see

@@ -28,7 +28,9 @@ final class Backups {
   void startIfDue(LiveSegment delta, BaseFolder folder, Runnable whenDone) {
     if (running == null && delta.segment().size() - startedSlots >= LISTINGS_EACH) {
       List<LiveSegment> rest = List.of(delta.from(writtenSlots));
-      if (rest.getFirst().liveCount() > 0 && folder.hasRoomToFold(rest) && BaseFolder.hasMemoryToFold(rest)) {
+      if (rest.getFirst().liveCount() > 0
+          && folder.hasRoomToFold(rest)
+          && BaseFolder.hasMemoryToFold(rest)) {
         running = new FoldJob(rest, folder, false, whenDone);
         startedSlots = delta.segment().size();
       }

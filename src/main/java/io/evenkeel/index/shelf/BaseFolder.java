@@ -1,8 +1,8 @@
 package io.evenkeel.index.shelf;
 
-import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
+import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Platform;
@@ -78,7 +78,9 @@ final class BaseFolder {
   static boolean hasMemoryToFold(List<LiveSegment> sources) {
     return Base.fits(
         sources.stream()
-            .mapToLong(live -> live.segment().bytes() * live.liveCount() / Math.max(1, live.segment().size()))
+            .mapToLong(
+                live ->
+                    live.segment().bytes() * live.liveCount() / Math.max(1, live.segment().size()))
             .sum());
   }
 

@@ -1,9 +1,9 @@
 package io.evenkeel.index.shelf;
 
-import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Fold;
+import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.base.Seating;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
@@ -77,7 +77,9 @@ final class FoldJob {
    */
   private boolean lackedRoom(Throwable failure, BaseFolder folder) {
     return failure instanceof IOException
-        && (failure instanceof NoMemoryException || folder.isLow() || !folder.hasRoomToFold(sources))
+        && (failure instanceof NoMemoryException
+            || folder.isLow()
+            || !folder.hasRoomToFold(sources))
         && sources.stream()
             .noneMatch(
                 live -> live.segment() instanceof Base base && !base.isIntact(new Cancellation()));

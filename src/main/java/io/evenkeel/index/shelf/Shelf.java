@@ -1,8 +1,8 @@
 package io.evenkeel.index.shelf;
 
-import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
+import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Postings;
@@ -48,8 +48,8 @@ public final class Shelf implements AutoCloseable {
   private static final int MOST_SEALED = 2;
 
   /**
-   * The same while there is no room to fold them. Writes wait or are refused by then, so this is for
-   * those under way, and for what a restart must index again.
+   * The same while there is no room to fold them. Writes wait or are refused by then, so this is
+   * for those under way, and for what a restart must index again.
    */
   private static final int MOST_SEALED_WITHOUT_ROOM = 4;
 

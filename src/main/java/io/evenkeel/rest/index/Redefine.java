@@ -74,7 +74,12 @@ public record Redefine(
               .formatted(index.name(), latest.id()));
     }
     String definition =
-        Editions.begin(index.schema(), body, index.info().mappingVersion() + 1, clock.millis(), coordination.map().featureLevel());
+        Editions.begin(
+            index.schema(),
+            body,
+            index.info().mappingVersion() + 1,
+            clock.millis(),
+            coordination.map().featureLevel());
     Schema wanted = Schema.parse(definition);
     AnalysisLimit.check(indexes.catalog(), index, wanted);
     begun.set(new RedefinitionTask(index.info(), requireNonNull(wanted.redefinition())));

@@ -61,7 +61,10 @@ public final class Analyzers {
   private static final List<String> OTHER_LISTS =
       List.of("filter", "char_filter", "token_chars", "escaped_tags", "mappings");
 
-  /** By the version and the settings' text. Every version of a definition has the same, and they can be large. */
+  /**
+   * By the version and the settings' text. Every version of a definition has the same, and they can
+   * be large.
+   */
   private static final Cache<String, Analyzers> IN_USE =
       Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
@@ -93,7 +96,8 @@ public final class Analyzers {
         version.name() + settings,
         _ -> {
           try {
-            Analyzers built = Budget.run(Budget.For.LIGHT_DEFINITION, () -> stored(settings, version));
+            Analyzers built =
+                Budget.run(Budget.For.LIGHT_DEFINITION, () -> stored(settings, version));
             return SpareAnalyzers.takeRoom(built) ? built : standIns(settings, version);
           } catch (Budget.Exceeded _) {
             checkWithoutWords(settings);
@@ -134,7 +138,8 @@ public final class Analyzers {
     light.bytes = spare::weigh;
     var all = new Options(settings, "analysis", ERROR);
     for (String name : all.object("analyzer").remaining()) {
-      Analyzer plain = light.withoutOptions(settings.path("analyzer").path(name).path("type").asText());
+      Analyzer plain =
+          light.withoutOptions(settings.path("analyzer").path(name).path("type").asText());
       light.analyzers.put(name, plain != null ? plain : spare.standIn(own -> own.analyzer(name)));
     }
     for (String name : all.object("normalizer").remaining()) {
@@ -160,18 +165,25 @@ public final class Analyzers {
 
   /** Throws a 400 if new settings have a mistake, or are past a limit. */
   public static void check(JsonNode settings) {
-    var _ = Budget.run(Budget.For.DEFINITION, () -> new Analyzers(settings, AnalysisVersion.NEWEST, false).buildAll());
+    var _ =
+        Budget.run(
+            Budget.For.DEFINITION,
+            () -> new Analyzers(settings, AnalysisVersion.NEWEST, false).buildAll());
   }
 
   /** The same for settings from an export, which may be past the limits of new ones. */
   public static void checkRestored(JsonNode settings) {
     var _ =
-        Budget.run(Budget.For.RESTORED_DEFINITION, () -> new Analyzers(settings, AnalysisVersion.NEWEST, true).buildAll());
+        Budget.run(
+            Budget.For.RESTORED_DEFINITION,
+            () -> new Analyzers(settings, AnalysisVersion.NEWEST, true).buildAll());
   }
 
   /** Builds one analyzer of new settings, and only the parts that it names. */
   public static Analyzer only(JsonNode settings, String name) {
-    return Budget.run(Budget.For.DEFINITION, () -> new Analyzers(settings, AnalysisVersion.NEWEST, false).analyzer(name));
+    return Budget.run(
+        Budget.For.DEFINITION,
+        () -> new Analyzers(settings, AnalysisVersion.NEWEST, false).analyzer(name));
   }
 
   public AnalysisVersion version() {
@@ -305,8 +317,7 @@ public final class Analyzers {
       case "custom" -> chain(options, tokenizer(options.text("tokenizer")), false);
       case "standard" -> new StandardAnalyzer(Languages.stopWords(options, "_none_"));
       case "stop" -> new StopAnalyzer(Languages.stopWords(options, "_english_"));
-      default ->
-          builtIn.containsKey(type) ? builtIn.get(type) : Languages.analyzer(type, options);
+      default -> builtIn.containsKey(type) ? builtIn.get(type) : Languages.analyzer(type, options);
     };
   }
 

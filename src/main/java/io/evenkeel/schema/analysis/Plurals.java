@@ -83,7 +83,8 @@ final class Plurals {
       return irregular;
     } else if (NOT_PLURAL.contains(word)) {
       return word;
-    } else if (word.endsWith("ees") || (word.endsWith("es") && ENDING_IN_E.contains(without(word, 1)))) {
+    } else if (word.endsWith("ees")
+        || (word.endsWith("es") && ENDING_IN_E.contains(without(word, 1)))) {
       return without(word, 1);
     } else if (word.length() > 4 && ADDING_ES.stream().anyMatch(word::endsWith)) {
       return without(word, 2);

@@ -9,7 +9,11 @@ import org.apache.lucene.util.Version;
 public final class TextLibraries {
   /** Java takes on a new version of Unicode only with a feature release. */
   public static final int STAMP =
-      stamp(Runtime.version().feature(), Version.LATEST.major, Version.LATEST.minor, Version.LATEST.bugfix);
+      stamp(
+          Runtime.version().feature(),
+          Version.LATEST.major,
+          Version.LATEST.minor,
+          Version.LATEST.bugfix);
 
   private TextLibraries() {}
 

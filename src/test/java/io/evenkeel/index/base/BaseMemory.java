@@ -17,7 +17,9 @@ public final class BaseMemory {
     return () -> CopyRoom.ofProcess = real;
   }
 
-  /** Allows mapping, and leaves no room for the base's copy, so that its file is mapped from now on. */
+  /**
+   * Allows mapping, and leaves no room for the base's copy, so that its file is mapped from now on.
+   */
   public static void starve(Base base) {
     BaseFile file = base.file();
     var none = new CopyRoom(() -> -1, 0, true);

@@ -243,7 +243,8 @@ class MoveDriverTest {
   /** A member whose map is behind would take it for the earlier edition's. */
   @Test
   void aMoveCarriesNoAnalysisByALaterEditionThanItsListings() {
-    String begun = Editions.begin(Schema.parse(index.definition()), StrictJson.newObject(), 2, 0, 17);
+    String begun =
+        Editions.begin(Schema.parse(index.definition()), StrictJson.newObject(), 2, 0, 17);
     var end = new Redefinition.End(Redefinition.Outcome.SWITCHED, 0, 0, "");
     maps.apply(new Command.UpdateIndex(index.id(), 1, begun));
     maps.apply(new Command.UpdateIndex(index.id(), 2, Editions.end(Schema.parse(begun), end, 3)));

@@ -25,7 +25,8 @@ class TextReaderTest {
                  "joined": {"tokenizer": "letter", "filter": "same"}}}
               """
                   .getBytes(UTF_8),
-              "test"), AnalysisVersion.NEWEST);
+              "test"),
+          AnalysisVersion.NEWEST);
 
   private static final String[] PARTS =
       "the|nurses|Rn|C|+|#|.|net|'|l'|s|1|,|_|é|调|ก|\u0301|\u200d|😀|𝐍|<b>|<p>|&amp;|&lt;/p&gt;|\n|\t| | | | "
