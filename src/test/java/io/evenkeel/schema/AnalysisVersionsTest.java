@@ -72,7 +72,7 @@ class AnalysisVersionsTest {
         "logistical logistics"
       })
   void aPluralHasTheTermOfItsSingular(String pair) {
-    String[] words = pair.split(" ");
+    String[] words = pair.split(" ", 2);
     assertThat(term(NEW, words[1])).isEqualTo(term(NEW, words[0]));
   }
 
@@ -84,7 +84,7 @@ class AnalysisVersionsTest {
         "raman ramen", "rev reversible", "busy business"
       })
   void wordsThatOnlyLookSoStayApart(String pair) {
-    String[] words = pair.split(" ");
+    String[] words = pair.split(" ", 2);
     assertThat(term(NEW, words[1])).isNotEqualTo(term(NEW, words[0]));
   }
 
