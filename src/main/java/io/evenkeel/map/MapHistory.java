@@ -47,18 +47,6 @@ public abstract class MapHistory implements MapSource {
   }
 
   @Override
-  public final ClusterMap currentAt(long nanos) {
-    ClusterMap found = current;
-    for (Superseded kept : older.descendingMap().values()) {
-      if (kept.atNanos() - nanos <= 0) {
-        break;
-      }
-      found = kept.map();
-    }
-    return found;
-  }
-
-  @Override
   public final CompletableFuture<ClusterMap> atLeast(long version) {
     if (current.version() < version) {
       synchronized (this) {

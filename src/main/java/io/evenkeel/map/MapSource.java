@@ -18,11 +18,6 @@ public interface MapSource {
   /** That version, or null if this node does not have it yet, skipped it or no longer keeps it. */
   @Nullable ClusterMap at(long version);
 
-  /** The version that was the newest at that time on this node's clock, or else the oldest kept. */
-  default ClusterMap currentAt(long nanos) {
-    return current();
-  }
-
   /** Completes with a map of that version or a later one. It never times out by itself. */
   CompletableFuture<ClusterMap> atLeast(long version);
 

@@ -2,6 +2,7 @@ package io.evenkeel.replication;
 
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Stamps;
+import io.evenkeel.wire.Since;
 
 /** What must hold of an id's stored version for a write to go ahead. */
 public sealed interface Condition {
@@ -9,7 +10,8 @@ public sealed interface Condition {
 
   /**
    * No version meets this, so its write only asks whether its request is too late for the id. It
-   * gets {@link WriteErrors#LATE} if so, and otherwise a conflict.
+   * gets {@link WriteErrors#LATE} if so, and otherwise a conflict. The deletion of the index counts
+   * as a write, unless the leader knew of it when the request came.
    */
   Condition NEVER = new IfSeqNo(-1, -1);
 
@@ -18,6 +20,17 @@ public sealed interface Condition {
    * deletion of this one, and so need not give way to that.
    */
   Condition MOVED = new IfSeqNo(-1, -2);
+
+  /**
+   * The same for a name while it meant no index. It goes to the id's group under {@link #INDEX_ID}.
+   *
+   * @param deletes whether it asks nothing, but has a delete noted for those that ask later
+   */
+  @Since(NoIndex.LEVEL)
+  record NoIndex(String name, boolean deletes) implements Condition {
+    public static final int LEVEL = 17;
+    public static final long INDEX_ID = 0;
+  }
 
   /** Nothing. The version rises by one. */
   record None() implements Condition {}

@@ -21,6 +21,7 @@ public final class Versions {
     return switch (op.condition()) {
       case Condition.None _ -> canRise(stored);
       case Condition.IfSeqNo version -> isAt(version, stored);
+      case Condition.NoIndex _ -> false;
       case Condition.Untouched(Condition.IfSeqNo version, Stamps stamps) ->
           stored != null && stored.stamps().equals(stamps) && isAt(version, stored);
       case Condition.External(long version, boolean orEqual) ->
@@ -122,6 +123,7 @@ public final class Versions {
     }
     return switch (op.condition()) {
       case Condition.None _ -> current + " is the highest possible";
+      case Condition.NoIndex _ -> "there is no such index";
       case Condition.Untouched _ -> exists ? WRITTEN_LATER : DELETED;
       case Condition.Exported _ -> current + " takes precedence over the exported one";
       case Condition.External(long version, boolean orEqual) ->

@@ -96,7 +96,9 @@ public record WriteOp(
 
   /** See {@link Condition#NEVER}. */
   public boolean onlyAsks() {
-    return condition.equals(Condition.NEVER) || condition.equals(Condition.MOVED);
+    return condition.equals(Condition.NEVER)
+        || condition.equals(Condition.MOVED)
+        || condition instanceof Condition.NoIndex;
   }
 
   public Chain chain() {

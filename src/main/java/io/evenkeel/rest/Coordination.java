@@ -355,11 +355,6 @@ public final class Coordination {
     return maps.current();
   }
 
-  /** See {@link MapSource#currentAt}. */
-  public ClusterMap mapAt(long nanos) {
-    return maps.currentAt(nanos);
-  }
-
   /**
    * A map with every change that was acknowledged before this call, through any router. Fails with
    * a 503 if nobody can confirm that.

@@ -28,6 +28,7 @@ import io.evenkeel.rest.index.Aliases;
 import io.evenkeel.rest.index.Analyze;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Inspection;
+import io.evenkeel.rest.index.Meanings;
 import io.evenkeel.rest.index.NoopEndpoints;
 import io.evenkeel.rest.index.Redefine;
 import io.evenkeel.rest.search.ByQuery;
@@ -105,7 +106,8 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
     var coordination =
         new Coordination(cluster, maps, coordinators, coordinators::standings, tree, shared, calls);
     InstantSource agreed = AgreedClock.start(calls, loop, maps, time);
-    var indexes = new Indexes(coordination, agreed);
+    var meanings = Meanings.follow(maps, loop, host.threads.pool("meanings", 1));
+    var indexes = new Indexes(coordination, agreed, meanings);
     var searcher = new Searcher(indexes, searchService, coordination, time, null);
     var refresher = new Refresher(documents, searchService, coordination);
     var tasks =

@@ -384,7 +384,7 @@ class HeldUpWritesTest {
     long index = rig.indexId();
     List<WriteOp> questions =
         Stream.of("a", "b")
-            .map(id -> arrived(rig.router, WriteOp.delete(index, 0, id, Condition.NEVER)))
+            .map(id -> arrived(rig.router, WriteOp.delete(index, 0, id, Condition.MOVED)))
             .toList();
     rig.run(0.3);
     written(write(rig.otherRouter, delete("a")));
@@ -397,9 +397,10 @@ class HeldUpWritesTest {
   }
 
   @Test
-  void anIndexThatWasDeletedBeforeARequestCameRefusesItOnlyIfItIsHeldUp() {
+  void anIndexThatWasDeletedBeforeARequestCameDoesNotRefuseIt() {
     long index = rig.indexId();
     rig.coordinator.apply(new Command.DeleteIndex(index));
+    rig.run(0.1);
     WriteOp question = arrived(rig.router, WriteOp.delete(index, 0, "a", Condition.NEVER));
     rig.run(5);
 
@@ -408,7 +409,7 @@ class HeldUpWritesTest {
     rig.node(rig.router).pause();
     rig.run(1);
     rig.node(rig.router).resume();
-    assertThat(rig.write(question)).isEqualTo(WriteErrors.LATE);
+    assertThat(Rig.status(rig.write(question))).isEqualTo(409);
   }
 
   @ParameterizedTest

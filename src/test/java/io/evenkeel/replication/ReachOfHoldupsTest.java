@@ -120,7 +120,7 @@ class ReachOfHoldupsTest {
   void aDeletedIndexRefusesOnlyTheIdsThatWereWrittenLater() {
     rig.run(3);
     long index = rig.indexId();
-    WriteOp question = WriteOp.delete(index, 0, "new", Condition.NEVER).arrived(now(rig.router));
+    WriteOp question = WriteOp.delete(index, 0, "new", Condition.MOVED).arrived(now(rig.router));
     rig.run(0.3);
     writeLater("other");
     rig.coordinator.apply(new Command.DeleteIndex(index));

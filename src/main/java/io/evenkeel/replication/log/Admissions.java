@@ -326,7 +326,7 @@ public final class Admissions {
   }
 
   private @Nullable Obstacle obstacle(Leader leader, WriteAttempt attempt, Part part) {
-    if (!hasMapping(part) && !asksAboutDeletedIndex(part)) {
+    if (!hasMapping(part) && !leader.absent.answers(part, attempt.mapVersion())) {
       return host.map.version() >= attempt.mapVersion() ? Obstacle.NO_INDEX : Obstacle.NOT_LEADER;
     }
     if (isOutdated(part)) {
@@ -337,13 +337,6 @@ public final class Admissions {
     }
     boolean backlog = leader.member.log().unappliedBytes() > GROUP_BACKLOG_BYTES;
     return backlog || leader.congested() ? Obstacle.OVERLOADED : null;
-  }
-
-  private boolean asksAboutDeletedIndex(Part part) {
-    return host.map.index(part.indexId()) == null
-        && host.map.lineage().explainsAbsence(part.indexId())
-        && !part.ops().isEmpty()
-        && part.ops().stream().allMatch(WriteOp::onlyAsks);
   }
 
   private boolean hasMapping(Part part) {

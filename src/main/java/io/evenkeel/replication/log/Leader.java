@@ -54,6 +54,7 @@ public final class Leader implements Leading {
   final ActiveParts workload;
   final Barriers barriers;
   final RecentStamps recent;
+  final AbsentIndexes absent;
   private final CopyBudget copies;
   private final Host host;
   private final GroupLog log;
@@ -95,6 +96,7 @@ public final class Leader implements Leading {
     clockOffset = log.lastMarks().clockNanos() - log.lastTakenNanos();
     barriers = new Barriers(clockNanos());
     recent = new RecentStamps(barriers.leadsSince);
+    absent = new AbsentIndexes(this);
     joins = new Joins(member);
     moves = new Moves(member, this);
     upkeep = new Upkeep(member, this, moves);
@@ -130,6 +132,7 @@ public final class Leader implements Leading {
   public void definitionsChanged() {
     host.loop.requireInLoop();
     cutoff = log.last().position();
+    absent.followMap();
   }
 
   /**
@@ -235,12 +238,17 @@ public final class Leader implements Leading {
    * still in this epoch, so no later leader can have logged anything yet.
    */
   void confirmLater(RequestId request, @Nullable Stamps start, Consumer<Verdict> router) {
-    host.loop.requireInLoop();
-    rollCalls++;
-    links.values().forEach(link -> link.call(rollCalls));
+    callRoll();
     var receipt = new Receipt(request, List.of());
     waiters.add(new Waiter(Positions.end(member), rollCalls, host.now(), receipt, start, router));
     flushSoon();
+  }
+
+  /** Until a follower has answered, each message to it has the dates of the recent deletes. */
+  void callRoll() {
+    host.loop.requireInLoop();
+    rollCalls++;
+    links.values().forEach(link -> link.call(rollCalls));
   }
 
   Dates datesOf(WriteAttempt attempt, long sentByNanos, long cameAt) {

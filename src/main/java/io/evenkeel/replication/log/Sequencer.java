@@ -291,19 +291,18 @@ final class Sequencer {
     if (arrival == null) {
       return Verdict.IN_TIME;
     }
+    if (leader.absent.answers(op)) {
+      return leader.absent.decide(op, arrival, part, dates, deletes);
+    }
     long time = dates.laterFrom(arrival, part);
     boolean yields = part.isHeldUp(arrival) ? arrival.yieldsIfHeldUp() : arrival.yields();
-    if ((part.yieldsToDeletes(arrival) && mayFollowDeletion(op, time))
-        || (yields && mayFollowUnstamped(op, time))) {
+    if (part.yieldsToDeletes(arrival) && deletes.mayMatch(op, leader.serverNanos(time))) {
       return part.stage() == Stage.FRESH ? Verdict.VAGUE : Verdict.LATE;
     }
     if (!yields) {
       return Verdict.IN_TIME;
     }
     Stamps stamps = before == null ? null : before.stamps();
-    if (asksAboutDeletedIndex(op)) {
-      stamps = leader.recent.last(op.indexId(), Hashes.of(op.id()));
-    }
     boolean revives = before != null && before.deleted() && op.source() != null;
     if (stamps == null
         || (before != null
@@ -312,21 +311,6 @@ final class Sequencer {
       return Verdict.IN_TIME;
     }
     return dates.judge(arrival, stamps, part, revives);
-  }
-
-  /** Whether it may undo the deletion of its index, or a delete by query from after that time. */
-  private boolean mayFollowDeletion(WriteOp op, long time) {
-    return (asksAboutDeletedIndex(op) && !op.condition().equals(Condition.MOVED))
-        || deletes.mayMatch(op, leader.serverNanos(time));
-  }
-
-  /** Whether a request that came after that time may have dealt with the id, and left no stamps. */
-  private boolean mayFollowUnstamped(WriteOp op, long time) {
-    return asksAboutDeletedIndex(op) && leader.recent.mayLack(op.indexId(), time, dates.now());
-  }
-
-  private boolean asksAboutDeletedIndex(WriteOp op) {
-    return op.onlyAsks() && member.host.map.index(op.indexId()) == null;
   }
 
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {

@@ -38,10 +38,15 @@ public final class RecentDeletes {
     }
   }
 
+  /** Notes only the date of a delete, which may then have matched anything. */
+  public void addUnknown(long indexId, long askedNanos) {
+    putLatest(others, new Delete(indexId, askedNanos, DeleteQuery.ANY));
+  }
+
   private void dropOldestQuery() {
     Delete oldest = kept.remove();
     keptBytes -= oldest.bytes();
-    putLatest(others, new Delete(oldest.indexId, oldest.askedNanos, DeleteQuery.ANY));
+    addUnknown(oldest.indexId, oldest.askedNanos);
   }
 
   /** Those in the index that were asked for after that time, the latest first. */
@@ -63,7 +68,7 @@ public final class RecentDeletes {
 
   public void learn(List<DeleteAge> ages, long nowNanos) {
     for (DeleteAge age : ages) {
-      putLatest(others, new Delete(age.indexId(), nowNanos - age.nanos(), DeleteQuery.ANY));
+      addUnknown(age.indexId(), nowNanos - age.nanos());
     }
     forgetOld(nowNanos);
   }

@@ -1,107 +1,141 @@
 package io.evenkeel.rest.document;
 
 import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.Condition.NoIndex;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.rest.index.Meanings;
+import io.evenkeel.rest.index.Meanings.Former;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.Permit;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
- * The indexes that one request's names have stood for since it came. An id's stamps are kept by
- * index, so a write that follows an alias must also be in time for each index that the alias left.
+ * Binds a request to every {@linkplain Meanings meaning} that its names have had since it came. An
+ * id's stamps are kept by index, so a write must also be in time for each index that its name has
+ * left, and for the deletes that found no index under that name. It blocks.
  */
 final class FormerIndexes {
+  /** Each takes a round trip. Only a router that has missed many versions finds more. */
+  private static final int MOST_ASKED = 64;
+
   private static final WriteResult.Failed UNANSWERED =
       WriteErrors.unavailable(
-          "its alias has moved, and the index that it left did not answer; the write was not applied");
+          "its index is new or its alias has moved, and its group did not say whether a later request has written its id; the write was not applied");
 
-  /** Its {@code arrival} tells whether the request had waited long when it met this meaning. */
-  private record Meaning(long indexId, String indexName, WriteOp.Arrival arrival) {}
-
-  /** It has no {@code former} if that index is deleted. */
-  private record Question(
-      PendingAction job, Meaning meaning, @Nullable OpenIndex former, WriteOp.Arrival arrival) {}
+  /** Jobs with this in common have the same indexes left to ask. */
+  private record Standing(String name, long judgedVersion) {}
 
   private final Indexes indexes;
   private final DocumentClient documents;
   private final Permit permit;
+  private final WriteOp.Arrival arrival;
 
-  /** Oldest first. The last is where the name's jobs are aimed. */
-  private final Map<String, List<Meaning>> meaningsByName = new HashMap<>();
-
-  FormerIndexes(Indexes indexes, DocumentClient documents, Permit permit) {
+  FormerIndexes(Indexes indexes, DocumentClient documents, Permit permit, WriteOp.Arrival arrival) {
     this.indexes = indexes;
     this.documents = documents;
     this.permit = permit;
-  }
-
-  void note(String name, @Nullable OpenIndex meant, WriteOp.Arrival arrival) {
-    List<Meaning> meanings = meaningsOf(name);
-    if (meant != null && (meanings.isEmpty() || meanings.getLast().indexId != meant.id())) {
-      meanings.add(new Meaning(meant.id(), meant.name(), arrival));
-    }
+    this.arrival = arrival;
   }
 
   /**
-   * Takes jobs that have just been aimed, and ends those whose ids a later request wrote before
-   * their alias moved. It blocks, and returns false if it has met a change to an index.
+   * Ends the jobs whose ids a later request wrote under a former meaning of their names. Returns
+   * false if it has met a change to an index.
    */
   boolean refuseLate(List<PendingAction> jobs) {
-    var questions = new ArrayList<Question>();
-    jobs.forEach(job -> addQuestions(job, questions));
-    if (questions.isEmpty()) {
+    if (!indexes.meanings().mayHaveChangedSince(arrival.earliestNanos())) {
       return true;
     }
-    List<WriteResult> answers =
-        documents.write(questions.stream().map(this::op).toList(), permit).join();
-    for (int i = 0; i < answers.size(); i++) {
-      if (answers.get(i) instanceof WriteResult.Failed failed && failed.status() != 409) {
-        OpenIndex former = questions.get(i).former;
-        if (failed.isIndexChange() && former == null) {
-          continue; // A leader whose newest feature level is 15 knows nothing of a deleted index.
-        }
-        if (failed.isIndexChange() && former != null && !indexes.isCurrent(former)) {
-          return false;
-        }
-        questions.get(i).job.fail((failed.isUnknown() ? UNANSWERED : failed).toException());
-      }
+    // An external version gives its own order.
+    return jobs.stream()
+        .filter(job -> job.isOpen() && !(job.action().condition() instanceof Condition.External))
+        .collect(
+            Collectors.groupingBy(
+                job -> new Standing(job.action().index(), job.judgedVersion()),
+                LinkedHashMap::new,
+                Collectors.toList()))
+        .entrySet()
+        .stream()
+        .allMatch(each -> refuseLate(each.getKey(), each.getValue()));
+  }
+
+  private boolean refuseLate(Standing standing, List<PendingAction> jobs) {
+    Meanings.Past past =
+        indexes.meanings().since(standing.name, arrival.earliestNanos(), standing.judgedVersion);
+    if (past.formers().size() > MOST_ASKED) {
+      jobs.forEach(job -> job.fail(WriteErrors.LATE.toException()));
+      return true;
     }
-    jobs.forEach(job -> job.judgedFor(meaningsOf(job.action().index()).size() - 1));
+    if (!past.formers().stream().allMatch(former -> ask(standing.name, former, jobs))) {
+      return false;
+    }
+    jobs.forEach(job -> job.judgedAt(past.version()));
     return true;
   }
 
-  private void addQuestions(PendingAction job, List<Question> questions) {
-    List<Meaning> meanings = meaningsOf(job.action().index());
-    for (int move = job.movesJudged(); move < meanings.size() - 1; move++) {
-      Meaning meaning = meanings.get(move);
-      // A wait that began after the name had left an index is no concern of that index.
-      WriteOp.Arrival arrival = meanings.get(move + 1).arrival;
-      if (job.arrival(arrival).yieldsIfHeldUp()) {
-        questions.add(
-            new Question(job, meaning, indexes.catalog().index(meaning.indexId), arrival));
+  private boolean ask(String name, Former former, List<PendingAction> jobs) {
+    if (former.indexId() == NoIndex.INDEX_ID) {
+      tellNoIndex(new NoIndex(name, false), jobs);
+      return true;
+    }
+    OpenIndex index = indexes.catalog().index(former.indexId());
+    int mappingVersion = index == null ? 0 : index.info().mappingVersion();
+    Condition condition = former.wiped() ? Condition.NEVER : Condition.MOVED;
+    List<PendingAction> open = jobs.stream().filter(PendingAction::isOpen).toList();
+    List<WriteResult> answers =
+        send(open, id -> WriteOp.delete(former.indexId(), mappingVersion, id, condition));
+    if (index != null
+        && !indexes.isCurrent(index)
+        && answers.stream().anyMatch(FormerIndexes::isIndexChange)) {
+      return false;
+    }
+    endRefused(open, answers);
+    return true;
+  }
+
+  /**
+   * Takes jobs that have found no index under the name, and has their groups note the deletes among
+   * them. Returns whether it has asked any, whose answer may have brought the index after all.
+   */
+  boolean noteDeletes(String name, List<PendingAction> jobs) {
+    List<PendingAction> deletes =
+        jobs.stream()
+            .filter(job -> job.action().type() == Action.Type.DELETE)
+            .filter(job -> job.action().condition().equals(Condition.NONE))
+            .toList();
+    tellNoIndex(new NoIndex(name, true), deletes);
+    return !deletes.isEmpty();
+  }
+
+  private void tellNoIndex(NoIndex condition, List<PendingAction> jobs) {
+    if (indexes.groupsNoteMissingIndexes()) {
+      List<PendingAction> open = jobs.stream().filter(PendingAction::isOpen).toList();
+      endRefused(open, send(open, id -> WriteOp.delete(NoIndex.INDEX_ID, 0, id, condition)));
+    }
+  }
+
+  private List<WriteResult> send(List<PendingAction> jobs, Function<String, WriteOp> question) {
+    List<WriteOp> ops =
+        jobs.stream().map(job -> question.apply(job.action().id()).arrived(arrival)).toList();
+    return documents.write(ops, permit).join();
+  }
+
+  private static void endRefused(List<PendingAction> jobs, List<WriteResult> answers) {
+    for (int i = 0; i < answers.size(); i++) {
+      if (answers.get(i) instanceof WriteResult.Failed failed && failed.status() != 409) {
+        boolean unanswered = failed.isUnknown() || failed.isIndexChange();
+        jobs.get(i).fail((unanswered ? UNANSWERED : failed).toException());
       }
     }
   }
 
-  private WriteOp op(Question question) {
-    int mappingVersion = question.former == null ? 0 : question.former.info().mappingVersion();
-    Action action = question.job.action();
-    String target = question.job.index().name();
-    boolean madeAnew = target.equals(action.index()) || target.equals(question.meaning.indexName);
-    Condition condition = madeAnew ? Condition.NEVER : Condition.MOVED;
-    return WriteOp.delete(question.meaning.indexId, mappingVersion, action.id(), condition)
-        .arrived(question.arrival);
-  }
-
-  private List<Meaning> meaningsOf(String name) {
-    return meaningsByName.computeIfAbsent(name, _ -> new ArrayList<>());
+  private static boolean isIndexChange(WriteResult answer) {
+    return answer instanceof WriteResult.Failed failed && failed.isIndexChange();
   }
 }

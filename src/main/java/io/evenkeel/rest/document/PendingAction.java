@@ -41,7 +41,7 @@ final class PendingAction {
   private boolean settled;
   private boolean settledAsNoop;
   private int lostRaces;
-  private int movesJudged;
+  private long judgedVersion;
   private @Nullable OpenIndex index;
   private WriteOp.Kind kind;
   private Condition condition;
@@ -140,13 +140,13 @@ final class PendingAction {
     return Objects.requireNonNull(index);
   }
 
-  /** For how many of its {@link FormerIndexes} it is known to be in time. */
-  int movesJudged() {
-    return movesJudged;
+  /** Up to which version of the map it is known to be in time for its {@link FormerIndexes}. */
+  long judgedVersion() {
+    return judgedVersion;
   }
 
-  void judgedFor(int moves) {
-    movesJudged = moves;
+  void judgedAt(long version) {
+    judgedVersion = version;
   }
 
   /** Turns an update into a write that holds only if the listing is still as it was read. */

@@ -89,7 +89,7 @@ final class Writer {
     this.permit = permit;
     this.memory = memory;
     bases = new Bases(documents, memory);
-    formerIndexes = new FormerIndexes(indexes, documents, permit);
+    formerIndexes = new FormerIndexes(indexes, documents, permit, arrival);
     this.only = only;
     this.indexes = indexes;
     this.documents = documents;
@@ -98,13 +98,6 @@ final class Writer {
   /** Returns one outcome per action, in order. */
   List<ActionResult> apply(List<Action> actions, @Nullable SourceFilter shown) {
     var outcomes = new ArrayList<ActionResult>(actions.size());
-    if (only == null) {
-      Catalog onArrival = indexes.catalogAt(arrival.earliestNanos());
-      actions.stream()
-          .map(Action::index)
-          .distinct()
-          .forEach(name -> formerIndexes.note(name, onArrival.toWrite(name), arrival));
-    }
     long sliceBytes = 0;
     for (Action action : actions) {
       slice.add(new PendingAction(action, shown));
@@ -166,7 +159,6 @@ final class Writer {
         waiting.add(id);
       } else if (!waiting.contains(id)) {
         job.aimAt(index);
-        formerIndexes.note(job.action().index(), index, arrival);
         aimed.add(job);
       }
     }
@@ -190,24 +182,44 @@ final class Writer {
     return index != null && other != null && index.id() == other.id();
   }
 
-  /** Takes jobs that all give one name. */
+  /**
+   * Takes jobs that all give one name. Those that it leaves open with no index get another pass.
+   */
   private void findOrCreate(List<PendingAction> jobs) {
     String name = jobs.getFirst().action().index();
+    if (indexes.catalog().toWrite(name) != null) {
+      return;
+    }
     try {
-      if (indexes.catalog().toWrite(name) == null) {
-        coordinate(
-            () ->
-                indexes.toWrite(name, jobs.stream().anyMatch(PendingAction::createsIndex), permit));
+      coordinate(indexes::catchUp); // It may be an alias that was just added.
+      if (indexes.catalog().resolve(name).isEmpty()) {
+        // A write that is too late must not bring back its index either.
+        if (!formerIndexes.refuseLate(creators(jobs))) {
+          return;
+        }
+        if (!creators(jobs).isEmpty()) {
+          coordinate(() -> indexes.createIfMissing(name, permit));
+          return;
+        }
+        setbacks.holdBack(slice);
+        if (formerIndexes.noteDeletes(name, jobs)) {
+          indexes.catchUpWithServers();
+        }
       }
+      var _ = indexes.toWrite(name);
     } catch (RuntimeException e) {
       fail(jobs, e);
     }
   }
 
+  private static List<PendingAction> creators(List<PendingAction> jobs) {
+    return stillOpen(jobs).stream().filter(PendingAction::createsIndex).toList();
+  }
+
   /** Returns false if it has met a change to the index. */
   private boolean applyToIndex(List<PendingAction> jobs) {
     try {
-      if (!formerIndexes.refuseLate(jobs)) {
+      if (only == null && !formerIndexes.refuseLate(jobs)) {
         return false;
       }
       for (List<PendingAction> round : rounds(jobs)) {

@@ -7,8 +7,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Outcome;
+import io.evenkeel.replication.Condition.NoIndex;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
@@ -33,10 +33,12 @@ public final class Indexes {
 
   private final Coordination coordination;
   private final InstantSource clock;
+  private final Meanings meanings;
   private final Templates templates;
   private volatile Catalog known = Catalog.EMPTY;
 
-  public Indexes(Coordination coordination, InstantSource clock) {
+  public Indexes(Coordination coordination, InstantSource clock, Meanings meanings) {
+    this.meanings = meanings;
     this.coordination = coordination;
     this.clock = clock;
     templates = new Templates(coordination);
@@ -47,11 +49,14 @@ public final class Indexes {
     return catalogOf(coordination.map());
   }
 
-  /** The indexes as this router knew them at that time on its clock, a few seconds ago at most. */
-  public Catalog catalogAt(long nanos) {
-    List<IndexInfo> then = coordination.mapAt(nanos).indexes();
-    Catalog now = catalog();
-    return now.infos().equals(then) ? now : new Catalog(then);
+  public Meanings meanings() {
+    return meanings;
+  }
+
+  /** Whether there are groups, and all their leaders take a {@link NoIndex}. */
+  public boolean groupsNoteMissingIndexes() {
+    ClusterMap map = coordination.map();
+    return map.laidOut() && map.featureLevel() >= NoIndex.LEVEL;
   }
 
   /**
@@ -169,26 +174,31 @@ public final class Indexes {
     coordination.catchUpWithServers().join();
   }
 
-  /**
-   * The index that writes to that name or alias go to. Blocks.
-   *
-   * @param create whether to create it, from the templates, if there is no such name
-   */
-  public OpenIndex toWrite(String name, boolean create, Permit permit) {
-    OpenIndex index = catalog().toWrite(name);
-    if (index != null) {
-      return index;
+  /** The index that writes to that name or alias go to, as this router knows, or else why none. */
+  public OpenIndex toWrite(String name) {
+    Catalog catalog = catalog();
+    return orThrow(catalog.toWrite(name), () -> catalog.unwritable(name));
+  }
+
+  /** The same, but it creates the index if there is no such name. Blocks. */
+  public OpenIndex findOrCreate(String name, Permit permit) {
+    if (catalog().toWrite(name) == null) {
+      catchUp(); // It may be an alias that was just added.
+      createIfMissing(name, permit);
     }
-    catchUp(); // It may be an alias that was just added.
-    while (create && catalog().resolve(name).isEmpty()) {
-      var change = new CatalogChange(catalog(), coordination.map().featureLevel());
-      if (change.before().resolve(name).isEmpty()) {
-        create(change, name, Definition.of(templates.under(name, Json.object()), false), false);
-        submit(change, permit);
+    return toWrite(name);
+  }
+
+  /** Creates an index from the templates, unless the name is or comes to be in use. Blocks. */
+  public void createIfMissing(String name, Permit permit) {
+    CatalogChange change;
+    do {
+      change = new CatalogChange(catalog(), coordination.map().featureLevel());
+      if (!change.before().resolve(name).isEmpty()) {
+        return;
       }
-    }
-    Catalog latest = catalog();
-    return orThrow(latest.toWrite(name), () -> latest.unwritable(name));
+      create(change, name, Definition.of(templates.under(name, Json.object()), false), false);
+    } while (!submit(change, permit));
   }
 
   /** Creates an index from a body of settings, mappings and aliases. Blocks. */

@@ -357,7 +357,7 @@ public final class ByQuery implements TaskWork {
           : rewrites.index(found);
     }
     if (target == null) {
-      target = indexes.toWrite(destination.index(), true, permit);
+      target = indexes.findOrCreate(destination.index(), permit);
       refuseIfSource(target.name()); // The name may have become an alias since the request came.
     }
     return rewrites.copy(found, stored -> stillMatches(page, stored), destination, target);

@@ -44,21 +44,6 @@ class LongWaitsTest {
     assertThat(waited(applied)).containsExactly(true, true, true);
   }
 
-  @Test
-  void theIndexThatTheAliasLeftDuringTheWaitIsToldOfIt() {
-    cluster.onCoordinating(
-        () -> {
-          cluster.onCoordinating(() -> {});
-          pass(Duration.ofMillis(1_100));
-          cluster.setAliases("old", "{}");
-          cluster.setAliases("new", ALIAS);
-        });
-
-    cluster.apply(List.of(put("{\"a\":1}")));
-
-    assertThat(waited(cluster.questions())).containsExactly(true);
-  }
-
   private static List<Boolean> waited(List<WriteOp> ops) {
     return ops.stream().map(op -> op.arrival().waited()).toList();
   }

@@ -13,7 +13,6 @@ import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Replanning;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -96,33 +95,84 @@ class MovedAliasTest {
     assertThat(applied).isEmpty();
   }
 
+  @Test
+  void soDoesOneThatBeginsLongAfterIt() {
+    cluster.writeLater("old", "1");
+    moveAlias();
+    cluster.resumeRouter();
+    for (int second = 0; second < 60; second++) {
+      cluster.later();
+      cluster.createIndex("index" + second, "{}");
+    }
+
+    assertThat(cluster.apply(List.of(put("jobs", "{}"))).getFirst().status()).isEqualTo(429);
+    assertThat(applied).isEmpty();
+  }
+
   @ParameterizedTest
-  @CsvSource({"next, true", "old, false", "jobs, false"})
-  void aDeletionCountsAsALaterWriteUnlessTheAliasHasMovedOn(String successor, boolean moved) {
+  @ValueSource(strings = {"next", "old", "jobs"})
+  void aDeletionCountsAsALaterWriteIfTheNameIsThenGivenToANewIndex(String successor) {
     cluster.deleteIndex("old");
     cluster.createIndexUnseen(successor, successor.equals("jobs") ? "{}" : ALIAS);
 
-    cluster.apply(List.of(put("jobs", "{}")));
-
-    assertThat(cluster.asked()).containsExactly(moved ? Condition.MOVED : Condition.NEVER);
+    assertThat(cluster.apply(List.of(put("jobs", "{}"))).getFirst().status()).isEqualTo(429);
+    assertThat(applied).isEmpty();
   }
 
   @Test
-  @KnownBug(value = "alias-moved-twice-undoes-later-writes", failsAt = "the given-up write")
-  void aWriteGivesWayToALaterOneInAnIndexThatItsAliasOnlyPassedThrough() {
+  void butNotIfTheSameChangeMovesTheAlias() {
+    cluster.swap("old", "new", ALIAS);
+
+    cluster.apply(List.of(put("jobs", "{}")));
+
+    assertThat(applied).containsExactly("new {}");
+    assertThat(cluster.asked()).containsExactly(Condition.MOVED);
+  }
+
+  @Test
+  void anAliasThatOnlyFallsBackOnItsOtherIndexHasNotMoved() {
+    cluster.setAliases("old", "{\"jobs\": {\"is_write_index\": true}}");
+    cluster.setAliases("new", ALIAS);
+    cluster.deleteIndex("old");
+
+    assertThat(cluster.apply(List.of(put("jobs", "{}"))).getFirst().status()).isEqualTo(429);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other, false", "old, false", "other, true", "old, true"})
+  void aWriteGivesWayToALaterOneInAnIndexThatItsAliasOnlyPassedThrough(
+      String last, boolean skipped) {
     moveAlias();
     cluster.writeLater("new", "1");
     cluster.setAliases("new", "{}");
-    cluster.setAliases("other", ALIAS);
-    cluster.resumeRouter();
+    cluster.setAliases(last, ALIAS);
+    if (skipped) {
+      cluster.resumeRouterWithAWholeMap();
+    } else {
+      cluster.resumeRouter();
+    }
+    Bytes body = Bytes.of("{ }".getBytes(UTF_8));
+    var other = new Action(Action.Type.INDEX, "jobs", "2", Condition.NONE, body, 0);
 
-    cluster.apply(List.of(put("jobs", "{}")));
+    cluster.apply(List.of(put("jobs", "{}"), other));
 
-    assertThat(applied).as("the given-up write").isEmpty();
+    assertThat(applied).as("all but the given-up write").containsExactly(last + " { }");
   }
 
   @Test
-  @KnownBug(value = "given-up-write-follows-its-alias-past-a-wipe", failsAt = "taken for a swap")
+  void skippedVersionsCostNothingToANameThatKeptItsIndex() {
+    cluster.addDynamicField("old", "pay");
+    cluster.deleteIndex("new");
+    cluster.setAliases("other", "{\"board\": {}}");
+    cluster.resumeRouterWithAWholeMap();
+
+    cluster.apply(List.of(put("jobs", "{}"), put("other", "{}")));
+
+    assertThat(applied).containsExactly("old {}", "other {}");
+    assertThat(cluster.asked()).isEmpty();
+  }
+
+  @Test
   void aDeletionCountsAsALaterWriteIfTheAliasIsOnlyPutOnAnotherIndexAfterwards() {
     cluster.deleteIndex("old");
     cluster.setAliases("new", ALIAS);
@@ -130,7 +180,8 @@ class MovedAliasTest {
 
     cluster.apply(List.of(put("jobs", "{}")));
 
-    assertThat(cluster.asked()).as("a wipe, not taken for a swap").containsExactly(Condition.NEVER);
+    assertThat(cluster.asked()).as("a wipe, not taken for a swap").contains(Condition.NEVER);
+    assertThat(applied).isEmpty();
   }
 
   @Test

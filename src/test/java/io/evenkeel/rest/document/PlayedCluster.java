@@ -24,7 +24,9 @@ import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.rest.index.Meanings;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
@@ -34,6 +36,7 @@ import io.evenkeel.store.Stamps;
 import java.lang.reflect.Proxy;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +62,11 @@ final class PlayedCluster {
   private final LocalCoordinator coordinator =
       new LocalCoordinator(FirstAssignment.example(3, 1, 3, 1), () -> 0);
   private final MemoryBudget memory = new MemoryBudget(64 << 20);
+  private long routerNanos = -Timing.SECOND;
   private final RouterMaps maps = new RouterMaps();
+  private final Meanings meanings = Meanings.follow(maps, () -> routerNanos, _ -> {});
+  private final Map<List<String>, Long> deletedInNoIndex = new HashMap<>();
+  private final List<ClusterMap> versions = new ArrayList<>();
   private final Function<WriteOp, WriteResult> writes;
   private final Function<String, ReadResult> reads;
   private Supplier<Map<Integer, WriteResult.Failed>> settling = Map::of;
@@ -70,8 +77,8 @@ final class PlayedCluster {
   private List<String> unrefreshed = List.of();
   private boolean coordinated = true;
   private int unansweredChanges;
-  private long routerNanos;
   private Runnable arriving = () -> {};
+  private Runnable noting = () -> {};
   private Runnable coordinating = () -> {};
 
   private final class RouterMaps extends MapHistory {
@@ -80,8 +87,12 @@ final class PlayedCluster {
     }
 
     void fetch() {
-      if (coordinator.current().version() > current().version()) {
-        advance(coordinator.current());
+      versions.forEach(this::take);
+    }
+
+    void take(ClusterMap map) {
+      if (map.version() > current().version()) {
+        advance(map);
       }
     }
 
@@ -93,6 +104,9 @@ final class PlayedCluster {
   PlayedCluster(Function<WriteOp, WriteResult> writes, Function<String, ReadResult> reads) {
     this.writes = writes;
     this.reads = reads;
+    coordinator.apply(map().raising(FeatureLevel.NEWEST));
+    coordinator.subscribe(Runnable::run, versions::add);
+    maps.fetch();
   }
 
   /** The router hears of it at once. */
@@ -162,6 +176,30 @@ final class PlayedCluster {
     maps.fetch();
   }
 
+  /** The same, but it gets only the newest map. */
+  void resumeRouterWithAWholeMap() {
+    routerNanos = Timing.SECOND;
+    maps.take(map());
+  }
+
+  /** In one version. The router does not hear of it. */
+  void swap(String deleted, String heir, String aliases) {
+    String definition = Schema.parse(index(heir).definition()).withAliases(json(aliases));
+    coordinator.apply(
+        new Command.ChangeIndexes(
+            0,
+            IndexInfo.mappingVersions(map().indexes()),
+            null,
+            Map.of(index(heir).id(), definition),
+            List.of(index(deleted).id())));
+  }
+
+  /** The request that comes next does so after all that the router has heard of. */
+  long later() {
+    routerNanos += Timing.SECOND;
+    return routerNanos;
+  }
+
   void stopCoordinators() {
     coordinated = false;
   }
@@ -201,6 +239,11 @@ final class PlayedCluster {
     coordinating = meanwhile;
   }
 
+  /** What happens while a delete that has found no index is on its way to its leader. */
+  void onNoting(Runnable meanwhile) {
+    noting = meanwhile;
+  }
+
   /** The ids that were settled with a request's date. */
   List<Object> touched() {
     return touched;
@@ -211,6 +254,7 @@ final class PlayedCluster {
   }
 
   List<ActionResult> apply(List<Action> actions, long arrivedNanos) {
+    routerNanos = Math.max(routerNanos, arrivedNanos);
     return new Writer(
             indexes(),
             documents(),
@@ -223,12 +267,7 @@ final class PlayedCluster {
 
   Rewrites rewrites(String name) {
     return new Rewrites(
-        indexes(),
-        documents(),
-        indexes().toWrite(name, false, Permit.ALWAYS),
-        Permit.ALWAYS,
-        TASK,
-        memory.new Claim());
+        indexes(), documents(), indexes().toWrite(name), Permit.ALWAYS, TASK, memory.new Claim());
   }
 
   /** Prepares a write by query, while these servers confirm no refresh. */
@@ -263,7 +302,7 @@ final class PlayedCluster {
   }
 
   Indexes indexes() {
-    return new Indexes(coordination(), InstantSource.system());
+    return new Indexes(coordination(), InstantSource.system(), meanings);
   }
 
   private Coordination coordination() {
@@ -320,13 +359,17 @@ final class PlayedCluster {
     } else {
       arriving.run();
     }
+    if (op.condition() instanceof Condition.NoIndex missing) {
+      return admit(op, missing);
+    }
     IndexInfo index = map().index(op.indexId());
-    // A leader of level 15 checks only the writes that ask for it.
     if (index == null
         ? op.onlyAsks()
-        : (!op.needsNewestMapping()
-            || op.mappingVersion()
-                >= Schema.parse(index.definition()).oldestWritable(index.mappingVersion()))) {
+        : op.mappingVersion()
+            >= Schema.parse(index.definition()).oldestWritable(index.mappingVersion())) {
+      if (index == null && op.condition().equals(Condition.NEVER)) {
+        return WriteErrors.LATE; // Every index is deleted after the requests came.
+      }
       if (writtenLater.contains(new ListingId(op.indexId(), op.id()))) {
         return WriteErrors.LATE;
       }
@@ -334,6 +377,19 @@ final class PlayedCluster {
     }
     maps.fetch();
     return WriteErrors.refused(0, index == null ? Obstacle.NO_INDEX : Obstacle.OLD_MAPPING);
+  }
+
+  private WriteResult admit(WriteOp op, Condition.NoIndex missing) {
+    long cameNanos = op.arrival().nanos();
+    List<String> key = List.of(missing.name(), op.id());
+    if (missing.deletes()) {
+      noting.run();
+      deletedInNoIndex.merge(key, cameNanos, Math::max);
+      maps.fetch();
+    }
+    return deletedInNoIndex.getOrDefault(key, cameNanos) > cameNanos && !missing.deletes()
+        ? WriteErrors.LATE
+        : Versions.result(op, Versions.conflict(null), 3);
   }
 
   private static ObjectNode json(String text) {

@@ -154,7 +154,7 @@ final class IdHistory {
       case Condition.IfSeqNo(long seqNo, long _) ->
           !before.deletes() && before.result != null && before.result.seqNo() == seqNo;
       case Condition.External(long version, boolean _) -> version > before.number;
-      case Condition.Exported _, Condition.Untouched _ ->
+      case Condition.Exported _, Condition.Untouched _, Condition.NoIndex _ ->
           throw new AssertionError("no simulated client restores");
     };
   }

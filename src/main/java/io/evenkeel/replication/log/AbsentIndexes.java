@@ -1,0 +1,113 @@
+package io.evenkeel.replication.log;
+
+import static io.evenkeel.replication.Condition.NoIndex.INDEX_ID;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Lineage;
+import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.ClientMessage.Stage;
+import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.log.Dates.Verdict;
+import io.evenkeel.store.Stamps;
+import io.evenkeel.wire.Hashes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Tells whether a request is too late for an index that has no stored stamps: one that is deleted,
+ * or {@linkplain Condition.NoIndex none at all}. It goes by what this leader remembers, and refuses
+ * what it cannot tell. Times are on the group's clock. Confined to the loop.
+ */
+final class AbsentIndexes {
+  private final Leader leader;
+
+  /** By index, when this leader first had a map without it. */
+  private final Map<Long, Long> deletedAt = new HashMap<>();
+
+  private List<Lineage.Deleted> known;
+
+  AbsentIndexes(Leader leader) {
+    this.leader = leader;
+    known = map().lineage().deleted();
+  }
+
+  /** Dates the deletions that the server's map has brought. */
+  void followMap() {
+    List<Lineage.Deleted> deleted = map().lineage().deleted();
+    if (!deleted.equals(known)) {
+      Set<Lineage.Deleted> old = Set.copyOf(known);
+      long now = leader.clockNanos();
+      deletedAt.values().removeIf(time -> now - time > Timing.LONGEST_REQUEST);
+      deleted.stream()
+          .filter(each -> !old.contains(each))
+          .forEach(each -> deletedAt.put(each.id(), now));
+      known = deleted;
+    }
+  }
+
+  boolean answers(WriteOp op) {
+    return op.onlyAsks() && map().index(op.indexId()) == null;
+  }
+
+  /**
+   * Whether it can answer the whole part. A write asks about no index once it has made one, and a
+   * delete that is noted after that must learn of the index from this server's reply.
+   */
+  boolean answers(Part part, long routersMapVersion) {
+    boolean absent =
+        part.indexId() == INDEX_ID
+            ? map().version() >= routersMapVersion
+            : map().lineage().explainsAbsence(part.indexId());
+    return absent && !part.ops().isEmpty() && part.ops().stream().allMatch(this::answers);
+  }
+
+  /** Judges a question, or notes a delete that met no index. */
+  Verdict decide(
+      WriteOp op, WriteOp.Arrival request, Part part, Dates dates, LaterDeletes deletes) {
+    Stamps last = leader.recent.last(op.indexId(), keyOf(op));
+    if (op.condition() instanceof Condition.NoIndex missing && missing.deletes()) {
+      note(op, dates.written(request, last));
+      return Verdict.IN_TIME;
+    }
+    if (isInDoubt(op, dates.laterFrom(request, part), dates.now(), deletes)) {
+      return part.stage() == Stage.FRESH ? Verdict.VAGUE : Verdict.LATE;
+    }
+    Verdict verdict = last == null ? Verdict.IN_TIME : dates.judge(request, last, part, true);
+    followMap();
+    Long deletion = op.condition().equals(Condition.NEVER) ? deletedAt.get(op.indexId()) : null;
+    return verdict != Verdict.IN_TIME || deletion == null
+        ? verdict
+        : dates.judge(request, new Stamps(0, deletion, deletion, 0, 0, 0), part, true);
+  }
+
+  /** The followers learn its date with the part's entry, in case one of them leads next. */
+  private void note(WriteOp delete, Stamps stamps) {
+    leader.recent.add(INDEX_ID, keyOf(delete), stamps);
+    leader.member.deletes.addUnknown(INDEX_ID, leader.serverNanos(stamps.askedAt()));
+    leader.callRoll();
+  }
+
+  /** Whether a request that came after that time may have dealt with the id, and left no stamps. */
+  private boolean isInDoubt(WriteOp op, long time, long now, LaterDeletes deletes) {
+    boolean forgotten = leader.recent.mayLack(op.indexId(), time, now);
+    long serverNanos = leader.serverNanos(time);
+    return op.indexId() == INDEX_ID
+        ? forgotten && !leader.member.deletes.after(INDEX_ID, serverNanos).isEmpty()
+        : forgotten || deletes.mayMatch(op, serverNanos);
+  }
+
+  private static long keyOf(WriteOp op) {
+    return Hashes.of(
+        op.condition() instanceof Condition.NoIndex missing
+            ? missing.name() + "/" + op.id()
+            : op.id());
+  }
+
+  private ClusterMap map() {
+    return leader.member.host.map;
+  }
+}
