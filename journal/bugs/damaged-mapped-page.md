@@ -1,6 +1,6 @@
 # Damage to a mapped index file can give wrong hits until the next checksum round
 
-Status: partly fixed
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester of the manual's caveats, with [a delete by query](flipped-index-bit-deletes-listing.md), which no longer trusts such a hit.
@@ -11,20 +11,32 @@ Kind: wrong answer
 
 **Fix.** Every base, served or standby, is read into private memory and checked there. Searches and folds read only that copy, so the file can even be cut short.
 
-Copies cannot be evicted, so a server reads its machine's and control groups' free memory five times a second. When under a tenth is left, the smallest copies give way: each file is mapped, checked,
-and moved to its copy's address in one step. A damaged file never takes a copy's place. Copies come back when there is room.
+A base that has no room for its copy is not searched. A fold waits for memory as it does for disk, and an index whose files do not fit at a start stays closed while others cover. Health names the server.
 
-**What is left.** A base without room is as open to damage as before, and the server logs that. Its pages must come from the disk again, and Linux hands them to a search with no step of ours in between. Each way round that fails:
+At first such a base was mapped instead, since refusing it would stop servers that worked. That left it as open to damage as before. A file that was cut short could also end the server:
+Java turns only some reads of an unreadable page into exceptions, and a vector's load died of `SIGBUS`. Mapping is now the option `evenkeel.mapIndex`.
 
-- Refusing to serve it would stop servers that work today.
+| When memory runs out | Chosen? |
+|---|---|
+| Close the index at the first fold that does not fit | No. Servers fill at the same pace, so all would close together, and no one could cover |
+| Let the fold wait, and then the writes | Yes. Searches stay whole, and a full disk already works so |
+| Close an open index when another process takes the memory | No. That is a sure outage to avoid a possible one, and a server that Linux ends is covered like any other |
+| Keep a tenth of the memory free, as when mapping | No. A machine of 128 GiB would refuse with 12 GiB free. The reserve is 256 MiB |
+
+The free memory was also read without `memory.high`, so a unit that Linux was throttling at 2 GiB seemed to have 50 GiB to spare. The lower limit now counts.
+
+A mapped base cannot be made safe:
+
 - Checking a page as Linux reads it needs `userfaultfd` or fs-verity, which a container or a file system often lacks.
 - Checking before or after a search proves nothing, since the page can be evicted and read again in between.
 - Mapping a nameless copy of the file would pass the open test, whose damage comes by the file's name. A faulty disk damages that copy just as well.
 
 Only a page cache of our own would do. Every reader of a base takes it for flat memory, so that means rewriting the kernel, with a lookup at each access. It has not been tried.
-Against faulty memory no fix is possible, since a page can change between any check and its use.
 
-**Test.** `DamagedIndexTest.aBaseThatHasJustBeenDamagedGivesNoWrongHit`. `CopyRoomTest` covers giving way, and shows what is left.
+**An assumption.** Memory must keep what was written to it. A bit can flip after the last check, in the data or in the checker, and until then the run equals a sound one. Asking two servers only moves the gap to the router.
+So no fix is possible: use ECC memory. Copies are checked every five minutes, and before and after each fold, which bounds how long a flipped bit in one lasts.
+
+**Test.** `DamagedIndexTest.aBaseThatHasJustBeenDamagedGivesNoWrongHit`, `CopyRoomTest.damageDoesNotReachABaseThatHasNoRoom`, `ScarceMemoryTest` and `SpareMemoryTest`.
 
 **Cost.** The index was resident before too, but as cache. A full server now holds its 1.6 GiB itself, and a fold holds the new base beside the old for a moment. So the manual allows 4 GiB where it allowed 3.
 Searches run the same code.

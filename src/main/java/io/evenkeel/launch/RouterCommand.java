@@ -3,6 +3,7 @@ package io.evenkeel.launch;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.http.HttpSettings;
+import io.evenkeel.index.kernel.JavaProbe;
 import io.evenkeel.router.RouterNode;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -18,6 +19,7 @@ final class RouterCommand extends NodeCommand {
 
   @Override
   AutoCloseable start(ClusterConfig cluster) throws IOException {
+    JavaProbe.check();
     NodeConfig node = node(address.get(), name(), Location.NO_ZONE);
     var http = new HttpSettings(node.bindHost(), httpPort, settings().httpSecurity());
     return RouterNode.start(cluster, node, http);

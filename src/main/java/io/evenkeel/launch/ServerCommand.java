@@ -2,6 +2,7 @@ package io.evenkeel.launch;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
+import io.evenkeel.index.kernel.JavaProbe;
 import io.evenkeel.server.Server;
 import java.io.IOException;
 import java.util.logging.Level;
@@ -14,8 +15,7 @@ import picocli.CommandLine.Mixin;
 final class ServerCommand extends NodeCommand {
   private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
 
-  // Lucene warns that the incubating vector module is absent. It made no search faster here, and
-  // the JVM warns when it is present.
+  // Lucene would log what it makes of the incubating vector module.
   private static final java.util.logging.Logger VECTOR_LOG =
       java.util.logging.Logger.getLogger("org.apache.lucene.internal.vectorization");
 
@@ -25,6 +25,7 @@ final class ServerCommand extends NodeCommand {
 
   @Override
   AutoCloseable start(ClusterConfig cluster) throws IOException {
+    JavaProbe.check();
     VECTOR_LOG.setLevel(Level.SEVERE);
     NodeConfig node = node(address.get(), location.machine(), location.zone());
     metrics.serve(node, settings());

@@ -1,7 +1,6 @@
 package io.evenkeel.net;
 
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
@@ -10,24 +9,21 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One TCP connection, dialled or accepted. Messages wait in it while it is being dialled. */
 final class Connection extends ByteToMessageDecoder {
-  /** The most that may wait for all peers before more is dropped, and level 15's largest frame. */
+  /** The most that may wait for all peers before more is dropped. */
   static final int MAX_BYTES = 128 << 20;
-
-  /** A larger frame, with the message that is read from it, could exhaust the heap. */
-  static final long MAX_FRAME_BYTES = Math.max(MAX_BYTES, Runtime.getRuntime().maxMemory() / 3);
 
   private static final int JOINED_BYTES = 64 << 10;
   private static final int MAX_HELLO_BYTES = 1024;
@@ -49,7 +45,7 @@ final class Connection extends ByteToMessageDecoder {
   /** A large frame that has come in part. The channel's buffer would copy it again and again. */
   private @Nullable ByteBuffer large;
 
-  /** What is left of a frame that is too large to hold. */
+  /** What is left of a frame that is not held. */
   private int bytesToSkip;
 
   // Changed under this lock. While frames wait and the connection is open, a flush is on its way.
@@ -71,10 +67,6 @@ final class Connection extends ByteToMessageDecoder {
 
   void send(Message message) {
     byte[] frame = network.level().encode(message);
-    if (frame.length > MAX_BYTES && network.level().current() == FeatureLevel.FIRST) {
-      LOG.warn("Dropped a {} of {} bytes", message.getClass().getSimpleName(), frame.length);
-      return;
-    }
     MessageCounts.SENT.add(message, frame.length);
     usedNanos = System.nanoTime();
     ChannelHandlerContext idle = queue(frame);
@@ -144,7 +136,7 @@ final class Connection extends ByteToMessageDecoder {
       context.write(Unpooled.wrappedBuffer(hello.view()));
     }
     flush(context);
-    closeWhenIdle(context);
+    context.channel().closeFuture().addListener(_ -> dropLarge());
   }
 
   @Override
@@ -168,16 +160,9 @@ final class Connection extends ByteToMessageDecoder {
       in.skipBytes(in.readableBytes());
       throw new MalformedException("it sent a frame of " + length + " bytes");
     }
-    if (length > MAX_FRAME_BYTES) {
-      LOG.warn(
-          "Skipped a message of {} bytes from {}, which needs a heap of three times that",
-          length,
-          context.channel().remoteAddress());
+    if (length > REUSED_BYTES) {
       in.skipBytes(Integer.BYTES);
-      bytesToSkip = length;
-    } else if (length > REUSED_BYTES) {
-      in.skipBytes(Integer.BYTES);
-      large = ByteBuffer.allocate(length);
+      beginLarge(context, length);
     } else if (in.readableBytes() - Integer.BYTES >= length) {
       byte[] bytes = FRAME.get();
       in.skipBytes(Integer.BYTES).readBytes(bytes, 0, length);
@@ -192,11 +177,34 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
+  private void beginLarge(ChannelHandlerContext context, int length) {
+    if (!context.channel().isOpen()) {
+      bytesToSkip = length; // Nothing would give its room back.
+    } else if (network.arriving.take(length)) {
+      large = ByteBuffer.allocate(length);
+    } else {
+      LOG.warn(
+          "Skipped a message of {} bytes from {}. With others that are arriving, it needs a heap of {} bytes",
+          length,
+          context.channel().remoteAddress(),
+          3 * (network.arriving.heldBytes() + length));
+      bytesToSkip = length;
+    }
+  }
+
+  private void dropLarge() {
+    if (large != null) {
+      bytesToSkip = large.capacity() - large.position();
+      network.arriving.giveBack(large.capacity());
+      large = null;
+    }
+  }
+
   @SuppressWarnings("ByteBufferBackingArray") // It was allocated whole, on the heap.
   private void readOn(Address from, ByteBuffer frame, ByteBuf in) {
     in.readBytes(frame.limit(Math.min(frame.capacity(), frame.position() + in.readableBytes())));
     if (frame.position() == frame.capacity()) {
-      large = null;
+      dropLarge();
       receive(from, new ByteReader(frame.array()));
     }
   }
@@ -215,23 +223,23 @@ final class Connection extends ByteToMessageDecoder {
     network.received(from, message);
   }
 
-  /**
-   * One idle period makes it quiet, and the second closes it. So whichever end closes first, the
-   * other finds it quiet, reports no failure, and fails no call on another lane.
-   */
-  private void closeWhenIdle(ChannelHandlerContext context) {
-    long leftNanos = usedNanos + 2 * network.idlePeriod().toNanos() - System.nanoTime();
-    if (leftNanos <= 0) {
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (event instanceof IdleStateEvent && isQuiet()) {
       forget(false);
       context.close();
-    } else if (context.channel().isActive()) {
-      context.executor().schedule(() -> closeWhenIdle(context), leftNanos, TimeUnit.NANOSECONDS);
+    } else {
+      super.userEventTriggered(context, event);
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    forget(System.nanoTime() - usedNanos < network.idlePeriod().toNanos());
+    forget(!isQuiet());
+  }
+
+  private boolean isQuiet() {
+    return System.nanoTime() - usedNanos >= network.idlePeriod().toNanos();
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -35,6 +36,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   private static final int PROBE_PERIOD_SECONDS = 2;
   private static final int REDIAL_DELAY_MILLIS = 50;
   private static final Duration IDLE_PERIOD = Duration.ofSeconds(30);
+  private static final String IDLE_TIMER = "idle";
 
   private final String clusterId;
   private final Address self;
@@ -45,6 +47,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   private final EventLoopGroup liveness = Sockets.threads("liveness", 1);
   private final Map<PeerLane, Connection> connections = new ConcurrentHashMap<>();
   final Unsent unsent = new Unsent(connections.values());
+  final Arriving arriving = new Arriving();
   private final Map<Address, Long> failedAtNanos = new ConcurrentHashMap<>();
 
   private NettyNetwork(String clusterId, NodeConfig node, Duration idlePeriod, int threadCount)
@@ -182,9 +185,17 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
         if (tls != null) {
           tls.secure(channel, dialled);
         }
-        channel.pipeline().addLast(connection.get());
+        channel.pipeline().addLast(IDLE_TIMER, idleTimer()).addLast(connection.get());
       }
     };
+  }
+
+  /**
+   * One idle period makes a connection quiet, and the second closes it. So whichever end closes
+   * first, the other finds it quiet, reports no failure, and fails no call on another lane.
+   */
+  private IdleStateHandler idleTimer() {
+    return new IdleStateHandler(0, 0, 2 * idlePeriod.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   Duration idlePeriod() {
@@ -211,6 +222,8 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     ChannelFutureListener moved =
         move -> {
           if (move.isSuccess() && channel.isActive()) {
+            // A timer stays on the thread that set it.
+            channel.pipeline().replace(IDLE_TIMER, IDLE_TIMER, idleTimer());
             use(lane, connection);
           }
         };

@@ -12,6 +12,7 @@ public enum HeapShare {
   LARGE_ANSWERS(16),
   LARGE_PLANS(8),
   KEYWORD_NOTES(16),
+  ARRIVING_MESSAGES(3),
 
   // These yield, down to one byte in the last figure.
   DELTAS(5, Integer.MAX_VALUE, 16),

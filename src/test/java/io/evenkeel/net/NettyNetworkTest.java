@@ -16,6 +16,7 @@ import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.KnownBug;
+import io.evenkeel.testing.SmallHeap;
 import io.evenkeel.wire.ByteWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -39,6 +40,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -47,7 +49,7 @@ import org.junit.jupiter.api.io.TempDir;
 class NettyNetworkTest {
   @AutoClose private static final FreeAddresses ADDRESSES = new FreeAddresses();
   private static final Duration PATIENT = Duration.ofSeconds(60);
-  private static final int TOO_LARGE = Math.toIntExact(Connection.MAX_FRAME_BYTES + 1);
+  private static final int TOO_LARGE = Math.toIntExact(Arriving.MOST_BYTES + 1);
 
   record Echo(byte[] bytes, boolean bulky) implements NodeRequest<Echo> {}
 
@@ -311,6 +313,54 @@ class NettyNetworkTest {
   @KnownBug(value = "large-message-is-dropped", failsAt = "the sizes that arrive")
   void aMessageOfOverAThirdOfTheHeapArrives() throws Exception {
     assertThat(sizesReceived(TOO_LARGE, 7)).as("the sizes that arrive").startsWith(TOO_LARGE);
+  }
+
+  @Test
+  void brokenAndStalledSendsOfLargeMessagesDoNotFillTheHeap() throws IOException {
+    SmallHeap.assertRuns(400, BrokenSends.class, ADDRESSES.next().port());
+  }
+
+  /** Begins far more large messages than its heap could hold, and then sends a whole one. */
+  static final class BrokenSends {
+    private static final int BYTES = 32 << 20;
+
+    record Large(byte[] bytes) implements Message {}
+
+    public static void main(String[] port) throws IOException {
+      var self = new Address("127.0.0.1", Integer.parseInt(port[0]));
+      try (var network = NettyNetwork.open("c", config(self, self.host()))) {
+        var sizes = new LinkedBlockingQueue<Integer>();
+        network.listen(Large.class, Runnable::run, (_, large) -> sizes.add(large.bytes.length));
+        byte[] frame = network.level().encode(new Large(new byte[BYTES]));
+        for (int i = 0; i < 20; i++) {
+          send(self, frame, frame.length - 1).close();
+        }
+        List<Socket> stalled = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+          stalled.add(send(self, frame, frame.length - 1));
+        }
+        IOUtils.close(stalled);
+        assertThat(Wait.until(PATIENT, () -> network.arriving.heldBytes() == 0)).isTrue();
+
+        try (Socket _ = send(self, frame, frame.length)) {
+          assertThat(Wait.until(PATIENT, () -> !sizes.isEmpty())).isTrue();
+        }
+        assertThat(sizes).containsExactly(BYTES);
+        assertThat(network.arriving.heldBytes()).isZero();
+      }
+    }
+
+    private static Socket send(Address to, byte[] frame, int bytes) throws IOException {
+      var socket = new Socket(to.host(), to.port());
+      var from = new Address(to.host(), socket.getLocalPort());
+      byte[] hello = new Hello("c", from, PeerLane.Kind.BULKY).encode(to).toByteArray();
+      var out = new DataOutputStream(socket.getOutputStream());
+      out.writeInt(hello.length);
+      out.write(hello);
+      out.writeInt(frame.length);
+      out.write(frame, 0, bytes);
+      return socket;
+    }
   }
 
   /** Sends two messages with that many bytes, holding neither in memory, and awaits the second. */
