@@ -8,6 +8,10 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.IntFunction;
 import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -28,7 +32,19 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 /** The objects of a bucket whose keys start with a prefix, which is empty or ends with a slash. */
 final class S3Blobs implements Blobs {
   private static final Duration SILENCE = Duration.ofSeconds(15);
+
+  /** The slowest upload that is waited for, which gives a snapshot's file about 80 s. */
+  private static final int SLOWEST_BYTES_PER_SECOND = 64 << 10;
+
   private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  /** The SDK's timers. */
+  private static final ScheduledThreadPoolExecutor TIMERS =
+      new ScheduledThreadPoolExecutor(1, Thread.ofVirtual().name("s3-timeouts").factory());
+
+  static {
+    TIMERS.setRemoveOnCancelPolicy(true);
+  }
 
   /**
    * Such a client has no thread or connection of its own, so one that is dropped needs no closing.
@@ -39,8 +55,16 @@ final class S3Blobs implements Blobs {
   private final S3Client client;
   private final String bucket;
   private final String prefix;
+  private final IntFunction<Duration> uploadTime;
 
   S3Blobs(Storage.S3Account account, String bucket, String prefix) {
+    this(account, bucket, prefix, bytes -> SILENCE.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND));
+  }
+
+  /** {@code uploadTime} says how long one try may take to send so many bytes. */
+  S3Blobs(
+      Storage.S3Account account, String bucket, String prefix, IntFunction<Duration> uploadTime) {
+    this.uploadTime = uploadTime;
     client = CLIENTS.get(account);
     this.bucket = bucket;
     this.prefix = prefix;
@@ -59,6 +83,7 @@ final class S3Blobs implements Blobs {
         .overrideConfiguration(
             all ->
                 all.defaultProfileFile(ProfileFile.aggregator().build())
+                    .scheduledExecutorService(TIMERS)
                     // A listing that is cut short shows only as broken XML.
                     .retryStrategy(
                         retries ->
@@ -70,10 +95,29 @@ final class S3Blobs implements Blobs {
         .build();
   }
 
+  /**
+   * A socket's timeout covers only reads, so each try has a limit. The SDK then interrupts the
+   * thread and closes the connection. With TLS, closing waits for the blocked write, which only an
+   * interrupt of a virtual thread ends.
+   */
   @Override
   public void write(String name, byte[] bytes) {
     try {
-      client.putObject(put -> put.bucket(bucket).key(prefix + name), RequestBody.fromBytes(bytes));
+      CompletableFuture.runAsync(() -> put(name, bytes), Thread::startVirtualThread).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private void put(String name, byte[] bytes) {
+    try {
+      client.putObject(
+          put ->
+              put.bucket(bucket)
+                  .key(prefix + name)
+                  .overrideConfiguration(
+                      each -> each.apiCallAttemptTimeout(uploadTime.apply(bytes.length))),
+          RequestBody.fromBytes(bytes));
     } catch (SdkException | UncheckedIOException e) {
       throw failure("write", name, e);
     }
