@@ -1,6 +1,6 @@
 # A router's fast clock made `latest` skip the log
 
-Status: partly fixed
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of the fixes. A snapshot was taken before the log was on, while the router's clock was an hour fast. A restore to `latest` had 100 of 270 listings, and deleted ones among them.
@@ -9,8 +9,8 @@ Kind: lost data
 
 **Fix.** They are compared while there is any repository.
 
-**What is left.** A snapshot is still dated too late if no two machines with servers outvote the router, or if it was taken before feature level 16. `latest` then gives it alone, until the log reaches that date.
+A snapshot is still dated too late if no two machines with servers outvote the router. So [`latest` goes by the order of the rounds](../latest-is-a-place.md) when the times are wrong.
 
-**Test.** `WrongClocksTest.aSnapshotFromBeforeTheLogIsNotDatedByAFastRouter`. `latestHasTheLogThoughOneMachineCannotOutvoteAFastRouter`, a `@KnownBug`, shows what is left.
+**Test.** In `WrongClocksTest`: `aSnapshotFromBeforeTheLogIsNotDatedByAFastRouter`, `latestHasTheLogThoughOneMachineCannotOutvoteAFastRouter` and `latestHasTheWritesFromBeforeAndAfterEveryClockWentBack`.
 
 **Cost.** Up to five small calls a second from each node, in a cluster that has a repository and no log.

@@ -7,8 +7,8 @@ Kind: other promise
 
 **Cause.** No new server knew of the [branch's](../log-timelines.md) newest file. That is excused if all began empty after it, but a server knew that of its present run only.
 
-**Fix.** The record store keeps the time of the last empty start, from feature level 16 on.
+**Fix.** The coordinators note each file too, and outlast the servers. At first the record store kept the time of the last empty start, which was only a guess.
 
 **Test.** In `LogAfterNewServersTest`: `anOutageLosesNoMomentThoughEveryServerIsReplacedAndOneRestarts` and `aRestartAfterTheLossOfEveryServerDropsNoShippedWrite`.
 
-**Cost.** One synced row when a server starts empty.
+**Cost.** That [of branches](../log-timelines.md#cost).

@@ -1,6 +1,6 @@
 # A server that was down before all others were lost passes for an old disk
 
-Status: open
+Status: fixed
 Kind: lost data
 
 **Found by** a developer, in the simulator, while fixing [a related loss](declare-lost-drops-shipped-writes.md).
@@ -11,8 +11,8 @@ Kind: lost data
 
 **Failed attempt.** `Branching.wentBackTo` kept the branch if some server was gone and every group's epoch in the map was above that of its last shipped mark. This bug's test then passed. But epochs rise after a real return too. With one server of three put back with the coordinators, and the other two declared lost, `latest` mixed the two histories: it gave listings 1, 2 and 3, though 2 had been given up. `LogAfterOldDisksTest.aReturnOfOneServerWithTheCoordinatorsRevivesNoWrite` guards that case.
 
-**Not tried.** Counting the servers that have left the map would miss the same return. Excusing a server that was down before the newest file needs the time of that, which the map does not keep.
+**Fix.** The coordinators [note each file too](../log-timelines.md), and so prove that the cluster did not go back.
 
-**Left to try.** Store proof that the map did not go back. For example, the first file after a server goes down or comes back could name a random token that is also put in the map's registry.
+**Test.** `LogAfterNewServersTest.shippedWritesAreKeptIfTheOnlyServerLeftHadBeenDown`.
 
-**Test.** `LogAfterNewServersTest.shippedWritesAreKeptIfTheOnlyServerLeftHadBeenDown` is expected to fail.
+**Cost.** One entry in the coordinators' log for each round, from feature level 17 on.

@@ -93,6 +93,11 @@ final class RestoreCommand extends SnapshotCommand.InRepository {
     if (accepted.has("until")) {
       System.out.printf("That has the writes until %s.%n", accepted.get("until").asText());
     }
+    for (JsonNode period : accepted.path("given_up")) {
+      System.out.printf(
+          "The log began a new branch, as after a return to old disks. The cluster's writes from %s until %s may be only on the old one.%n",
+          period.path("from").asText("the snapshot"), period.path("until").asText());
+    }
     JsonNode given = get(client, "/" + Request.escape(targets) + "/_alias");
     accepted
         .path("indices")

@@ -86,6 +86,14 @@ public sealed interface Command {
   /** Lets groups restart from these logs, if they are still the ones that were refused. */
   record AcceptRollback(List<LogPosition> ends) implements Command {}
 
+  /** Adds to the {@link NotedFiles} one that is about to be written. It makes no version. */
+  @Since(NotedFiles.LEVEL)
+  record NoteFile(String label, long millis) implements Command {}
+
+  /** Changes nothing, and is rejected unless a file of that time or a later one was noted. */
+  @Since(NotedFiles.LEVEL)
+  record RequireFile(String label, long millis) implements Command {}
+
   /** Raises a group's generation, if its epoch is still {@code epoch}. It can wait a second. */
   record PublishGeneration(int group, long epoch, long generation) implements Command {}
 

@@ -27,16 +27,18 @@ public final class MapState {
       List<Integer> draining,
       Map<Integer, Long> membersChangedAt,
       List<Long> recentRequests,
-      Commits.@Since(8) Snapshot commits) {
+      Commits.@Since(8) Snapshot commits,
+      @Since(NotedFiles.LEVEL) Map<String, Long> files) {
     public static final Snapshot EMPTY = of(ClusterMap.EMPTY);
 
     public Snapshot {
       commits = Objects.requireNonNullElse(commits, Commits.Snapshot.NONE);
+      files = Objects.requireNonNullElse(files, Map.of());
     }
 
     /** The state in which nothing but the map is known. */
     public static Snapshot of(ClusterMap map) {
-      return new Snapshot(map, List.of(), Map.of(), List.of(), Commits.Snapshot.NONE);
+      return new Snapshot(map, List.of(), Map.of(), List.of(), Commits.Snapshot.NONE, Map.of());
     }
   }
 
@@ -52,6 +54,7 @@ public final class MapState {
   private final SortedMap<Integer, Long> membersChangedAt;
   private final List<Long> recentRequests;
   private final Commits commits;
+  private final NotedFiles files;
   private ClusterMap map;
 
   public MapState(int groupSize) {
@@ -65,6 +68,7 @@ public final class MapState {
     membersChangedAt = new TreeMap<>(snapshot.membersChangedAt());
     recentRequests = new ArrayList<>(snapshot.recentRequests());
     commits = new Commits(snapshot.commits());
+    files = new NotedFiles(snapshot.files());
   }
 
   public ClusterMap map() {
@@ -81,7 +85,8 @@ public final class MapState {
         List.copyOf(draining),
         new TreeMap<>(membersChangedAt),
         List.copyOf(recentRequests),
-        commits.snapshot());
+        commits.snapshot(),
+        files.snapshot());
   }
 
   /**
@@ -149,7 +154,14 @@ public final class MapState {
         case Command.Recover recover -> groups.recover(recover, commits);
         case Command.Resign resign -> groups.resign(resign);
         case Command.NoteCommits note -> commits.note(note.commits(), draft);
-        case Command.AcceptRollback accept -> commits.accept(accept.ends(), draft);
+        case Command.AcceptRollback(List<LogPosition> ends) -> {
+          if (commits.refused().stream().anyMatch(ends::contains)) {
+            files.clear();
+          }
+          commits.accept(ends, draft);
+        }
+        case Command.NoteFile file -> files.note(file);
+        case Command.RequireFile file -> files.require(file);
         case Command.PublishGeneration publish -> groups.publish(publish);
         case Command.DropOwner drop -> groups.dropOwner(drop);
         case Command.SetMembers members -> groups.setMembers(members);

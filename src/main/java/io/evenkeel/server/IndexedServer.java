@@ -51,7 +51,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
                 index::readHeld,
                 index::readServed,
                 index::position));
-    InstantSource agreed = AgreedClock.start(host.calls(), host.loop(), host.maps(), time);
+    AgreedClock agreed = AgreedClock.start(host.calls(), host.loop(), host.maps(), time);
     wiring
         .replication()
         .history()
@@ -86,7 +86,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
   }
 
   private static void serveSnapshots(
-      ServerWiring.Host host, ServerWiring wiring, Storage storage, InstantSource time) {
+      ServerWiring.Host host, ServerWiring wiring, Storage storage, AgreedClock time) {
 
     Replication replication = wiring.replication();
     var copies =
@@ -97,8 +97,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             host.headroom(),
             wiring::searches);
     SeenDefinitions.serve(host.calls(), host.loop(), host.maps(), host.store(), time);
-    Witness.serve(
-        host.calls(), host.loop(), host.maps().current().featureLevel(), host.store(), time);
+    Witness.serve(host.calls(), host.loop(), host.store());
     var workshop = new Workshop(host.loop(), host.calls(), storage);
     workshop.offerByRepository(
         Work.Upload.class,
@@ -114,7 +113,8 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
                     recall,
                     Work.Shipped.class,
                     permit),
-            time);
+            time,
+            time::dispute);
     workshop.offerByRepository(
         Work.Ship.class, () -> host.threads().backgroundPool("log-shipping", 1), shipper);
     workshop.offerByRepository(

@@ -72,6 +72,11 @@ public record Archive(Blobs blobs) {
       return start == null ? 0 : start.millis;
     }
 
+    /** The later of its start and its end, whatever the clocks did between. */
+    public long lastMillis() {
+      return Math.max(startMillis(), end == null ? 0 : end.millis);
+    }
+
     public List<SnapshotId> bases() {
       return start == null ? List.of() : start.bases;
     }

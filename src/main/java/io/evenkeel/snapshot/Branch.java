@@ -15,7 +15,8 @@ import java.util.stream.LongStream;
  * One unbroken history of a cluster, in one repository. The next begins when the cluster is put
  * back from old disks. It is stored as the name of an empty file.
  *
- * @param number counts the cluster's branches from 0. Two routers may begin one under two labels
+ * @param number rises from 0 with each of the cluster's branches. Two routers may begin one under
+ *     two labels
  * @param label how the uuids of its snapshots, rounds and global changes start
  * @param keptMillis the time of the last file of the branch before that the old disks knew of, or 0
  * @param givenUpMillis the time of the last file of the branch before
@@ -52,9 +53,9 @@ public record Branch(
   }
 
   /** The one that follows this one's last file, on disks that know of an earlier one. */
-  public Branch next(long knownMillis, long lastMillis, long nowMillis) {
+  public Branch next(int nextNumber, long knownMillis, long lastMillis, long nowMillis) {
     return new Branch(
-        cluster, number + 1, newLabel(), nowMillis, knownMillis, Math.min(lastMillis, nowMillis));
+        cluster, nextNumber, newLabel(), nowMillis, knownMillis, Math.min(lastMillis, nowMillis));
   }
 
   private static String newLabel() {
@@ -83,6 +84,15 @@ public record Branch(
             keptMillis,
             givenUpMillis),
         new byte[0]);
+  }
+
+  /** Marks it as a {@linkplain Branches#rivals rival}. */
+  public void setAside(Blobs blobs) {
+    blobs.write(rivalFile(), new byte[0]);
+  }
+
+  String rivalFile() {
+    return FOLDER + label + ".rival";
   }
 
   static Optional<Branch> storedAs(String file) {

@@ -5,18 +5,25 @@ import io.evenkeel.snapshot.blob.Blobs;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The branches in a repository, in order of number. Each is stored before any file of it, so list
  * them after the files that they are to place.
+ *
+ * @param rivals those that a copy of a cluster began while the cluster itself ran on. No log leads
+ *     to them
  */
-public record Branches(List<Branch> all) {
+public record Branches(List<Branch> all, List<Branch> rivals) {
   public static Branches in(Blobs blobs) {
-    return new Branches(
-        blobs.list(Branch.FOLDER).keySet().stream()
+    Set<String> files = blobs.list(Branch.FOLDER).keySet();
+    List<Branch> all =
+        files.stream()
             .flatMap(file -> Branch.storedAs(file).stream())
             .sorted(Comparator.comparingInt(Branch::number).thenComparingLong(Branch::beganMillis))
-            .toList());
+            .toList();
+    return new Branches(
+        all, all.stream().filter(each -> files.contains(each.rivalFile())).toList());
   }
 
   public Optional<Branch> of(SnapshotId snapshot) {
@@ -36,21 +43,48 @@ public record Branches(List<Branch> all) {
     return labelling(Log.uuidOf(file)).map(Branch::number).orElse(0);
   }
 
+  /** Its own line, without rivals. */
   public List<Branch> ofCluster(long cluster) {
-    return all.stream().filter(branch -> branch.cluster() == cluster).toList();
+    return all.stream()
+        .filter(each -> each.cluster() == cluster && !rivals.contains(each))
+        .toList();
+  }
+
+  public List<Branch> rivalsOf(ClusterMap map) {
+    return rivals.stream().filter(each -> each.cluster() == Branch.clusterOf(map)).toList();
+  }
+
+  public boolean isRivals(SnapshotId snapshot) {
+    return of(snapshot).filter(rivals::contains).isPresent();
   }
 
   /** The cluster's last branch, under each of its labels. */
   public List<Branch> newest(ClusterMap map) {
-    List<Branch> own = ofCluster(Branch.clusterOf(map));
+    return before(Integer.MAX_VALUE, map);
+  }
+
+  /** The same among those with lower numbers. */
+  public List<Branch> before(int number, ClusterMap map) {
+    List<Branch> own =
+        ofCluster(Branch.clusterOf(map)).stream().filter(each -> each.number() < number).toList();
     return own.stream().filter(branch -> branch.number() == own.getLast().number()).toList();
+  }
+
+  /** The number for the branch that is to follow that one. */
+  public int numberAfter(Branch last) {
+    return 1
+        + all.stream()
+            .filter(each -> each.cluster() == last.cluster())
+            .mapToInt(Branch::number)
+            .reduce(last.number(), Math::max);
   }
 
   /** Whether that cluster took the snapshot, though its map may have forgotten the indexes. */
   public boolean isOf(Archive.Snapshot snapshot, ClusterMap map) {
-    return snapshot.indexes().stream().anyMatch(index -> index.isOf(map))
-        || of(snapshot.id())
-            .filter(branch -> branch.cluster() == Branch.clusterOf(map))
-            .isPresent();
+    return !isRivals(snapshot.id())
+        && (snapshot.indexes().stream().anyMatch(index -> index.isOf(map))
+            || of(snapshot.id())
+                .filter(branch -> branch.cluster() == Branch.clusterOf(map))
+                .isPresent());
   }
 }

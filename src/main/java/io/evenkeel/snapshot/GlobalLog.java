@@ -31,12 +31,13 @@ public record GlobalLog(Blobs blobs) {
 
   /**
    * What a snapshot's cluster changed on one branch, the oldest first. On the snapshot's own, that
-   * is from its start. A later one tells of all that it has.
+   * is from its start, if the times can be trusted. A later one tells of all that it has.
    */
-  public List<Revision> after(Archive.Snapshot snapshot, int branch) {
+  public List<Revision> after(Archive.Snapshot snapshot, int branch, boolean trustsTimes) {
     Set<String> files = files().tailMap(firstFor(snapshot.startMillis())).keySet();
     Branches branches = Branches.in(blobs);
-    long fromMillis = branches.numberOf(snapshot.id()) == branch ? snapshot.startMillis() : 0;
+    long fromMillis =
+        trustsTimes && branches.numberOf(snapshot.id()) == branch ? snapshot.startMillis() : 0;
     var all = new LinkedHashSet<Revision>();
     for (String file : files) {
       if (FILE.matcher(file).matches() && branches.numberOf(file) == branch) {

@@ -29,6 +29,9 @@ public record Log(Blobs blobs) {
   /** If routers' clocks differ by more, a restore may find a gap and be refused. */
   static final long SKEW_MILLIS = Duration.ofMinutes(1).toMillis();
 
+  /** Rounds are named at least this far apart, and the pieces of one a millisecond. */
+  public static final long ROUND_GAP_MILLIS = 2;
+
   private static final String FORGOTTEN = "forgotten until ";
 
   /** What a part has in place of a definition that is known only from that time. */

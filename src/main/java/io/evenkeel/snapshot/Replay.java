@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the stretches that bring one index of a snapshot up to a moment. They must follow each
@@ -20,20 +21,46 @@ import java.util.function.Consumer;
  * ended.
  */
 public final class Replay {
+  /**
+   * Where a replay ends.
+   *
+   * @param lastRound if given, it takes every write up to the round with that file, whatever the
+   *     clocks said, and the time is only that round's
+   */
+  public record Goal(long millis, @Nullable String lastRound) {
+    /** The first at which every router can take over a restore that has a last round. */
+    public static final int LEVEL = 17;
+
+    public static final Goal END = at(Long.MAX_VALUE);
+
+    public static Goal at(long millis) {
+      return new Goal(millis, null);
+    }
+
+    /** Writes with later times are left out. */
+    public long cutMillis() {
+      return lastRound == null ? millis : Long.MAX_VALUE;
+    }
+  }
+
   /** How far one range has been brought, and whether the last round began beyond that. */
   private record Front(HashRange range, Mark mark, long throughMillis, boolean atGap) {}
 
   private final Manifest.Index base;
   private final long untilMillis;
+  private final @Nullable String lastRound;
+  private boolean pastLastRound;
+  private long lastWritesAfterMillis;
   private List<Front> fronts;
   private String definition;
   private long blurredUntilMillis;
   private long liveThroughMillis;
   private long deletedMillis = Long.MAX_VALUE;
 
-  public Replay(Manifest.Index base, long untilMillis) {
+  public Replay(Manifest.Index base, Goal goal) {
     this.base = base;
-    this.untilMillis = untilMillis;
+    untilMillis = goal.cutMillis();
+    lastRound = goal.lastRound;
     fronts = Lists.map(base.pieces(), piece -> new Front(piece.range(), piece.mark(), 0, false));
     definition = base.definition();
   }
@@ -58,6 +85,7 @@ public final class Replay {
   }
 
   void follow(String file, Log.Round round, Consumer<Collection<Stretch>> reader) {
+    pastLastRound = lastRound != null && file.compareTo(lastRound) >= 0;
     Log.Part part = round.of(base.id()).orElse(null);
     if (part != null && deletedMillis == Long.MAX_VALUE) {
       reader.accept(advance(part));
@@ -77,7 +105,23 @@ public final class Replay {
   }
 
   public boolean hasArrived() {
-    return throughMillis() >= untilMillis;
+    return throughMillis() >= untilMillis || (pastLastRound && !isAtGap());
+  }
+
+  /** Whether the rounds so far have writes that a replay to that moment would not come to. */
+  boolean hasWritesBeyond(long millis) {
+    return lastWritesAfterMillis >= millis;
+  }
+
+  /** Whether another copy of the index has taken as many writes in every range. */
+  public boolean isWithin(Manifest.Index other) {
+    return deletedMillis == Long.MAX_VALUE
+        && fronts.stream()
+            .allMatch(
+                front ->
+                    !front.atGap
+                        && other.piecesIn(front.range).stream()
+                            .allMatch(piece -> piece.mark().nextSeqNo() >= front.mark.nextSeqNo()));
   }
 
   boolean isAtGap() {
@@ -125,7 +169,10 @@ public final class Replay {
         if (news) {
           blurredUntilMillis = Math.max(blurredUntilMillis, stretch.blurredUntilMillis());
           check(stretch, part);
-          needed.add(stretch);
+          if (!stretch.blocks().isEmpty()) {
+            needed.add(stretch);
+            lastWritesAfterMillis = Math.max(lastWritesAfterMillis, front.throughMillis);
+          }
         }
         next.add(
             new Front(
@@ -136,7 +183,6 @@ public final class Replay {
       }
     }
     fronts = next;
-    needed.removeIf(stretch -> stretch.blocks().isEmpty());
     return needed;
   }
 
@@ -145,7 +191,7 @@ public final class Replay {
       throw refusal(
           "does not have the times of the writes between %s and "
               + Instant.ofEpochMilli(part.blurredUntilMillis())
-              + ". Choose an earlier or a later moment");
+              + ", since no server had kept them or the clocks disagreed. Choose an earlier or a later moment");
     }
   }
 

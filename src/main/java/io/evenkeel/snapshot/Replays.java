@@ -14,10 +14,19 @@ public final class Replays {
   private long latestMillis;
   private boolean oneHasStopped;
 
+  /** The end of the last round that had every index, and the time that it gives. */
+  private Replay.Goal last = Replay.Goal.at(0);
+
+  /** The name of the last file of the round before that one. */
+  private long previousMillis;
+
+  /** Whether that round had writes without times too. */
+  private boolean previousWasBlurred;
+
   /** Each index follows only the {@link Branch} whose number the function gives. */
-  public Replays(List<Manifest.Index> indexes, ToIntFunction<IndexId> branchOf, long untilMillis) {
+  public Replays(List<Manifest.Index> indexes, ToIntFunction<IndexId> branchOf, Replay.Goal goal) {
     this.branchOf = branchOf;
-    all = Lists.map(indexes, index -> new Replay(index, untilMillis));
+    all = Lists.map(indexes, index -> new Replay(index, goal));
   }
 
   public List<Replay> all() {
@@ -35,6 +44,7 @@ public final class Replays {
                   .filter(part -> branchOf.applyAsInt(part.index()) == branch)
                   .toList());
       if (all.stream().anyMatch(each -> round.of(each.base().id()).isPresent())) {
+        boolean wasBlurred = areWithinScan();
         for (Replay each : all) {
           each.follow(rounds.get(next), round, _ -> {});
         }
@@ -44,8 +54,20 @@ public final class Replays {
         if (!areWithinScan()) {
           latestMillis = slowest().throughMillis();
         }
+        if (!oneHasStopped) {
+          noteLast(rounds.get(next), wasBlurred);
+        }
       }
     }
+  }
+
+  private void noteLast(String file, boolean wasBlurred) {
+    long lastMillis = last.lastRound() == null ? 0 : Log.millisOf(last.lastRound());
+    if (Log.millisOf(file) - lastMillis >= Log.ROUND_GAP_MILLIS) {
+      previousMillis = lastMillis;
+      previousWasBlurred = wasBlurred;
+    }
+    last = new Replay.Goal(slowest().throughMillis(), file);
   }
 
   public boolean haveArrived() {
@@ -63,8 +85,27 @@ public final class Replays {
     return latestMillis;
   }
 
-  /** Whether the rounds so far end among writes that a scan found, which have no times. */
-  public boolean areWithinScan() {
+  /**
+   * The end of the rounds so far. That is the {@linkplain #latestMillis latest moment}, unless
+   * wrong clocks have dated it before some of their writes, or before the end of the snapshot. A
+   * round that follows one named after that end began when the snapshot was over.
+   */
+  public Replay.Goal end(long snapshotEndMillis) {
+    boolean misdated =
+        latestMillis < snapshotEndMillis
+            || areWithinScan()
+            || all.stream().anyMatch(each -> each.hasWritesBeyond(latestMillis));
+    boolean pastSnapshot = last.millis() >= snapshotEndMillis || previousMillis > snapshotEndMillis;
+    return misdated && pastSnapshot ? last : Replay.Goal.at(latestMillis);
+  }
+
+  /** Whether the last round alone has writes without times, so that the next should end exactly. */
+  public boolean awaitExactEnd() {
+    return areWithinScan() && !previousWasBlurred;
+  }
+
+  /** Whether the rounds so far end among writes that have no times, as those that a scan found. */
+  private boolean areWithinScan() {
     long reached = all.stream().mapToLong(Replay::throughMillis).min().orElse(0);
     return all.stream().anyMatch(each -> each.blurredUntilMillis() > reached);
   }

@@ -9,8 +9,8 @@ import java.util.function.Consumer;
  * The writes to one range of one index between two marks, in order.
  *
  * @param throughMillis no write after {@code to} was acknowledged by then
- * @param blurredUntilMillis 0 if it has every write with its time. Otherwise it has only each id's
- *     last, as a scan found it then
+ * @param blurredUntilMillis 0 if it has every write with its time. Otherwise no moment among them
+ *     can be had until then: a scan found only each id's last, or the clocks disagreed
  * @param name that of the files which have its blocks
  */
 public record Stretch(
@@ -33,11 +33,6 @@ public record Stretch(
     return throughMillis == Long.MAX_VALUE;
   }
 
-  /** Whether the group is short of where it began. */
-  public boolean falls() {
-    return to.isBefore(from) && to.nextSeqNo() != from.nextSeqNo();
-  }
-
   public void read(Blobs blobs, Consumer<Write> reader) {
     Block.read(blobs, name, blocks, WRITES, block -> block.writes.forEach(reader));
   }
@@ -51,6 +46,7 @@ public record Stretch(
     private final List<Write> block = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
     private long blockBytes;
+    private long latestMillis;
 
     public Writer(Blobs blobs, long roundMillis) {
       name = Log.changesOf(roundMillis) + "." + SnapshotId.unique();
@@ -59,10 +55,16 @@ public record Stretch(
 
     public void add(Write write) {
       block.add(write);
+      latestMillis = Math.max(latestMillis, write.millis);
       blockBytes += write.item.bytes();
       if (blockBytes >= BLOCK_BYTES) {
         endBlock();
       }
+    }
+
+    /** The latest time of a write in the present stretch, or 0. */
+    public long latestMillis() {
+      return latestMillis;
     }
 
     private void endBlock() {
@@ -79,6 +81,7 @@ public record Stretch(
       endBlock();
       List<Block> own = List.copyOf(blocks);
       blocks.clear();
+      latestMillis = 0;
       return own.isEmpty()
           ? new Stretch(range, from, to, throughMillis, 0, "", own)
           : new Stretch(range, from, to, throughMillis, blurredUntilMillis, name, own);

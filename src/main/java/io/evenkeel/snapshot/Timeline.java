@@ -18,7 +18,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedCollection;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +49,9 @@ public final class Timeline {
   /** The same among those of templates, pipelines and pinned words. */
   private static final String STATE_HORIZON = HORIZON + "/state";
 
-  /** Creating or deleting an index makes two. */
+  /** How the keys start that mark the revisions of one version and time as dated too late. */
+  private static final String LATE = HORIZON + "/late/";
+
   private static final int MOST_PAST = 2_000;
 
   private static final int MOST_PAST_CHARS = 4 << 20;
@@ -59,7 +63,11 @@ public final class Timeline {
     }
 
     public boolean isGlobal() {
-      return isOfState() || key.startsWith(NAMES);
+      return isOfState() || isOfName();
+    }
+
+    private boolean isOfName() {
+      return key.startsWith(NAMES);
     }
 
     private boolean isOfState() {
@@ -68,7 +76,7 @@ public final class Timeline {
 
     /** The name whose holder it gives, if it is of that kind. */
     public Optional<String> indexName() {
-      return key.startsWith(NAMES) ? Optional.of(key.substring(NAMES.length())) : Optional.empty();
+      return isOfName() ? Optional.of(key.substring(NAMES.length())) : Optional.empty();
     }
 
     private int chars() {
@@ -121,6 +129,21 @@ public final class Timeline {
     texts.forEach((key, text) -> add(new Revision(key, map.version(), millis, text)));
   }
 
+  /** Says that what was noted of that version at that time may have happened any time before. */
+  public void markLate(long mapVersion, long millis) {
+    add(new Revision(lateKey(mapVersion, millis), mapVersion, millis, null));
+  }
+
+  private static String lateKey(long mapVersion, long millis) {
+    return LATE + mapVersion + "/" + millis;
+  }
+
+  /** Whether it is a new text that no server has dated but one which heard late. */
+  private boolean isLate(Revision revision) {
+    return !of(lateKey(revision.mapVersion, revision.millis)).isEmpty()
+        && !Objects.equals(before(revision).map(Revision::text).orElse(null), revision.text);
+  }
+
   public void add(Revision next) {
     NavigableMap<Long, Revision> line = byKey.computeIfAbsent(next.key, _ -> new TreeMap<>());
     Optional<Revision> then = at(next.key, next.millis);
@@ -146,9 +169,13 @@ public final class Timeline {
     long ours = horizonVersion();
     long theirs = horizonVersionIn(account);
     if (theirs > ours) {
-      byKey.values().forEach(line -> line.headMap(theirs, true).clear());
+      byKey
+          .values()
+          .forEach(line -> line.headMap(theirs, true).values().removeIf(each -> !each.isOfName()));
     }
-    account.stream().filter(each -> theirs >= ours || each.mapVersion > ours).forEach(this::add);
+    account.stream()
+        .filter(each -> theirs >= ours || each.mapVersion > ours || each.isOfName())
+        .forEach(this::add);
   }
 
   /** From when a key's texts are known, if that of an earlier time has been forgotten. */
@@ -160,9 +187,31 @@ public final class Timeline {
         .findAny();
   }
 
+  /** The same, or if nobody knows whether its next text counted by then. */
+  public OptionalLong unknownUntil(String key, long millis) {
+    OptionalLong forgotten = forgottenUntil(key, millis);
+    return forgotten.isPresent()
+        ? forgotten
+        : of(key).stream()
+            .filter(each -> each.millis > millis)
+            .limit(1)
+            .filter(next -> next.text != null && isLate(next))
+            .mapToLong(Revision::millis)
+            .findAny();
+  }
+
   /** From when every change of templates, pipelines and pinned words is known, or 0. */
   public long stateHorizonMillis() {
     return at(STATE_HORIZON, Long.MAX_VALUE).map(Revision::millis).orElse(0L);
+  }
+
+  /** The last time that only a late server has given to one of those, or 0. */
+  public long lateStateMillis() {
+    return all().stream()
+        .filter(each -> each.isOfState() && isLate(each))
+        .mapToLong(Revision::millis)
+        .max()
+        .orElse(0);
   }
 
   /** Those of the templates and pipelines that there were at that time. */
@@ -204,8 +253,9 @@ public final class Timeline {
   }
 
   /**
-   * Forgets the oldest changes while the past takes too much memory. The present texts always stay,
-   * and so does the last of a deleted index that has writes to ship.
+   * Forgets the oldest changes while the past takes too much memory. The present texts always stay.
+   * So do the last of a deleted index that has writes to ship, and all the holders of names, which
+   * are two short rows for each index.
    */
   public void trim(ClusterMap map) {
     var changes = new ArrayDeque<>(all());
@@ -221,11 +271,18 @@ public final class Timeline {
         of(key).removeFirst();
       }
     }
+    Set<String> dates =
+        all().stream()
+            .filter(each -> !each.key.startsWith(HORIZON))
+            .map(each -> lateKey(each.mapVersion, each.millis))
+            .collect(Collectors.toSet());
+    byKey.keySet().removeIf(key -> key.startsWith(LATE) && !dates.contains(key));
     byKey.values().removeIf(Map::isEmpty);
   }
 
   private boolean isChange(Revision revision) {
     return !revision.key.startsWith(HORIZON)
+        && !revision.isOfName()
         && (revision.text == null || before(revision).isPresent());
   }
 

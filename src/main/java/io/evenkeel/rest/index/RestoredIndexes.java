@@ -56,6 +56,7 @@ public record RestoredIndexes(Indexes indexes) {
    * @param sequel the uuid of a later, hidden snapshot that stands in for that one, if any
    * @param index its name in the snapshot
    * @param untilMillis the moment that it is restored to, or 0 for that of the snapshot
+   * @param lastRound the round of the log that it ends with, if wrong clocks have made that later
    * @param together how many indexes the job restores
    * @param failure why it will never be whole, if so
    */
@@ -66,13 +67,24 @@ public record RestoredIndexes(Indexes indexes) {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sequel,
       String index,
       long untilMillis,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String lastRound,
       List<Alias> aliases,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Origin origin,
       int together,
       @Nullable String failure) {
     private Note with(int count, @Nullable String why) {
       return new Note(
-          job, repository, snapshot, sequel, index, untilMillis, aliases, origin, count, why);
+          job,
+          repository,
+          snapshot,
+          sequel,
+          index,
+          untilMillis,
+          lastRound,
+          aliases,
+          origin,
+          count,
+          why);
     }
 
     /** The same with each alias's sharers in place of an origin. */
@@ -81,7 +93,17 @@ public record RestoredIndexes(Indexes indexes) {
           Lists.map(
               aliases, alias -> new Alias(alias.name, alias.options, sharers.apply(alias), null));
       return new Note(
-          job, repository, snapshot, sequel, index, untilMillis, listed, null, together, failure);
+          job,
+          repository,
+          snapshot,
+          sequel,
+          index,
+          untilMillis,
+          lastRound,
+          listed,
+          null,
+          together,
+          failure);
     }
   }
 

@@ -1,51 +1,40 @@
 package io.evenkeel.rest.snapshot;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.Futures;
-import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
-import io.evenkeel.snapshot.IndexId;
+import io.evenkeel.snapshot.Damage;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.SnapshotId;
-import io.evenkeel.snapshot.work.Witness;
-import io.evenkeel.snapshot.work.Witness.Testimony;
 import java.time.Duration;
-import java.util.HashSet;
+import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps what a cluster writes to a repository on the {@link Branch} of its present history. Every
- * method blocks, and throws a 503 if too few servers answer.
- *
- * <p>Invariant: the servers have noted a file's time before it is written. So if none knows of a
- * branch's newest file, all their disks went back.
+ * Keeps what a cluster writes to a repository on the {@link Branch} of its present history. A
+ * branch goes on only if the {@link Witnesses} know its newest file. Every method blocks, and
+ * throws a 503 if too few of them answer.
  */
 record Branching(SnapshotParts parts, Archive archive) {
   private static final Logger LOG = LoggerFactory.getLogger(Branching.class);
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  /** A cluster that runs and has a log uses its repository well within this time. */
+  private static final Duration SILENCE = Duration.ofMinutes(5);
 
-  /** Any one of them is enough later on, and one more would wait for a silent server of three. */
-  private static final int WITNESSES_AWAITED = 2;
-
-  /** The branch to write in. It is begun if there is none, or if the disks went back. */
+  /**
+   * The branch to write in. It is begun if there is none, or if the disks went back. Throws a 409
+   * while another copy of the cluster has the repository.
+   */
   Branch join() {
     ClusterMap map = parts.coordination().map();
-    List<Branch> newest = Branches.in(archive.blobs()).newest(map);
+    Branches branches = Branches.in(archive.blobs());
+    List<Branch> newest = branches.newest(map);
     if (map.featureLevel() < Branch.LEVEL) {
       if (newest.isEmpty()) {
         return Branch.UNLABELLED;
@@ -54,14 +43,28 @@ record Branching(SnapshotParts parts, Archive archive) {
           "this cluster has used the repository at a later feature level. Finish the upgrade");
     }
     if (newest.isEmpty()) {
-      return begin(Branch.first(map, parts.time().millis()));
+      return beginFirst(branches, map);
     }
     for (Branch branch : newest) {
       long lastMillis = lastMillisOf(branch);
-      OptionalLong known = wentBackTo(branch, lastMillis);
-      if (known.isPresent()) {
-        return giveUp(branch, known.getAsLong(), lastMillis);
+      OptionalLong known = parts.witnesses().wentBackTo(branch, lastMillis);
+      if (known.isEmpty()) {
+        continue;
       }
+      if (isRecent(branch.beganMillis()) && goesOn(branches.before(branch.number(), map))) {
+        LOG.warn("A copy of this cluster has begun a branch in its repository, which is set aside");
+        newest.forEach(each -> each.setAside(archive.blobs()));
+        return join();
+      }
+      if (isRecent(lastMillis)) {
+        branches.rivalsOf(map).stream()
+            .filter(rival -> rival.number() > branch.number())
+            .forEach(this::refuseIfOwn);
+      }
+      LOG.warn("The cluster's disks are older than a repository's log, which begins a new branch");
+      return begin(
+          branch.next(
+              branches.numberAfter(branch), known.getAsLong(), lastMillis, parts.time().millis()));
     }
     return newest.getFirst();
   }
@@ -81,16 +84,58 @@ record Branching(SnapshotParts parts, Archive archive) {
     }
   }
 
-  /** Ends a branch at its last file, and returns the next. */
-  Branch giveUp(Branch branch, long knownMillis, long lastMillis) {
-    LOG.warn("The cluster's disks are older than a repository's log, which begins a new branch");
-    return begin(branch.next(knownMillis, lastMillis, parts.time().millis()));
+  /** Nobody noted the files that the cluster wrote with no label, so their branch cannot go on. */
+  private Branch beginFirst(Branches branches, ClusterMap map) {
+    Branch first = Branch.first(map, parts.time().millis());
+    long lastMillis =
+        archive.read(archive.idsWithScratch()).stream()
+            .filter(snapshot -> branches.isOf(snapshot, map))
+            .mapToLong(Branching::announcedFor)
+            .max()
+            .orElse(0);
+    if (lastMillis == 0) {
+      return begin(first);
+    }
+    lastMillis = Math.max(lastMillis, lastRoundMillis(lastMillis, map));
+    return begin(first.next(branches.numberAfter(first), 0, lastMillis, first.beganMillis()));
+  }
+
+  private long lastRoundMillis(long snapshotMillis, ClusterMap map) {
+    try {
+      return new Log(archive.blobs())
+          .newest(snapshotMillis, round -> round.isOf(map))
+          .map(Log::millisOf)
+          .orElse(0L);
+    } catch (Damage _) {
+      return Long.MAX_VALUE; // The branch then ends at the present.
+    }
   }
 
   private Branch begin(Branch branch) {
-    announce(branch, branch.beganMillis());
+    parts.witnesses().announce(branch, branch.beganMillis());
     branch.store(archive.blobs());
     return branch;
+  }
+
+  private boolean isRecent(long millis) {
+    return parts.time().millis() - millis < SILENCE.toMillis();
+  }
+
+  private boolean goesOn(List<Branch> labels) {
+    return !labels.isEmpty() && labels.stream().allMatch(this::goesOn);
+  }
+
+  /** Whether the witnesses know every file that the branch has by now. */
+  boolean goesOn(Branch branch) {
+    return parts.witnesses().know(branch, lastMillisOf(branch));
+  }
+
+  private void refuseIfOwn(Branch rival) {
+    if (parts.witnesses().know(rival, rival.beganMillis())) {
+      throw ApiException.conflict(
+          "another running copy of this cluster writes to the repository, so this one has had no log there since %s. Give this one a repository of its own, or stop the other for %d minutes"
+              .formatted(Instant.ofEpochMilli(rival.givenUpMillis()), SILENCE.toMinutes()));
+    }
   }
 
   /** The time of a branch's newest file. */
@@ -109,96 +154,5 @@ record Branching(SnapshotParts parts, Archive archive) {
   private static long announcedFor(Archive.Snapshot snapshot) {
     Archive.End end = snapshot.end();
     return end == null || end.manifest() == null ? 0 : end.millis();
-  }
-
-  /** Has the servers note a file of that time. Call it before the file is written. */
-  void announce(Branch branch, long millis) {
-    var note = new Witness.NoteFile(branch.label(), millis);
-    if (!branch.equals(Branch.UNLABELLED)
-        && ask(parts.coordination().map(), note, heard -> heard.size() >= WITNESSES_AWAITED)
-            .isEmpty()) {
-      throw unanswered();
-    }
-  }
-
-  /**
-   * If the disks are older than the branch's file of that time, gives the newest that they know.
-   */
-  OptionalLong wentBackTo(Branch branch, long fileMillis) {
-    if (branch.equals(Branch.UNLABELLED)) {
-      return OptionalLong.empty();
-    }
-    ClusterMap map = parts.coordination().map();
-    Map<Integer, Testimony> heard =
-        ask(map, new Witness.AskNewestFile(branch.label()), some -> newest(some) >= fileMillis);
-    if (newest(heard) >= fileMillis) {
-      return OptionalLong.empty();
-    }
-    if (heard.size() < map.servers().stream().filter(ServerInfo::live).count()
-        || map.groups().stream().anyMatch(group -> map.serving(group).isEmpty())) {
-      throw unanswered();
-    }
-    boolean allReplaced = heard.values().stream().allMatch(each -> each.emptyMillis() > fileMillis);
-    return allReplaced && !endsLiveIndex(branch)
-        ? OptionalLong.empty()
-        : OptionalLong.of(newest(heard));
-  }
-
-  /** Whether the branch has the deletion of an index that the map has, which thus went back. */
-  private boolean endsLiveIndex(Branch branch) {
-    var log = new Log(archive.blobs());
-    List<String> rounds = log.rounds();
-    // Asked after the listing, so that it knows of every deletion in those rounds.
-    ClusterMap map = parts.coordination().latest().join();
-    Set<IndexId> live = map.indexes().stream().map(IndexId::of).collect(Collectors.toSet());
-    Set<IndexId> unseen =
-        archive.read(archive.idsWithScratch()).stream()
-            .filter(snapshot -> snapshot.problem() == null)
-            .flatMap(snapshot -> snapshot.indexes().stream())
-            .filter(live::contains)
-            .collect(Collectors.toCollection(HashSet::new));
-    for (String round : rounds.reversed()) {
-      if (!unseen.isEmpty() && branch.labels(Log.uuidOf(round)) && !log.isDamaged(round)) {
-        for (Log.Part part : log.read(round).parts()) {
-          if (unseen.remove(part.index()) && part.isLast()) {
-            return true;
-          }
-        }
-      }
-    }
-    return false;
-  }
-
-  private static long newest(Map<Integer, Testimony> heard) {
-    return heard.values().stream().mapToLong(Testimony::millis).max().orElse(0);
-  }
-
-  /** Asks every running server, and gives the answers by server as soon as they are enough. */
-  private Map<Integer, Testimony> ask(
-      ClusterMap map, NodeRequest<Testimony> request, Predicate<Map<Integer, Testimony>> enough) {
-    Map<Integer, Testimony> heard = new ConcurrentHashMap<>();
-    var over = new CompletableFuture<Boolean>();
-    List<CompletableFuture<Boolean>> calls =
-        map.servers().stream()
-            .filter(ServerInfo::live)
-            .map(
-                server ->
-                    parts
-                        .calls()
-                        .call(server.address(), request, TIMEOUT)
-                        .thenApply(
-                            reply -> {
-                              heard.put(server.id(), reply);
-                              return !over.isDone() && enough.test(heard) && over.complete(true);
-                            })
-                        .exceptionally(_ -> false))
-            .toList();
-    var _ = Futures.all(calls).thenRun(() -> over.complete(true));
-    var _ = over.join();
-    return heard;
-  }
-
-  private static ApiException unanswered() {
-    return ApiException.unanswered("too few servers have said what they know of the repository");
   }
 }

@@ -7,6 +7,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
+import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.SideBySide;
 import io.evenkeel.snapshot.Timeline;
 import io.evenkeel.snapshot.Timeline.Revision;
@@ -108,9 +109,20 @@ final class Definitions {
     revisionsOf(part.index()).stream()
         .filter(each -> part.definition().equals(each.text()))
         .findFirst()
-        .ifPresent(
-            first ->
-                timeline.add(new Revision(first.key(), first.mapVersion(), millis, first.text())));
+        .ifPresent(first -> dateBack(first, millis));
+  }
+
+  /** Likewise for a snapshot, if the index still had its definition when the timeline began. */
+  synchronized void wasStored(Manifest.Index stored, long millis) {
+    revisionsOf(stored.id()).stream()
+        .findFirst()
+        .filter(first -> stored.definition().equals(first.text()))
+        .filter(first -> timeline.forgottenUntil(first.key(), millis).isEmpty())
+        .ifPresent(first -> dateBack(first, millis));
+  }
+
+  private void dateBack(Revision revision, long millis) {
+    timeline.add(new Revision(revision.key(), revision.mapVersion(), millis, revision.text()));
   }
 
   /** The definition with which an index was deleted, if that is known. */
@@ -125,8 +137,7 @@ final class Definitions {
 
   /** The same for a log that has them up to that time, with a gap if later ones are forgotten. */
   synchronized List<Revision> globalFor(long shippedMillis) {
-    return Stream.concat(global().stream(), StateGap.after(shippedMillis, timeline).stream())
-        .toList();
+    return Stream.concat(global().stream(), StateGap.after(shippedMillis, timeline)).toList();
   }
 
   /** Cuts a round wherever a definition changed after that time. The first piece has the writes. */
@@ -150,12 +161,12 @@ final class Definitions {
   }
 
   private Stream<Revision> changesOf(IndexId index, long afterMillis) {
-    boolean firstIsChange = timeline.forgottenUntil(Timeline.keyOf(index), afterMillis).isPresent();
+    boolean firstIsChange = timeline.unknownUntil(Timeline.keyOf(index), afterMillis).isPresent();
     return revisionsOf(index).stream().skip(firstIsChange ? 0 : 1);
   }
 
   private Log.Part asOf(Log.Part part, long millis) {
-    OptionalLong known = timeline.forgottenUntil(Timeline.keyOf(part.index()), millis);
+    OptionalLong known = timeline.unknownUntil(Timeline.keyOf(part.index()), millis);
     if (known.isPresent()) {
       return part.until(millis, Log.forgotten(known.getAsLong()));
     }

@@ -41,7 +41,11 @@ record GlobalState(SnapshotParts parts) {
       for (Revision change : changes) {
         Optional<StateGap> gap = StateGap.in(change);
         if (change.millis() > millis) {
-          gap.ifPresent(later -> later.refuseIfCovers(millis));
+          var then = new Stored(words, byPath);
+          gap.ifPresent(
+              later ->
+                  later.refuseIfCovers(
+                      millis, () -> !then.equals(at(later.untilMillis(), changes))));
         } else if (gap.isPresent()) {
           byPath.keySet().retainAll(gap.get().paths());
         } else if (change.key().equals(Timeline.PINS)) {
@@ -66,13 +70,15 @@ record GlobalState(SnapshotParts parts) {
       return own;
     }
     int branch = moments.stream().mapToInt(Moments.Moment::branch).max().orElseThrow();
+    boolean byTime = moments.getFirst().goal().lastRound() == null;
     List<Revision> changes =
-        new GlobalLog(archive.blobs()).after(new Moments(parts, job).snapshot(archive), branch);
+        new GlobalLog(archive.blobs())
+            .after(new Moments(parts, job).snapshot(archive), branch, byTime);
     Stored base =
         Branches.in(archive.blobs()).numberOf(job.snapshot()) == branch
             ? own
             : new Stored(List.of(), Map.of());
-    Stored state = base.at(millis, changes);
+    Stored state = base.at(byTime ? millis : Long.MAX_VALUE, changes);
     var bodies = new TreeMap<>(state.bodies);
     for (Moments.Moment moment : moments) {
       String name = Schema.parse(moment.definition()).defaultPipeline();

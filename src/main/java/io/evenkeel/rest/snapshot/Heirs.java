@@ -120,6 +120,9 @@ final class Heirs {
             .orElse(List.of());
     for (Archive.Snapshot sequel : sequels) {
       Branch branch = branches.of(sequel.id()).orElse(Branch.UNLABELLED);
+      if (branches.isRivals(sequel.id()) && branch.number() != firstBranch) {
+        continue;
+      }
       Map<String, String> notes = archive.bodies(sequel.id());
       for (Manifest.Index heir : archive.manifest(sequel.id()).indexes()) {
         if (indexes.stream().anyMatch(index -> haveOneName(index, heir))) {
@@ -154,6 +157,11 @@ final class Heirs {
 
   List<Branch> branchesAfter(Source source) {
     return line.stream().filter(branch -> branch.number() > source.branch).toList();
+  }
+
+  /** Those that have begun since the snapshot's. */
+  List<Branch> laterBranches() {
+    return line.stream().filter(branch -> branch.number() > firstBranch).toList();
   }
 
   /**

@@ -9,7 +9,6 @@ import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.GlobalLog;
 import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
-import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.snapshot.Timeline.Revision;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +26,9 @@ final class LogTarget {
     private static final long serialVersionUID = 1;
   }
 
+  /** Two copies of a cluster that start together from the same disks both join its branch. */
+  private static final int ROUNDS_WATCHED = 3;
+
   private final SnapshotParts parts;
   private final Turn turn;
 
@@ -39,7 +41,10 @@ final class LogTarget {
   /** The file of the round that the next one goes on from. */
   private @Nullable String lastRound;
 
+  private int rounds;
+
   private Set<String> recordFiles = Set.of();
+  private @Nullable Branches listedBranches;
   private int listedAtLevel;
   private List<Archive.Snapshot> all = List.of();
   private List<Archive.Snapshot> own = List.of();
@@ -65,7 +70,9 @@ final class LogTarget {
   void list(Archive archive) {
     ClusterMap map = parts.coordination().map();
     Set<String> files = archive.recordFiles();
-    if (files.equals(recordFiles) && map.featureLevel() == listedAtLevel) {
+    if (files.equals(recordFiles)
+        && map.featureLevel() == listedAtLevel
+        && Branches.in(archive.blobs()).equals(listedBranches)) {
       return;
     }
     all = archive.read(archive.idsWithScratch());
@@ -73,6 +80,10 @@ final class LogTarget {
     own = all.stream().filter(each -> branches.isOf(each, map)).toList();
     if (!own.isEmpty() && !branches.newest(map).contains(branch)) {
       join(new Branching(parts, archive));
+      if (!branch.equals(Branch.UNLABELLED)) {
+        list(archive); // Joining may have begun a branch, or set one aside.
+        return;
+      }
     }
     Stranded stranded = Stranded.among(all, branches, branch, map);
     if (!stranded.indexes().isEmpty()) {
@@ -86,6 +97,7 @@ final class LogTarget {
                 each -> each.problem() == null && branches.numberOf(each.id()) == branch.number())
             .toList();
     recordFiles = files;
+    listedBranches = branches;
     listedAtLevel = map.featureLevel();
   }
 
@@ -109,21 +121,13 @@ final class LogTarget {
    * the global state.
    */
   void append(Archive archive, List<Log.Round> pieces, List<Revision> global, long firstMillis) {
-    var branching = new Branching(parts, archive);
     if ((lastRound != null && archive.blobs().read(lastRound, 0, 1) == null)
-        || branching.wentBackTo(branch, announcedMillis).isPresent()) {
-      throw new Outdated();
-    }
-    // Empty servers under an old map are no witnesses, but their marks give them away.
-    if (!branch.equals(Branch.UNLABELLED)
-        && pieces.getFirst().parts().stream()
-            .flatMap(part -> part.stretches().stream())
-            .anyMatch(this::usesMarksAgain)) {
-      var _ = branching.giveUp(branch, 0, announcedMillis);
+        || !parts.witnesses().know(branch, announcedMillis)
+        || (rounds++ < ROUNDS_WATCHED && !new Branching(parts, archive).goesOn(branch))) {
       throw new Outdated();
     }
     long lastMillis = firstMillis + pieces.size() - 1;
-    branching.announce(branch, lastMillis);
+    parts.witnesses().announce(branch, lastMillis);
     announcedMillis = lastMillis;
     store(archive, wantedOf(global), firstMillis);
     for (int i = 0; i < pieces.size(); i++) {
@@ -132,18 +136,11 @@ final class LogTarget {
     }
   }
 
-  /** A group that lost writes falls too, but takes its next write in a later epoch. */
-  private boolean usesMarksAgain(Stretch stretch) {
-    return stretch.falls()
-        && parts.coordination().latest().join().groupOf(stretch.range().first()).epoch()
-            <= stretch.from().epoch();
-  }
-
   /** Stores whatever is new in the global state, at a time when no index has a round. */
   void appendGlobal(Archive archive, List<Revision> global, long millis) {
     List<Revision> wanted = wantedOf(global);
     if (!shippedGlobal.containsAll(wanted)) {
-      if (new Branching(parts, archive).wentBackTo(branch, announcedMillis).isPresent()) {
+      if (!parts.witnesses().know(branch, announcedMillis)) {
         throw new Outdated();
       }
       store(archive, wanted, millis);

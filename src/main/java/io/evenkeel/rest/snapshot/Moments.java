@@ -62,16 +62,25 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
       @Nullable String sequel,
       int branch,
       String definition,
-      long millis,
+      Replay.Goal goal,
       long deletedMillis,
       long liveMillis) {}
 
+  /**
+   * Where a restore takes each index.
+   *
+   * @param returns for {@code latest}, the branches that have begun since the snapshot
+   */
+  record Found(List<Moment> moments, List<Branch> returns) {}
+
   /** Throws a 400 unless the log can bring them all to that time, which may be {@code latest}. */
-  List<Moment> find(List<Manifest.Index> indexes, @Nullable String until, Permit client) {
+  Found find(List<Manifest.Index> indexes, @Nullable String until, Permit client) {
     List<Moment> asStored =
-        Lists.map(indexes, index -> new Moment(index, null, 0, index.definition(), 0, 0, 0));
+        Lists.map(
+            indexes,
+            index -> new Moment(index, null, 0, index.definition(), Replay.Goal.at(0), 0, 0));
     if (until == null) {
-      return asStored;
+      return new Found(asStored, List.of());
     }
     Archive archive = parts.archive(job.repository().writable());
     long endMillis = requireNonNull(snapshot(archive).end()).millis();
@@ -89,23 +98,25 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
         latest || asked <= parts.time().millis(),
         () -> latest ? heirs.haveOpenedAsIn(map) : heirs.areKnownAt(asked),
         client);
-    long millis =
+    Replay.Goal goal =
         latest
             ? latest(
                 Lists.map(indexes, index -> heirs.shippedAt(index, asked)),
                 endMillis,
                 archive,
                 client)
-            : asked;
+            : Replay.Goal.at(asked);
+    long millis = goal.millis();
+    List<Branch> returns = latest ? heirs.laterBranches() : List.of();
     if (latest && heirs.mayBeUsedLater()) {
       throw ApiException.badRequest(
           "the cluster was put back from old disks, and may have taken writes before its log was on. Name a moment: the history that was given up ends at "
               + Instant.ofEpochMilli(
                   Math.max(endMillis, Math.min(millis, heirs.latestGivenUpMillis()))));
     }
-    if (millis < endMillis) {
+    if (goal.cutMillis() < endMillis) {
       if (latest) {
-        return asStored;
+        return new Found(asStored, returns);
       }
       throw ApiException.badRequest(
           "[until] is before %s, when %s ended. Choose an earlier snapshot"
@@ -113,15 +124,16 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     }
     List<Heirs.Source> sources =
         Lists.map(
-            indexes, index -> latest ? heirs.shippedAt(index, millis) : heirs.at(index, millis));
+            indexes,
+            index -> latest ? heirs.shippedAt(index, goal.cutMillis()) : heirs.at(index, millis));
     for (Heirs.Source source : sources) {
-      if (millis < source.firstMillis()) {
+      if (goal.cutMillis() < source.firstMillis()) {
         throw ApiException.badRequest(
             "[%s] had no log here from its restore, or its return from old disks, until %s. Choose an earlier or a later moment"
                 .formatted(source.index().id().name(), Instant.ofEpochMilli(source.firstMillis())));
       }
     }
-    Replays replays = replays(sources, millis);
+    Replays replays = replays(sources, goal);
     boolean givenUp = sources.stream().allMatch(source -> !heirs.branchesAfter(source).isEmpty());
     awaitLog(
         replays::read,
@@ -151,20 +163,22 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
         refuseIfReplaced(sources.get(i), millis, heirs, successors);
       }
     }
-    return IntStream.range(0, indexes.size())
-        .mapToObj(
-            i -> {
-              Replay replay = replays.all().get(i);
-              return new Moment(
-                  indexes.get(i),
-                  sources.get(i).sequel(),
-                  sources.get(i).branch(),
-                  replay.definition(),
-                  millis,
-                  replay.deletedMillis(),
-                  replay.liveMillis());
-            })
-        .toList();
+    List<Moment> moments =
+        IntStream.range(0, indexes.size())
+            .mapToObj(
+                i -> {
+                  Replay replay = replays.all().get(i);
+                  return new Moment(
+                      indexes.get(i),
+                      sources.get(i).sequel(),
+                      sources.get(i).branch(),
+                      replay.definition(),
+                      goal,
+                      replay.deletedMillis(),
+                      replay.liveMillis());
+                })
+            .toList();
+    return new Found(moments, returns);
   }
 
   /** Whether this cluster is still shipping every index that falls short. */
@@ -186,27 +200,43 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
     }
   }
 
-  private static Replays replays(List<Heirs.Source> sources, long untilMillis) {
+  /** Says in a reply which periods' writes the cluster gave up when it began those branches. */
+  static void nameGivenUp(List<Branch> returns, ObjectNode reply) {
+    var numbers = new HashSet<Integer>();
+    for (Branch branch : returns) {
+      if (numbers.add(branch.number())) {
+        ObjectNode period = reply.withArrayProperty("given_up").addObject();
+        if (branch.keptMillis() != 0) {
+          period.put("from", Instant.ofEpochMilli(branch.keptMillis()).toString());
+        }
+        period.put("until", Instant.ofEpochMilli(branch.givenUpMillis()).toString());
+      }
+    }
+  }
+
+  private static Replays replays(List<Heirs.Source> sources, Replay.Goal goal) {
     var branches = new HashMap<IndexId, Integer>();
     sources.forEach(source -> branches.put(source.index().id(), source.branch()));
     return new Replays(
-        Lists.map(sources, Heirs.Source::index),
-        index -> branches.getOrDefault(index, 0),
-        untilMillis);
+        Lists.map(sources, Heirs.Source::index), index -> branches.getOrDefault(index, 0), goal);
   }
 
-  private long latest(List<Heirs.Source> sources, long endMillis, Archive archive, Permit client) {
-    Replays replays = replays(sources, Long.MAX_VALUE);
+  private Replay.Goal latest(
+      List<Heirs.Source> sources, long endMillis, Archive archive, Permit client) {
+    Replays replays = replays(sources, Replay.Goal.END);
     awaitLog(
         replays::read,
         archive,
         true,
-        () -> !replays.areCutShort(endMillis) && !replays.areWithinScan(),
+        () -> !replays.areCutShort(endMillis) && !replays.awaitExactEnd(),
         client);
     if (replays.areCutShort(endMillis)) {
       throw replays.shortfall();
     }
-    return replays.latestMillis();
+    return parts.coordination().map().featureLevel() < Replay.Goal.LEVEL
+        ? Replay.Goal.at(replays.latestMillis())
+        : replays.end(
+            sources.stream().mapToLong(Heirs.Source::firstMillis).reduce(endMillis, Math::max));
   }
 
   /** The last writes of an index with one of these names may be on their way, or its sequel. */
@@ -236,7 +266,10 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
       List<Manifest.Index> indexes, long millis, Archive archive, Permit client) {
     ClusterMap map = parts.coordination().map();
     Branches branches = Branches.in(archive.blobs());
-    if (branches.newest(map).isEmpty() || !branches.isOf(snapshot(archive), map)) {
+    List<Branch> rivals = branches.rivalsOf(map);
+    if (branches.newest(map).isEmpty()
+        || !branches.isOf(snapshot(archive), map)
+        || (!rivals.isEmpty() && millis <= rivals.getLast().givenUpMillis())) {
       return;
     }
     Branch branch = new Branching(parts, archive).join();
@@ -281,7 +314,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
   private static void refuseIfForgotten(Replay replay) {
     if (Log.isForgotten(replay.definition())) {
       throw ApiException.badRequest(
-          "too many changes were unshipped, so the definition of [%s] is %s. Choose a later moment"
+          "too many changes were unshipped, or no server that saw one is left, so the definition of [%s] is %s. Choose a later moment"
               .formatted(replay.base().id().name(), replay.definition()));
     }
   }
@@ -338,7 +371,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
   }
 
   /** The index with more layers, which stay until {@link #discard}. The routers share the work. */
-  Manifest.Index fold(SnapshotId source, Manifest.Index index, long untilMillis, Turn turn) {
+  Manifest.Index fold(SnapshotId source, Manifest.Index index, Replay.Goal goal, Turn turn) {
     Archive archive = parts.archive(job.repository());
     archive.begin(
         scratch(), new Archive.Start(parts.time().millis(), List.of(), false, "{}", 0, List.of()));
@@ -365,13 +398,13 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
                       fold(
                           piece,
                           byRange.getOrDefault(piece.range(), List.of()),
-                          untilMillis,
+                          goal.cutMillis(),
                           turn)));
           held.clear();
         };
     List<String> rounds = rounds(archive, _ -> true);
     Branches branches = Branches.in(archive.blobs());
-    var replay = new Replay(index, untilMillis);
+    var replay = new Replay(index, goal);
     var _ =
         replay
             .run(

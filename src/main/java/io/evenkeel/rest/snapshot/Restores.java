@@ -105,19 +105,19 @@ record Restores(SnapshotParts parts, Repositories repositories) {
                 .orElseThrow(() -> Snapshots.missing(repository, name)));
     Manifest manifest;
     GlobalState.Stored state;
-    List<Moments.Moment> moments;
+    Moments.Found found;
     try {
       manifest = archive.manifest(job.snapshot());
       List<Manifest.Index> chosen = choose(manifest, body);
       archive.requireLayers(new Manifest(chosen, List.of()));
-      moments = new Moments(parts, job).find(chosen, options.get("until"), request.permit());
-      state = global ? new GlobalState(parts).read(job, manifest, moments) : null;
+      found = new Moments(parts, job).find(chosen, options.get("until"), request.permit());
+      state = global ? new GlobalState(parts).read(job, manifest, found.moments()) : null;
     } catch (Damage damage) {
       throw refusal(job, Snapshots.whyUnrestored(parts, job, damage));
     }
     // An alias goes to the first that had it, so an index comes before any that it outlived.
     List<RestoredIndexes.Plan> unlisted =
-        moments.stream()
+        found.moments().stream()
             .sorted(Comparator.comparingLong(Moments.Moment::deletedMillis).reversed())
             .map(moment -> plan(job, moment, options))
             .toList();
@@ -153,6 +153,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
       throw refusal(job, ABANDONED);
     }
     ObjectNode reply = waits ? await(job, created, client) : accepted(job, created);
+    Moments.nameGivenUp(found.returns(), reply);
     if (!leftOut.isEmpty()) {
       reply.putPOJO("left_out", leftOut);
     }
@@ -223,7 +224,8 @@ record Restores(SnapshotParts parts, Repositories repositories) {
             job.snapshot().name(),
             moment.sequel(),
             index.id().name(),
-            moment.millis(),
+            moment.goal().millis(),
+            moment.goal().lastRound(),
             aliases,
             new RestoredIndexes.Origin(renaming, moment.deletedMillis()),
             0,

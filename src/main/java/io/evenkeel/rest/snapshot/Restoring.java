@@ -10,6 +10,7 @@ import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.Batches;
 import io.evenkeel.snapshot.Damage;
 import io.evenkeel.snapshot.Manifest;
+import io.evenkeel.snapshot.Replay;
 import io.evenkeel.snapshot.SideBySide;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.work.Work;
@@ -124,14 +125,14 @@ final class Restoring {
   }
 
   private void fill(OpenIndex target, Manifest.Index stored) {
-    long untilMillis = RestoredIndexes.noteOf(target).untilMillis();
+    RestoredIndexes.Note note = RestoredIndexes.noteOf(target);
+    long untilMillis = note.untilMillis();
+    var goal = new Replay.Goal(untilMillis, note.lastRound());
     Manifest.Index source =
         untilMillis == 0
             ? stored
             : turn.persist(
-                () ->
-                    new Moments(parts, turn.job())
-                        .fold(snapshotOf(target), stored, untilMillis, turn));
+                () -> new Moments(parts, turn.job()).fold(snapshotOf(target), stored, goal, turn));
     // Another router may have cut the same moment into other batches.
     if (target.id() > cursor.indexId || untilMillis != 0) {
       cursor = new Cursor(cursor.lanes, target.id(), 0, 0);

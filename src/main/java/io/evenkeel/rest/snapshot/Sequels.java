@@ -165,7 +165,7 @@ record Sequels(SnapshotParts parts, Turn turn) {
               branch,
               new Archive.Start(parts.time().millis(), heirs, false, "{}", 0, ids),
               ids.contains(turn.job().snapshot()) ? turn.job().snapshot() : ids.getLast(),
-              Map::of);
+              _ -> Map.of());
     }
   }
 }

@@ -214,14 +214,14 @@ final class Shipping {
     // A snapshot that is about to end may begin the log of an index that is deleted by then.
     Set<SnapshotId> taking = parts.jobs().snapshotsBeingTaken();
     target.list(archive);
-    target.all().forEach(each -> lastNameMillis = Math.max(lastNameMillis, each.startMillis()));
+    target.all().forEach(each -> lastNameMillis = Math.max(lastNameMillis, each.lastMillis()));
     followed.retainAll(Set.copyOf(Lists.map(target.snapshots(), Archive.Snapshot::id)));
     if (!resumed) {
       resume(archive, log);
       resumed = true;
     }
     followSnapshots(archive);
-    long millis = Math.max(parts.time().millis(), lastNameMillis + 1);
+    long millis = Math.max(parts.time().millis(), lastNameMillis + Log.ROUND_GAP_MILLIS);
     lastNameMillis = millis;
     ClusterMap map = parts.coordination().map();
     List<IndexId> deleted =
@@ -372,6 +372,7 @@ final class Shipping {
           try {
             Manifest.Index stored = archive.manifest(snapshot.id()).index(index).orElseThrow();
             definitions.putIfAbsent(index, stored.definition());
+            earlier.wasStored(stored, snapshot.startMillis());
             shipped.merge(
                 index,
                 Lists.map(stored.pieces(), piece -> new Shipped(piece.range(), piece.mark())),

@@ -44,6 +44,10 @@ record SnapshotParts(
     return folders.awaitsWriter(repository, archive.blobs()) ? List.of() : archive.ids();
   }
 
+  Witnesses witnesses() {
+    return new Witnesses(coordination, calls);
+  }
+
   int batchesAtOnce() {
     return BATCHES_PER_ROUTER * routers.get().size();
   }

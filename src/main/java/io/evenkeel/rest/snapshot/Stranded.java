@@ -8,7 +8,12 @@ import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
+import io.evenkeel.snapshot.Damage;
 import io.evenkeel.snapshot.IndexId;
+import io.evenkeel.snapshot.Log;
+import io.evenkeel.snapshot.Manifest;
+import io.evenkeel.snapshot.Replay;
+import io.evenkeel.snapshot.Replays;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.work.Work;
 import java.util.List;
@@ -23,7 +28,10 @@ import java.util.stream.Stream;
  * @param bases the snapshots that are to lead to it
  */
 record Stranded(Branch branch, List<IndexId> indexes, List<SnapshotId> bases) {
-  /** What the sequel notes of each: whether it had taken a write since the disks came back. */
+  /**
+   * What the sequel notes of each: whether it had taken a write since the disks came back, or lost
+   * none.
+   */
   enum Writes {
     SOME,
     NONE,
@@ -71,10 +79,10 @@ record Stranded(Branch branch, List<IndexId> indexes, List<SnapshotId> bases) {
             branch,
             new Archive.Start(parts.time().millis(), indexes, false, "{}", 0, bases),
             bases.getLast(),
-            () -> writesByName(parts, turn));
+            stored -> writesByName(stored, parts, turn));
   }
 
-  private Map<String, String> writesByName(SnapshotParts parts, Turn turn) {
+  private Map<String, String> writesByName(Manifest stored, SnapshotParts parts, Turn turn) {
     Map<IndexId, List<Boolean>> written =
         Leaders.cover(
             indexes,
@@ -100,9 +108,39 @@ record Stranded(Branch branch, List<IndexId> indexes, List<SnapshotId> bases) {
     Writes unfound = dated ? Writes.NONE : Writes.UNKNOWN;
     var byName = new TreeMap<String, String>();
     for (IndexId index : indexes) {
-      boolean found = requireNonNull(written.get(index)).contains(true);
+      boolean found =
+          requireNonNull(written.get(index)).contains(true)
+              || (!dated && hasCaughtUp(index, stored, parts.archive(turn.job().repository())));
       byName.put(index.name(), (found ? Writes.SOME : unfound).name());
     }
     return byName;
+  }
+
+  /**
+   * Whether the index has taken as many writes as its last branch has. It has then either lost
+   * none, as after a plain upgrade, or been used since.
+   */
+  private boolean hasCaughtUp(IndexId index, Manifest stored, Archive archive) {
+    Archive.Snapshot last =
+        archive.read(archive.idsWithScratch()).stream()
+            .filter(each -> each.problem() == null && each.indexes().contains(index))
+            .reduce((_, later) -> later)
+            .orElse(null);
+    if (last == null || stored.index(index).isEmpty()) {
+      return false;
+    }
+    try {
+      var log = new Log(archive.blobs());
+      int number = Branches.in(archive.blobs()).numberOf(last.id());
+      var replays =
+          new Replays(
+              List.of(archive.manifest(last.id()).index(index).orElseThrow()),
+              _ -> number,
+              Replay.Goal.END);
+      replays.read(log, Log.since(last.startMillis(), log.rounds()));
+      return replays.all().getFirst().isWithin(stored.index(index).orElseThrow());
+    } catch (Damage _) {
+      return false;
+    }
   }
 }

@@ -48,7 +48,7 @@ final class Successors {
   private Timeline read(int branch) {
     ClusterMap map = parts.coordination().map();
     var timeline = new Timeline();
-    new GlobalLog(archive.blobs()).after(snapshot, branch).forEach(timeline::add);
+    new GlobalLog(archive.blobs()).after(snapshot, branch, true).forEach(timeline::add);
     Branches branches = Branches.in(archive.blobs());
     if (branches.isOf(snapshot, map)
         && branches.newest(map).stream().allMatch(newest -> newest.number() == branch)) {

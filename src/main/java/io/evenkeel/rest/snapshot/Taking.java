@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /** The job that takes a snapshot. A router that takes it over uploads everything again. */
 record Taking(SnapshotParts parts, Turn turn, Repository repository) {
@@ -51,7 +50,10 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
    * @param notes asked for once the listings are stored
    */
   void sequel(
-      Branch branch, Archive.Start start, SnapshotId base, Supplier<Map<String, String>> notes) {
+      Branch branch,
+      Archive.Start start,
+      SnapshotId base,
+      Function<Manifest, Map<String, String>> notes) {
     Archive archive = parts.archive(repository);
     SnapshotId id = SnapshotId.create(SnapshotId.SCRATCH).on(branch);
     turn.persistIn(() -> archive.begin(id, start));
@@ -65,7 +67,7 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
       archive.blobs().list(id.folder()).keySet().forEach(archive.blobs()::delete);
       throw e;
     }
-    Map<String, String> noted = notes.get();
+    Map<String, String> noted = notes.apply(manifest);
     turn.persistIn(() -> archive.finish(id, archive.store(id, manifest, noted, announceEnd(id))));
   }
 
@@ -190,13 +192,12 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
   /** Gives the time at which a snapshot ends. Throws unless it is still on its branch. */
   private long announceEnd(SnapshotId id) {
     Archive archive = parts.archive(repository);
-    var branching = new Branching(parts, archive);
     Branch own = Branches.in(archive.blobs()).of(id).orElse(Branch.UNLABELLED);
-    if (branching.join().number() != own.number()) {
+    if (new Branching(parts, archive).join().number() != own.number()) {
       throw ApiException.notFound("the cluster was put back from old disks meanwhile");
     }
     long millis = parts.time().millis();
-    branching.announce(own, millis);
+    parts.witnesses().announce(own, millis);
     return millis;
   }
 

@@ -21,10 +21,17 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The clock that dates what goes into a log. It is this node's wall clock, unless most of a panel
@@ -33,21 +40,37 @@ import java.util.stream.Stream;
  * Readings run on with the monotonic clock, so a jump here is outvoted at once. Thread-safe.
  */
 public final class AgreedClock implements InstantSource {
+  private static final Logger LOG = LoggerFactory.getLogger(AgreedClock.class);
+
   private static final int LEVEL = 16;
   private static final int PANEL = 5;
   private static final int FEWEST_TO_OUTVOTE = 2;
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final long TOLERANCE_NANOS = Duration.ofMillis(20).toNanos();
 
+  /** Writes that were dated in a dispute may be in any round until the longest interval is over. */
+  private static final Duration DISPUTE_LASTS = Duration.ofSeconds(65);
+
+  /** How far the clocks that half of the panel has are behind this one, and how far ahead. */
+  public record Dispute(long behindMillis, long aheadMillis) {}
+
   @Since(LEVEL)
   record AskWallTime() implements NodeRequest<WallTime> {}
 
-  /** What a server's own clock says, in microseconds since 1970. */
+  /**
+   * What a server's own clock says, in microseconds since 1970.
+   *
+   * @param outvoted whether it dates nothing by that
+   */
   @Since(LEVEL)
-  public record WallTime(long micros) {}
+  public record WallTime(long micros, @Since(17) Boolean outvoted) {
+    public WallTime {
+      outvoted = Objects.requireNonNullElse(outvoted, false);
+    }
+  }
 
   /** A peer's time, at some point between two readings of the monotonic clock here. */
-  private record Reading(Instant time, long askedNanos, long answeredNanos) {
+  private record Reading(Instant time, long askedNanos, long answeredNanos, boolean outvoted) {
     Instant at(long nowNanos) {
       return time.plusNanos(nowNanos - answeredNanos + (answeredNanos - askedNanos) / 2);
     }
@@ -70,7 +93,7 @@ public final class AgreedClock implements InstantSource {
     Reading or(Reading next, long nowNanos) {
       return errorNanos(nowNanos) < next.errorNanos(nowNanos)
               && next.judge(at(nowNanos), nowNanos) == 0
-          ? this
+          ? new Reading(time, askedNanos, answeredNanos, next.outvoted)
           : next;
     }
   }
@@ -80,10 +103,16 @@ public final class AgreedClock implements InstantSource {
   private final InstantSource own;
   private final Map<String, Reading> readingsByMachine = new ConcurrentHashMap<>();
   private volatile boolean votes;
+  private volatile @Nullable Long disputedNanos;
+
+  /** The polls in a row that have asked the same machines. Each has had time to answer from 2. */
+  private volatile int polls;
 
   // Confined to the loop.
   private ClusterMap map = ClusterMap.EMPTY;
   private boolean polling;
+  private boolean disputed;
+  private Set<String> asked = Set.of();
 
   private AgreedClock(Calls calls, Loop loop, InstantSource own) {
     this.calls = calls;
@@ -96,17 +125,24 @@ public final class AgreedClock implements InstantSource {
    */
   public static AgreedClock start(Calls calls, Loop loop, MapSource maps, InstantSource own) {
     var clock = new AgreedClock(calls, loop, own);
-    calls.serve(
-        AskWallTime.class,
-        Runnable::run,
-        _ ->
-            completedFuture(new WallTime(ChronoUnit.MICROS.between(Instant.EPOCH, own.instant()))));
+    calls.serve(AskWallTime.class, Runnable::run, _ -> completedFuture(clock.wallTime()));
     maps.subscribe(loop, clock::follow);
     return clock;
   }
 
+  private WallTime wallTime() {
+    boolean outvoted = vote().outvoted;
+    return new WallTime(ChronoUnit.MICROS.between(Instant.EPOCH, own.instant()), outvoted);
+  }
+
   @Override
   public Instant instant() {
+    return vote().time;
+  }
+
+  private record Verdict(Instant time, boolean outvoted) {}
+
+  private Verdict vote() {
     // A pause between the two readings must not pass for a jump.
     long beforeNanos = loop.nowNanos();
     Instant time = own.instant();
@@ -122,7 +158,7 @@ public final class AgreedClock implements InstantSource {
     int panel = peers.size() + (voting ? 1 : 0);
     int against = Math.max(ahead, behind);
     if (against < FEWEST_TO_OUTVOTE || 2 * against <= panel) {
-      return time;
+      return new Verdict(time, false);
     }
     List<Instant> all =
         Stream.concat(
@@ -131,7 +167,28 @@ public final class AgreedClock implements InstantSource {
             .sorted()
             .toList();
     // Of two in the middle, the one nearer to this clock.
-    return all.get(ahead > behind ? panel / 2 : (panel - 1) / 2);
+    return new Verdict(all.get(ahead > behind ? panel / 2 : (panel - 1) / 2), true);
+  }
+
+  /** Present while half of the panel is against this clock, so that nobody is outvoted. */
+  public Optional<Dispute> dispute() {
+    long beforeNanos = loop.nowNanos();
+    Instant time = own.instant();
+    long nowNanos = loop.nowNanos();
+    List<Reading> peers = List.copyOf(readingsByMachine.values());
+    LongSummaryStatistics others =
+        peers.stream()
+            .filter(each -> !each.outvoted)
+            .filter(each -> each.judge(time, nowNanos) > 0 || each.judge(time, beforeNanos) < 0)
+            .mapToLong(each -> Duration.between(time, each.at(nowNanos)).toMillis())
+            .summaryStatistics();
+    if (votes && polls >= 2 && 2 * others.getCount() == peers.size() + 1) {
+      disputedNanos = nowNanos;
+      return Optional.of(new Dispute(Math.max(0, -others.getMin()), Math.max(0, others.getMax())));
+    }
+    return Optional.ofNullable(disputedNanos)
+        .filter(nanos -> nowNanos - nanos < DISPUTE_LASTS.toNanos())
+        .map(_ -> new Dispute(0, 0));
   }
 
   private void follow(ClusterMap next) {
@@ -159,6 +216,13 @@ public final class AgreedClock implements InstantSource {
     if (heard == peers.size() || heard + (votes ? 1 : 0) > FEWEST_TO_OUTVOTE) {
       readingsByMachine.keySet().retainAll(peers.keySet());
     }
+    polls = peers.keySet().equals(asked) ? Math.min(2, polls + 1) : 1;
+    asked = peers.keySet();
+    boolean wasDisputed = disputed;
+    disputed = dispute().isPresent();
+    if (disputed && !wasDisputed) {
+      LOG.warn("The machines' clocks disagree, so no log can be restored to a moment in this time");
+    }
     peers.forEach(this::read);
     if (polling) {
       loop.schedule(PERIOD, this::poll);
@@ -177,7 +241,8 @@ public final class AgreedClock implements InstantSource {
                       new Reading(
                           Instant.EPOCH.plus(reply.micros, ChronoUnit.MICROS),
                           askedNanos,
-                          nowNanos);
+                          nowNanos,
+                          reply.outvoted);
                   readingsByMachine.merge(machine, reading, (old, next) -> old.or(next, nowNanos));
                 });
   }

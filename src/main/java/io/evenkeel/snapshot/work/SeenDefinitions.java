@@ -2,6 +2,7 @@ package io.evenkeel.snapshot.work;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.NodeRequest;
@@ -43,11 +44,16 @@ public final class SeenDefinitions {
   public record Revisions(List<Revision> all) {}
 
   private final KeptRevisions<Revision> kept;
+  private final Address self;
   private final Timeline timeline = new Timeline();
   private ClusterMap noted = ClusterMap.EMPTY;
   private long version;
 
-  private SeenDefinitions(RecordStore store) {
+  /** That of the last map in this run, or 0. */
+  private long seenVersion;
+
+  private SeenDefinitions(RecordStore store, Address self) {
+    this.self = self;
     kept =
         new KeptRevisions<>(
             store, Revision.class, each -> new long[] {each.mapVersion(), Hashes.of(each.key())});
@@ -59,7 +65,7 @@ public final class SeenDefinitions {
 
   public static void serve(
       Calls calls, Loop loop, MapSource maps, RecordStore store, InstantSource time) {
-    var seen = new SeenDefinitions(store);
+    var seen = new SeenDefinitions(store, calls.self());
     maps.subscribe(loop, map -> seen.note(map, time.millis()));
     calls.serve(
         AskRevisions.class,
@@ -82,16 +88,25 @@ public final class SeenDefinitions {
   }
 
   private synchronized void note(ClusterMap map, long nowMillis) {
+    boolean late = seenVersion == 0 || (map.version() > seenVersion + 1 && isAway(map));
+    seenVersion = Math.max(seenVersion, map.version());
     if (map.version() > version && map.featureLevel() >= LEVEL && Timeline.mayDiffer(noted, map)) {
       var before = new LinkedHashSet<>(timeline.all());
       if (!before.isEmpty() || hasRepository(map)) {
         timeline.note(map, nowMillis);
+        if (late) {
+          timeline.markLate(map.version(), nowMillis);
+        }
         timeline.trim(map);
       }
       kept.replace(before, new LinkedHashSet<>(timeline.all()));
       noted = map;
       version = map.version();
     }
+  }
+
+  private boolean isAway(ClusterMap map) {
+    return map.servers().stream().noneMatch(each -> each.live() && each.address().equals(self));
   }
 
   private synchronized Revisions answer(AskRevisions ask) {

@@ -11,6 +11,7 @@ import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.snapshot.HashRange;
 import io.evenkeel.snapshot.Item;
 import io.evenkeel.snapshot.Mark;
+import io.evenkeel.snapshot.Replay;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.store.Edit;
@@ -24,13 +25,19 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * A server's part in a round of the log. It ships writes from its {@link EntryHistory}. If that
  * lacks some, as in a new member, another member ships them, and if all lack them, a scan of the
  * record store finds them.
  */
-public record Shipper(LocalCopies copies, EntryHistory history, Members members, InstantSource time)
+public record Shipper(
+    LocalCopies copies,
+    EntryHistory history,
+    Members members,
+    InstantSource time,
+    Supplier<Optional<AgreedClock.Dispute>> disputes)
     implements Workshop.Worker<Work.Ship> {
   /** Has a server {@link #recall}. It blocks, and throws if that does not answer. */
   @FunctionalInterface
@@ -40,6 +47,9 @@ public record Shipper(LocalCopies copies, EntryHistory history, Members members,
 
   /** Follows every write, since a deleted index takes no more. */
   private static final Mark END = new Mark(Long.MAX_VALUE, 0);
+
+  /** A write that is dated further ahead than this shows that a clock has gone back. */
+  private static final long CLOCK_SLACK_MILLIS = 1_000;
 
   /** Whether some repository takes a log. */
   public static boolean isNeededBy(ClusterMap map) {
@@ -69,7 +79,10 @@ public record Shipper(LocalCopies copies, EntryHistory history, Members members,
     ClusterMap map = copies.maps().get();
     boolean deleted = map.hasDeleted(tail.indexId());
     // Read before the lease is checked. Another write may yet be applied in this millisecond.
-    long throughMillis = deleted ? Long.MAX_VALUE : time.millis() - 1;
+    long throughMillis =
+        deleted
+            ? Long.MAX_VALUE
+            : time.millis() - 1 - dispute().map(AgreedClock.Dispute::behindMillis).orElse(0L);
     var alone =
         new Work.Ship(round.repository(), round.someFile(), round.roundMillis(), List.of(tail));
     var wanted = new Work.Recall(alone, copies.stateOf(tail.range()), throughMillis);
@@ -147,7 +160,25 @@ public record Shipper(LocalCopies copies, EntryHistory history, Members members,
         .findFirst();
   }
 
-  private static Stretch end(Work.Recall wanted, Stretch.Writer out, long blurredUntilMillis) {
+  /** At an earlier level, {@code latest} would stop at the first stretch that one has blurred. */
+  private Optional<AgreedClock.Dispute> dispute() {
+    return disputes.get().filter(_ -> canBlur());
+  }
+
+  private boolean canBlur() {
+    return copies.maps().get().featureLevel() >= Replay.Goal.LEVEL;
+  }
+
+  /** Until when the clocks leave the times of a stretch's writes in doubt, or 0. */
+  private long doubtedUntilMillis(Stretch.Writer out) {
+    long nowMillis = time.millis();
+    return Math.max(
+        dispute().map(dispute -> nowMillis + dispute.aheadMillis()).orElse(0L),
+        canBlur() && out.latestMillis() > nowMillis + CLOCK_SLACK_MILLIS ? out.latestMillis() : 0);
+  }
+
+  private Stretch end(Work.Recall wanted, Stretch.Writer out, long scannedMillis) {
+    long blurredUntilMillis = Math.max(scannedMillis, doubtedUntilMillis(out));
     Work.Tail tail = wanted.tail();
     Mark to =
         wanted.throughMillis() == Long.MAX_VALUE ? END : Mark.of(wanted.state(), tail.indexId());

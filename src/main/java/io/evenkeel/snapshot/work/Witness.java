@@ -9,7 +9,6 @@ import io.evenkeel.snapshot.Branch;
 import io.evenkeel.store.KeptTimes;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.wire.Since;
-import java.time.InstantSource;
 import java.util.HexFormat;
 
 /**
@@ -28,39 +27,26 @@ public final class Witness {
    * What a server knows of a branch.
    *
    * @param millis the time of the newest file that it has noted, or 0
-   * @param emptyMillis when it last started with no groups, or 0 if that is not known
+   * @param emptyMillis always 0. Level 16 has it for the time of the last start with no groups
    */
   @Since(Branch.LEVEL)
   public record Testimony(long millis, long emptyMillis) {}
 
-  /** The number under which the last empty start is kept. Labels have 48 bits. */
-  private static final long EMPTY_START = 1L << 48;
-
   private Witness() {}
 
-  public static void serve(
-      Calls calls, Loop loop, int featureLevel, RecordStore store, InstantSource time) {
+  public static void serve(Calls calls, Loop loop, RecordStore store) {
     var kept = new KeptTimes(store);
-    boolean empty = store.groups().isEmpty();
-    long emptyMillis = empty ? time.millis() : kept.millis(EMPTY_START);
-    // A start at an earlier level is before every branch.
-    if (empty && featureLevel >= Branch.LEVEL) {
-      loop.execute(
-          () -> {
-            var _ = kept.raise(EMPTY_START, emptyMillis);
-          });
-    }
     calls.serve(
         NoteFile.class,
         loop,
         note ->
             kept.raise(HexFormat.fromHexDigitsToLong(note.label), note.millis)
-                .thenApply(millis -> new Testimony(millis, emptyMillis)));
+                .thenApply(millis -> new Testimony(millis, 0)));
     calls.serve(
         AskNewestFile.class,
         loop,
         ask ->
             completedFuture(
-                new Testimony(kept.millis(HexFormat.fromHexDigitsToLong(ask.label)), emptyMillis)));
+                new Testimony(kept.millis(HexFormat.fromHexDigitsToLong(ask.label)), 0)));
   }
 }

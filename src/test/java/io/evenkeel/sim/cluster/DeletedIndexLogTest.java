@@ -125,7 +125,7 @@ class DeletedIndexLogTest {
       ok(
           "POST",
           "/_snapshot/r/s/_restore?wait_for_completion",
-          "{'until': '%s'}".formatted(moment));
+          "{'until': '%s', 'include_global_state': true}".formatted(moment));
       assertThat(ok("GET", "/jobs/_count", "").path("count").asInt()).isEqualTo(2);
     }
 

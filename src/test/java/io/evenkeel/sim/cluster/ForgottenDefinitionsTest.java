@@ -5,7 +5,9 @@ import static io.evenkeel.sim.cluster.SnapshotRun.REPOSITORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.http.SimHttp.Answer;
-import io.evenkeel.testing.KnownBug;
+import io.evenkeel.map.ServerInfo;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,7 +21,6 @@ class ForgottenDefinitionsTest {
   private long remembered;
 
   @Test
-  @KnownBug(value = "forgotten-definitions-are-guessed", failsAt = "a successor's moment")
   void theMomentsOfAForgottenSuccessorAreRefused() {
     play(
         run -> {
@@ -138,6 +139,50 @@ class ForgottenDefinitionsTest {
           assertThat(restored(run, "jobs", shipped, false)).doesNotContain("last");
           assertThat(restored(run, "jobs", "latest", false)).contains("last");
         });
+  }
+
+  @Test
+  void aChangeThatOnlyALateServerHasDatedLeavesItsMomentsUnknown() {
+    new BackupScript(
+            _ -> new SimCluster.Shape(1, 4, 1, 8, 3, 2),
+            run -> {
+              SimCluster cluster = run.cluster;
+              run.ok("PUT", "/quiet", "");
+              label(run, "first");
+              run.begin("1s");
+              long shipped = moment(run);
+              Runnable mount = run.unmount();
+              ServerProcess late = cluster.servers.getLast();
+              List<ServerProcess> others = List.copyOf(cluster.servers.subList(0, 3));
+              late.kill();
+              run.pass(10);
+              label(run, "second");
+              run.ok("PUT", "/_index_template/new", TEMPLATE);
+              unshipped = moment(run);
+              cluster.routers.forEach(RouterProcess::kill);
+              late.start();
+              IntStream.range(0, 2).forEach(_ -> cluster.addMachine());
+              run.pass(30);
+              others.forEach(each -> run.operator.drain(each, each.entryIn(cluster.map()).id()));
+              cluster.await(
+                  () ->
+                      cluster.map().servers().stream()
+                              .filter(each -> each.state() == ServerInfo.State.GONE)
+                              .count()
+                          == 3,
+                  SeededRun.RECOVERY_LIMIT,
+                  () -> "a server is not gone");
+              others.forEach(ServerProcess::kill);
+              mount.run();
+              run.restartRouters(_ -> {});
+
+              assertRefused(restore(run, "jobs", unshipped, false), "definition of [jobs]");
+              assertRefused(restore(run, "quiet", unshipped, true), "global state");
+              assertThat(restored(run, "quiet", unshipped, false)).contains("mappings");
+              assertThat(restored(run, "jobs", shipped, true)).contains("first");
+              assertThat(restored(run, "jobs", moment(run), true)).contains("second");
+            })
+        .run();
   }
 
   private static void label(BackupScript run, String label) {

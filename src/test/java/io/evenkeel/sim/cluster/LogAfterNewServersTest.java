@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
 import io.evenkeel.map.ServerInfo;
-import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -49,7 +48,6 @@ class LogAfterNewServersTest {
   }
 
   @Test
-  @KnownBug(value = "stale-survivor-passes-for-an-old-disk", failsAt = "shipped listings")
   void shippedWritesAreKeptIfTheOnlyServerLeftHadBeenDown() {
     play(
         run -> {

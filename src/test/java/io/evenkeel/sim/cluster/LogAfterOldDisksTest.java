@@ -3,11 +3,15 @@ package io.evenkeel.sim.cluster;
 import static io.evenkeel.sim.cluster.BackupScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.sim.SimDisk;
+import io.evenkeel.snapshot.Branch;
+import io.evenkeel.snapshot.Branches;
+import io.evenkeel.snapshot.Log;
 import io.evenkeel.store.MemoryDisk;
-import io.evenkeel.testing.KnownBug;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a log gives after its whole cluster was put back from a copy of its disks. */
 class LogAfterOldDisksTest {
+  private static final String UNLOGGED = "{'type': 'fs', 'settings': {'location': 'r'}}";
+
   /** The new run stays short of the old one's sequence numbers, reaches them, or passes them. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 6})
@@ -99,9 +105,6 @@ class LogAfterOldDisksTest {
   }
 
   @Test
-  @KnownBug(
-      value = "old-map-and-new-servers-hide-later-writes",
-      failsAt = "writes after the return")
   void anOldMapWithNewServersMixesNoHistories() {
     assertAnOldMapWithNewServersBeginsABranch(run -> run.ok("PUT", "/jobs/_alias/later", ""));
   }
@@ -311,9 +314,7 @@ class LogAfterOldDisksTest {
           run.begin("1s");
           long unlabelled = run.add(2);
           run.pass(3);
-          // A label that no branch has is as good as the random digits of an earlier release.
-          whileStopped(
-              run, () -> run.blobs().list("branches/").keySet().forEach(run.blobs()::delete));
+          whileStopped(run, () -> forgetBranches(run));
           run.pass(15);
           Runnable putBack = copyDisks(run);
           assertThat(ids(run, run.add(3))).containsExactly(1, 2, 3);
@@ -321,6 +322,159 @@ class LogAfterOldDisksTest {
           run.add(4);
           assertThat(ids(run, "latest")).containsExactly(1, 2, 4);
           assertThat(ids(run, unlabelled)).containsExactly(1, 2);
+        });
+  }
+
+  @Test
+  void aLogFromBeforeThereWereBranchesIsNotMixedWithALaterHistory() {
+    play(
+        run -> {
+          run.begin("1s");
+          Runnable putBack = copyDisks(run);
+          long givenUp = run.add(2);
+          run.pass(3);
+          stop(run);
+          forgetBranches(run);
+          run.unmounted(
+              () -> {
+                putBack.run();
+                whileStopped(run, () -> {});
+                whileStopped(run, () -> {});
+              });
+          run.add(3);
+          run.pass(25);
+          assertThat(ids(run, "latest")).containsExactly(1, 3);
+          assertThat(ids(run, givenUp)).containsExactly(1, 2);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUpgradeFromBeforeThereWereBranchesNeedsNoWriteToReachLatest(boolean hadLog) {
+    play(
+        run -> {
+          if (hadLog) {
+            run.register("1s");
+          } else {
+            run.ok("PUT", SnapshotRun.REPOSITORY, UNLOGGED);
+          }
+          run.snapshot();
+          run.add(2);
+          run.pass(3);
+          // That release saved nothing in its log's job, and dated no write without one.
+          run.ok("PUT", SnapshotRun.REPOSITORY, UNLOGGED);
+          whileStopped(run, () -> forgetBranches(run));
+          run.register("1s");
+          assertThat(ids(run, "latest")).containsExactly(1, 2);
+        });
+  }
+
+  @Test
+  void latestNamesThePeriodThatWasGivenUp() {
+    play(
+        run -> {
+          run.begin("1s");
+          assertThat(run.restore("latest").json().findValue("given_up")).isNull();
+          run.ok("DELETE", "/copy", "");
+          long kept = run.cluster.whole.time.millis();
+          run.pass(3);
+          Runnable putBack = copyDisks(run);
+          long lost = run.add(2);
+          run.pass(3);
+          putBack.run();
+          long used = run.add(3);
+
+          JsonNode periods = run.restore("latest").json().at("/snapshot/given_up");
+          assertThat(periods).hasSize(1);
+          assertThat(millisOf(periods.at("/0/from"))).isBetween(kept, lost);
+          assertThat(millisOf(periods.at("/0/until"))).isBetween(lost, used);
+        });
+  }
+
+  @Test
+  void anAcceptedRollbackOfEveryServerBeginsABranchThoughTheCoordinatorsKeptTheirDisks() {
+    play(
+        run -> {
+          run.begin("1s");
+          SimCluster cluster = run.cluster;
+          List<MemoryDisk> images =
+              cluster.servers.stream().map(each -> each.disk.backup()).toList();
+          long givenUp = run.add(2);
+          run.pass(3);
+          stop(run);
+          for (int i = 0; i < images.size(); i++) {
+            cluster.servers.get(i).disk = images.get(i);
+          }
+          start(run, cluster.servers);
+          run.pass(40);
+          run.ok("POST", "/_evenkeel/accept_rollback", "");
+          run.pass(30);
+          run.add(3);
+          run.pass(3);
+          assertThat(ids(run, "latest")).containsExactly(1, 3);
+          assertThat(ids(run, givenUp)).containsExactly(1, 2);
+        });
+  }
+
+  @Test
+  void roundsGoOnWhileTheCoordinatorsAreDown() {
+    play(
+        run -> {
+          run.begin("1s");
+          var coordinators = run.cluster.coordinators;
+          IntStream.range(0, coordinators.count()).forEach(coordinators::kill);
+          long moment = run.add(2);
+          run.pass(8);
+          var log = new Log(run.blobs());
+          assertThat(log.read(log.rounds().getLast()).parts().getFirst().throughMillis())
+              .isGreaterThan(moment);
+
+          IntStream.range(0, coordinators.count()).forEach(coordinators::start);
+          run.pass(15);
+          assertThat(ids(run, moment)).containsExactly(1, 2);
+          assertThat(Branches.in(run.blobs()).all()).hasSize(1);
+        });
+  }
+
+  @Test
+  void aCopyThatStartsBesideTheClusterDoesNotTakeItsLog() {
+    play(
+        run -> {
+          run.begin("1s");
+          long now = run.add(2);
+          Branch own = Branches.in(run.blobs()).all().getFirst();
+          Branch copys = own.next(1, own.beganMillis(), now, now);
+          copys.store(run.blobs());
+          long moment = run.add(3);
+          run.pass(3);
+
+          assertThat(Branches.in(run.blobs()))
+              .isEqualTo(new Branches(List.of(own, copys), List.of(copys)));
+          run.add(4);
+          assertThat(ids(run, moment)).containsExactly(1, 2, 3);
+          assertThat(ids(run, "latest")).containsExactly(1, 2, 3, 4);
+        });
+  }
+
+  @Test
+  void theCopyHasNoLogUntilTheOriginalHasStopped() {
+    play(
+        run -> {
+          run.begin("1s");
+          Runnable putBack = copyDisks(run);
+          long originals = run.add(2);
+          run.pass(3);
+          putBack.run();
+          run.add(3);
+          run.pass(15);
+          Branches.in(run.blobs()).all().getLast().setAside(run.blobs());
+          run.pass(15);
+
+          assertThat(run.get("/_cluster/health")).contains("yellow", "another running copy");
+          assertThat(run.restore("latest").status()).isEqualTo(409);
+          assertThat(ids(run, originals)).containsExactly(1, 2);
+          run.pass(300);
+          assertThat(ids(run, run.add(4))).containsExactly(1, 3, 4);
         });
   }
 
@@ -336,6 +490,15 @@ class LogAfterOldDisksTest {
           assertThat(ids(run, before)).containsExactly(1, 2);
           assertThat(ids(run, after)).containsExactly(1, 2, 3);
         });
+  }
+
+  /** A label that no branch has is as good as the random digits of an earlier release. */
+  private static void forgetBranches(BackupScript run) {
+    run.blobs().list("branches/").keySet().forEach(run.blobs()::delete);
+  }
+
+  private static long millisOf(JsonNode time) {
+    return Instant.parse(time.asText()).toEpochMilli();
   }
 
   /** Those of the listings that a restore gives. */

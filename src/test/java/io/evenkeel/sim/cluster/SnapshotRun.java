@@ -109,7 +109,9 @@ class SnapshotRun extends SeededRun {
     for (State state : states.subList(2, states.size())) {
       var stretches = new ArrayList<Stretch>();
       try {
-        assertThat(new Replay(index, state.millis).run(log, rounds, stretches::addAll)).isPresent();
+        assertThat(
+                new Replay(index, Replay.Goal.at(state.millis)).run(log, rounds, stretches::addAll))
+            .isPresent();
       } catch (ApiException refusal) {
         assertThat(refusal).hasMessageContaining("does not have the times");
         tally.count(REFUSED);

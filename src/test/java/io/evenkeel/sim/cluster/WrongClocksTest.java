@@ -3,7 +3,6 @@ package io.evenkeel.sim.cluster;
 import static io.evenkeel.sim.cluster.BackupScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -157,7 +156,6 @@ class WrongClocksTest {
   }
 
   @Test
-  @KnownBug(value = "fast-clock-makes-latest-skip-the-log", failsAt = "listings at latest")
   void latestHasTheLogThoughOneMachineCannotOutvoteAFastRouter() {
     new BackupScript(
             _ -> new SimCluster.Shape(1, 2, 1, 4, 2, 1),
@@ -167,6 +165,55 @@ class WrongClocksTest {
               assertLatestFollowsAFastRoutersSnapshot(run);
             })
         .run();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, -5, 3_600, -3_600})
+  void momentsAreRefusedWhileTwoMachinesDisagreeAndLatestHasEveryWrite(int seconds) {
+    new BackupScript(
+            _ -> new SimCluster.Shape(1, 2, 1, 4, 2, 1),
+            run -> {
+              var errors = run.cluster.whole.clockErrors;
+              run.begin("1s");
+              long before = run.add(2);
+              run.pass(3);
+              errors.put(run.cluster.servers.getFirst().address, Duration.ofSeconds(seconds));
+              run.pass(3);
+              IntStream.range(3, 40).forEach(run::add);
+              long during = run.add(40);
+              IntStream.range(41, 80).forEach(run::add);
+              run.pass(3);
+              assertThat(run.restoredUntil("latest")).as("while they disagree").isEqualTo(79);
+              run.ok("DELETE", "/copy", "");
+
+              errors.clear();
+              run.pass(10);
+              run.add(80);
+              run.pass(3);
+              assertThat(run.restore(during).toString()).contains("400", "the clocks disagreed");
+              assertThat(run.restoredUntil(before)).isEqualTo(2);
+              run.ok("DELETE", "/copy", "");
+              assertThat(run.restoredUntil("latest")).as("once they agree").isEqualTo(80);
+            })
+        .run();
+  }
+
+  @Test
+  void latestHasTheWritesFromBeforeAndAfterEveryClockWentBack() {
+    play(
+        run -> {
+          run.begin("1s");
+          var errors = run.cluster.whole.clockErrors;
+          run.cluster.servers.forEach(each -> errors.put(each.address, Duration.ofHours(1)));
+          run.pass(5);
+          run.add(2);
+          run.pass(3);
+          errors.clear();
+          run.pass(5);
+          run.add(3);
+          run.pass(3);
+          assertThat(run.restoredUntil("latest")).isEqualTo(3);
+        });
   }
 
   private static void assertLatestFollowsAFastRoutersSnapshot(BackupScript run) {

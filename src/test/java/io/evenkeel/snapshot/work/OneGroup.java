@@ -48,6 +48,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -258,7 +259,12 @@ final class OneGroup implements RecordReader, AutoCloseable {
             ++millis,
             List.of(new Work.Tail(1, HashRange.ALL, from)));
     List<Stretch> stretches =
-        new Shipper(copies, kept.history(), (_, _, _) -> new Work.Shipped(List.of()), time)
+        new Shipper(
+                copies,
+                kept.history(),
+                (_, _, _) -> new Work.Shipped(List.of()),
+                time,
+                Optional::empty)
             .run(ship, blobs, Permit.ALWAYS)
             .stretches();
     new Log(blobs)
@@ -284,7 +290,7 @@ final class OneGroup implements RecordReader, AutoCloseable {
   Set<String> restore(SnapshotId id, long untilMillis) {
     var log = new Log(blobs);
     var stretches = new ArrayList<Stretch>();
-    var replay = new Replay(indexOf(id), untilMillis);
+    var replay = new Replay(indexOf(id), Replay.Goal.at(untilMillis));
     var _ = replay.run(log, log.rounds(), stretches::addAll).orElseThrow(replay::shortfall);
     return restore(
         new Compactor()

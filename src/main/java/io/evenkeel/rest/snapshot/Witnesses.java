@@ -1,0 +1,137 @@
+package io.evenkeel.rest.snapshot;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.NotedFiles;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.NodeRequest;
+import io.evenkeel.runtime.Permit;
+import io.evenkeel.runtime.Platform;
+import io.evenkeel.snapshot.Branch;
+import io.evenkeel.snapshot.work.Witness;
+import io.evenkeel.snapshot.work.Witness.Testimony;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The servers and the coordinators, who note the time of each file of a {@link Branch} before it is
+ * written. So one who knows a branch's newest file proves that the cluster has its history. Every
+ * method blocks, and throws a 503 if too few answer.
+ */
+record Witnesses(Coordination coordination, Calls calls) {
+  private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** After this a file goes ahead on the servers' notes alone, and the coordinators take none. */
+  private static final Duration COORDINATORS_PATIENCE = Duration.ofSeconds(2);
+
+  /** Any one of them is enough later on, and one more would wait for a silent server of three. */
+  private static final int SERVERS_AWAITED = 2;
+
+  /** Has them note a file of that time. Call it before the file is written. */
+  void announce(Branch branch, long millis) {
+    if (branch.equals(Branch.UNLABELLED)) {
+      return;
+    }
+    var note = new Witness.NoteFile(branch.label(), millis);
+    if (ask(coordination.map(), note, heard -> heard.size() >= SERVERS_AWAITED).isEmpty()) {
+      throw unanswered();
+    }
+    if (coordination.map().featureLevel() >= NotedFiles.LEVEL && coordination.isCoordinated()) {
+      // A note that came later could reach disks that were put back meanwhile.
+      long endNanos = Platform.nanoTime() + COORDINATORS_PATIENCE.toNanos();
+      Permit inTime =
+          () -> Platform.nanoTime() - endNanos < 0 ? Permit.State.HOLDS : Permit.State.ENDED;
+      try {
+        var _ = coordination.submit(new Command.NoteFile(branch.label(), millis), inTime);
+      } catch (ApiException e) {
+        LOG.debug("The coordinators have not noted a file", e);
+      }
+    }
+  }
+
+  boolean know(Branch branch, long fileMillis) {
+    return wentBackTo(branch, fileMillis).isEmpty();
+  }
+
+  /** If none knows the branch's file of that time, gives the newest that some server knows. */
+  OptionalLong wentBackTo(Branch branch, long fileMillis) {
+    if (branch.equals(Branch.UNLABELLED)) {
+      return OptionalLong.empty();
+    }
+    ClusterMap map = coordination.map();
+    Map<Integer, Testimony> heard =
+        ask(map, new Witness.AskNewestFile(branch.label()), some -> newest(some) >= fileMillis);
+    if (newest(heard) >= fileMillis) {
+      return OptionalLong.empty();
+    }
+    // While a group is down, the coordinators may be about to hear that its disks went back.
+    if (heard.size() < map.servers().stream().filter(ServerInfo::live).count()
+        || map.groups().stream().anyMatch(group -> map.serving(group).isEmpty())) {
+      throw unanswered();
+    }
+    return map.featureLevel() >= NotedFiles.LEVEL && coordinatorsKnow(branch, fileMillis)
+        ? OptionalLong.empty()
+        : OptionalLong.of(newest(heard));
+  }
+
+  private boolean coordinatorsKnow(Branch branch, long fileMillis) {
+    Optional<Outcome.Rejected> refusal;
+    try {
+      refusal =
+          coordination.submit(new Command.RequireFile(branch.label(), fileMillis), Permit.ALWAYS);
+    } catch (ApiException _) {
+      throw unanswered();
+    }
+    if (refusal.filter(each -> each.reason() != Outcome.Reason.NOT_FOUND).isPresent()) {
+      throw unanswered();
+    }
+    return refusal.isEmpty();
+  }
+
+  private static long newest(Map<Integer, Testimony> heard) {
+    return heard.values().stream().mapToLong(Testimony::millis).max().orElse(0);
+  }
+
+  /** Asks every running server, and gives the answers by server as soon as they are enough. */
+  private Map<Integer, Testimony> ask(
+      ClusterMap map, NodeRequest<Testimony> request, Predicate<Map<Integer, Testimony>> enough) {
+    Map<Integer, Testimony> heard = new ConcurrentHashMap<>();
+    var over = new CompletableFuture<Boolean>();
+    List<CompletableFuture<Boolean>> asked =
+        map.servers().stream()
+            .filter(ServerInfo::live)
+            .map(
+                server ->
+                    calls
+                        .call(server.address(), request, TIMEOUT)
+                        .thenApply(
+                            reply -> {
+                              heard.put(server.id(), reply);
+                              return !over.isDone() && enough.test(heard) && over.complete(true);
+                            })
+                        .exceptionally(_ -> false))
+            .toList();
+    var _ = Futures.all(asked).thenRun(() -> over.complete(true));
+    var _ = over.join();
+    return heard;
+  }
+
+  private static ApiException unanswered() {
+    return ApiException.unanswered("too few nodes have said what they know of the repository");
+  }
+}
