@@ -56,6 +56,11 @@ public record DiskSpace(long freeBytes, long sizeBytes, @Since(16) Inodes inodes
     return reaches(FULL_PERCENT) ? Level.FULL : reaches(LOW_PERCENT) ? Level.LOW : Level.AMPLE;
   }
 
+  /** Whether it is full, or within 2% of that. */
+  public boolean isNearlyFull() {
+    return reaches(FULL_PERCENT - 2);
+  }
+
   private boolean reaches(int percent) {
     return reaches(percent, freeBytes, Math.min(sizeBytes, LARGEST_BYTES)) || inodesReach(percent);
   }

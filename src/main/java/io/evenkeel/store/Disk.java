@@ -111,6 +111,14 @@ public interface Disk extends AutoCloseable {
     return space();
   }
 
+  /** Whether what is only kept in case must go now, or writes would soon be refused. */
+  default boolean isNearlyFull() {
+    return space().isFull();
+  }
+
+  /** Notes that a large range was deleted, whose room must not wait for further writes. */
+  default void madeRoom() {}
+
   /** The room that the last {@link #space} counted as free, since a rewrite will give it back. */
   default long borrowedBytes() {
     return 0;

@@ -1,7 +1,6 @@
 package io.evenkeel.store;
 
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,15 +27,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EntryHistory {
   /**
-   * Entries are kept for this period and the next. One ends early if it has that many bytes, and
-   * late while a log is behind and the disk has ample room.
+   * Entries are kept for this period and the next. One ends early if it has {@link #PERIOD_BYTES}.
+   * None ends while a log needs the one before it, unless the disk is nearly full.
    */
   static final Duration PERIOD = Duration.ofMinutes(15);
 
   /** How far the clock that says what is shipped may be ahead of a leader's. */
   private static final Duration SKEW = Duration.ofMinutes(1);
 
-  private static final long PERIOD_BYTES = 1L << 30;
+  static final long PERIOD_BYTES = 1L << 30;
+
+  /** The disk and the logs are looked at after so many bytes, and at this interval. */
+  private static final long CHECK_BYTES = 1 << 20;
+
+  private static final Duration CHECK = Duration.ofSeconds(10);
+
   private static final int LINK_ROW = 0;
   private static final int ENTRY_ROW = 1;
 
@@ -57,6 +62,12 @@ public final class EntryHistory {
   private volatile long period = 1;
   private long lastUsedPeriod = -1;
   private long periodBytes;
+  private long previousBytes;
+  private long checkedBytes;
+  private Duration periodAge = Duration.ZERO;
+
+  /** No entry of the period before is later than this. It is 0 until the clock has a time. */
+  private long periodStartMillis;
 
   public EntryHistory(RecordStore store) {
     this.store = store;
@@ -75,9 +86,17 @@ public final class EntryHistory {
       if (oldest != null) {
         period = Keys.number(oldest.key(), 0) + 1;
         lastUsedPeriod = period;
+        // The counts of the earlier run are lost.
+        previousBytes = CHECK_BYTES;
+        periodBytes = CHECK_BYTES;
       }
     }
-    endPeriodLater(loop);
+    loop.every(
+        CHECK,
+        () -> {
+          periodAge = periodAge.plus(CHECK);
+          endPeriodIfDue();
+        });
   }
 
   /** Says how to find a time up to which no log needs any entry. */
@@ -103,8 +122,7 @@ public final class EntryHistory {
     if (entry.millis() == 0 || store.space().isFull()) {
       return _ -> List.of();
     }
-    endPeriodIfFull();
-    periodBytes += entry.bytes();
+    count(entry.bytes());
     lastUsedPeriod = period;
     byte[] key = key(period, group, depth, entry.point());
     var link = new EntryLink(entry.marks(), previous, previousMarks);
@@ -114,31 +132,38 @@ public final class EntryHistory {
             new Disk.Step.Put(Disk.Table.LOG, Keys.followedBy(key, ENTRY_ROW), row));
   }
 
-  private void endPeriodLater(Loop loop) {
-    long begun = period;
-    loop.schedule(
-        PERIOD,
-        () -> {
-          if (period == begun && !isAwaited()) {
-            endPeriod();
-          }
-          endPeriodLater(loop);
-        });
+  private void count(long bytes) {
+    if (periodBytes - checkedBytes >= CHECK_BYTES) {
+      endPeriodIfDue();
+    }
+    periodBytes += bytes;
   }
 
-  private boolean isAwaited() {
-    return shippedMillis.getAsLong() < nowMillis() - PERIOD.toMillis()
-        && store.space() == DiskSpace.Level.AMPLE;
+  private void endPeriodIfDue() {
+    checkedBytes = periodBytes;
+    periodStartMillis = periodStartMillis == 0 ? nowMillis() : periodStartMillis;
+    long shipped = shippedMillis.getAsLong();
+    boolean due = periodAge.compareTo(PERIOD) >= 0 || periodBytes >= PERIOD_BYTES;
+    boolean tight = lastUsedPeriod >= period - 1 && store.disk().isNearlyFull();
+    boolean overgrown =
+        previousBytes > 2 * PERIOD_BYTES || shipped < nowMillis() - PERIOD.toMillis();
+    if (tight ? due || overgrown : due && shipped >= periodStartMillis) {
+      endPeriod(tight && previousBytes >= CHECK_BYTES ? store.disk()::madeRoom : () -> {});
+    }
   }
 
-  private void endPeriod() {
+  private void endPeriod(Runnable whenDeleted) {
     long ended = period;
     if (lastUsedPeriod >= ended - 1) {
       var earlier = new Disk.Step.DeleteRange(Disk.Table.LOG, Keys.history(0), Keys.history(ended));
-      store.disk().write(List.of(earlier), () -> {});
+      store.disk().write(List.of(earlier), whenDeleted);
     }
     period = ended + 1;
+    previousBytes = periodBytes;
     periodBytes = 0;
+    checkedBytes = 0;
+    periodAge = Duration.ZERO;
+    periodStartMillis = nowMillis();
   }
 
   /**
@@ -224,10 +249,14 @@ public final class EntryHistory {
   public List<Disk.Row> take(List<Disk.Row> rows) {
     var others = new ArrayList<Disk.Row>();
     var steps = new ArrayList<Disk.Step>();
+    count(
+        rows.stream()
+            .filter(row -> Keys.isHistory(row.key()))
+            .mapToLong(row -> row.value().length)
+            .sum());
     for (Disk.Row row : rows) {
       if (Keys.isHistory(row.key())) {
         steps.add(new Disk.Step.Put(Disk.Table.LOG, Keys.inPeriod(period, row.key()), row.value()));
-        periodBytes += row.value().length;
       } else {
         others.add(row);
       }
@@ -235,15 +264,8 @@ public final class EntryHistory {
     if (!steps.isEmpty()) {
       lastUsedPeriod = period;
       store.disk().write(steps, () -> {});
-      endPeriodIfFull();
     }
     return others;
-  }
-
-  private void endPeriodIfFull() {
-    if (periodBytes >= PERIOD_BYTES) {
-      endPeriod();
-    }
   }
 
   /** A group's entries from its applied one back, for as long as they are kept. */

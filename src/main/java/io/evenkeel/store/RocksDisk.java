@@ -214,6 +214,16 @@ public final class RocksDisk implements Disk {
   }
 
   @Override
+  public boolean isNearlyFull() {
+    return whileOpen(room::isNearlyFull);
+  }
+
+  @Override
+  public void madeRoom() {
+    janitor.recordsDropped(RocksJanitor.WORTHWHILE_BYTES);
+  }
+
+  @Override
   public long borrowedBytes() {
     return room.borrowedBytes();
   }

@@ -44,7 +44,7 @@ final class RocksJanitor implements AutoCloseable {
     void run() throws RocksDBException, IOException;
   }
 
-  private static final long WORTHWHILE_BYTES = 4 << 20;
+  static final long WORTHWHILE_BYTES = 4 << 20;
 
   /** Collecting starts when one byte in this many is garbage, and goes on until one in the next. */
   private static final int START_ONE_IN = 4;

@@ -59,6 +59,11 @@ final class RocksRoom {
     return borrowedBytes;
   }
 
+  /** As {@link Disk#isNearlyFull}. */
+  boolean isNearlyFull() throws RocksDBException {
+    return settled(DiskSpace.of(folder)).isNearlyFull();
+  }
+
   /** As {@link Disk#spaceToGrow}. */
   DiskSpace.Level levelToGrow() throws RocksDBException {
     DiskSpace.Level level = level();

@@ -3,7 +3,6 @@ package io.evenkeel.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.DiskSpace;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +59,6 @@ class EntryHistoryTest {
   }
 
   @Test
-  @KnownBug(value = "moments-among-scanned-writes", failsAt = "the unshipped entry")
   void evenOnALowDisk() {
     kept.history().keepAfter(() -> 5);
     add(at(1, 0), at(1, 1), 10);
@@ -70,6 +68,31 @@ class EntryHistoryTest {
     kept.pass(EntryHistory.PERIOD.multipliedBy(10));
 
     assertThat(times(0, at(1, 1))).as("the unshipped entry").contains(List.of(10L));
+  }
+
+  @Test
+  void andHoweverManyTheyAre() {
+    kept.history().keepAfter(() -> 5);
+    add(at(1, 0), at(1, 1), 10);
+    // Each replaces the last, so they take little memory.
+    var large = List.of(new Disk.Row(Keys.history(1, 9, 0, 1, 1), new byte[64 << 20]));
+    for (long bytes = 0; bytes < 3 * EntryHistory.PERIOD_BYTES; bytes += 64 << 20) {
+      assertThat(kept.history().take(large)).isEmpty();
+      kept.pass(Duration.ofSeconds(1));
+    }
+    assertThat(times(0, at(1, 1))).contains(List.of(10L));
+  }
+
+  @Test
+  void theyMakeRoomAtOnceWhenTheDiskIsNearlyFull() {
+    kept.history().keepAfter(() -> 5);
+    add(at(1, 0), at(1, 1), 10);
+    kept.pass(EntryHistory.PERIOD.multipliedBy(3));
+    add(at(1, 1), at(1, 2), 20);
+
+    kept.disk.space = DiskSpace.Level.FULL;
+    kept.pass(Duration.ofSeconds(25));
+    assertThat(kept.hasRows()).isFalse();
   }
 
   @Test
