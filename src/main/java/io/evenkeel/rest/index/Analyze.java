@@ -87,6 +87,7 @@ public final class Analyze {
           "cannot define extra components on a named analyzer, normalizer or field");
     }
     if (inline) {
+      WordLists.dropComments(body);
       return inline(body, schema);
     }
     if (body.has("analyzer")) {

@@ -1,6 +1,7 @@
 package io.evenkeel.rest.index;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.ApiException;
@@ -26,6 +27,7 @@ record WordLists(Path folder) {
               .resolve(System.getProperty("evenkeel.wordLists", "conf/word-lists")));
 
   private static final String SUFFIX = "_path";
+  private static final Pattern RULES = Pattern.compile("(.*\\.)?(mappings|type_table)");
   private static final Pattern SETTING =
       Pattern.compile(
           "(index\\.)?analysis\\.[^.]+\\.[^.]+\\."
@@ -37,6 +39,22 @@ record WordLists(Path folder) {
    */
   void inline(JsonNode request) {
     inline(request.path("settings"), "", Limits.JSON_BODY_BYTES);
+    dropComments(request.path("settings"));
+  }
+
+  /**
+   * Takes the comments out of inline rules, so that no definition is stored with one. A comment
+   * starts with {@code #}, but {@code # => sharp} is a rule.
+   */
+  static void dropComments(JsonNode analysis) {
+    analysis.forEach(WordLists::dropComments);
+    analysis.forEachEntry(
+        (key, value) -> {
+          if (value instanceof ArrayNode rules && RULES.matcher(key).matches()) {
+            rules.removeIf(
+                rule -> rule.asText().strip().startsWith("#") && !rule.asText().contains("=>"));
+          }
+        });
   }
 
   /** Returns how many of the bytes that may be read are left. */

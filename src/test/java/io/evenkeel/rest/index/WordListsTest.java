@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +54,18 @@ class WordListsTest {
     Schema schema = Schema.parse(Schema.define(inlined(settings).toString().getBytes(UTF_8)));
     assertThat(schema.settings().at("/analysis/filter/same"))
         .hasToString("{\"type\":\"synonym\",\"synonyms\":[\"rn, nurse\",\"sr => señor\"]}");
+  }
+
+  @Test
+  void inlineRulesMayHaveComments() {
+    JsonNode request =
+        inlined(
+            "{'analysis':{'char_filter':{'signs':{'type':'mapping','mappings':['# Names','# => sharp']}},"
+                + "'filter.split.type':'word_delimiter','filter.split.type_table':['# Signs','+ => ALPHA']}}");
+
+    Schema schema = Schema.parse(Schema.define(request.toString().getBytes(UTF_8)));
+
+    assertThat(schema.settings().toString()).contains("[\"# => sharp\"]", "[\"+ => ALPHA\"]");
   }
 
   @ParameterizedTest
