@@ -37,7 +37,7 @@ feed: with one row gone, every later row had a new position and was stored again
 
 | Rule | Fails when |
 |---|---|
-| Content alone, with a counter for equal rows | A row is edited. Kept for files with no id field. |
+| Content alone, with a counter for equal rows | A row is edited. Kept for files with no id field, and `load` [asks](bugs/load-doubles-an-edited-row.md) if a new row may be an edit. |
 | A field named like an id, if it is unique in the file | It is unique today and not tomorrow, so the rule flips and everything doubles. |
 | That field always, last row wins | It repeats: the 2026 file would lose 1,011 of 2,108 rows to a guess. |
 | That field always, with `~2` on repeats (chosen) | Another feed uses the same numbers. So `load` [stops if any id has a different listing](bugs/k6-load-guesses-wrongly.md). |
@@ -61,7 +61,10 @@ changed:
 | Coordinates as text | Every row was refused. |
 | A unit beside each number | The field became text, with no note. |
 
-Left as they are: a row of units loads as a listing, and text is not Unicode-normalized.
+A second run, of 170 variants of three small samples against a local cluster, found one silent misread: a row of units loaded as a listing, and made its columns text.
+It is now reported. A column of `EUR 45000` or of full-width digits became text with no note, and now has one.
+
+Left as they are: text is not Unicode-normalized, and an `id` of `1.0` keeps that spelling in its field, though the listing's id is `1`.
 
 ## Shapes that were misread
 
@@ -70,3 +73,28 @@ Neither can always be told from a good file: a listing may hold an array of plac
 goes on only with evidence (paging fields beside an array with a list's name; headings that differ in kind from their columns, or are
 usual words), and otherwise stops and names the option that settles it. Refusing only when the first row has a number in it
 would have been simpler, but misses every table of plain text.
+
+## Values that were read as something else
+
+Five small files [loaded wrongly with exit code 0](bugs/load-misreads-escapes-codes-and-dates.md). Each had a choice of rules.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Is `5.10` a number? | Never with a last zero. Unless `5.1` is there too. By the name, and else by the lengths of the fractions. | The third. The first makes every price text. The second misses `5.9`, `5.10`, `5.11`, and needs a set of all values. A program pads all fractions or none, so mixed lengths with a last zero are codes, or were typed by hand. |
+| Is `\n` a line break? | In every table with tabs. With tabs and `\N`. Never unasked. | With both signs, and a question with one. The first spoils `C:\new`. The signs may stand in the last row and escapes move the ends of cells, so a table is scanned once before it is parsed. |
+| What is `15/03/2569`? | Convert it. Report each row. Keep the column as text. | Text. 1420 is a year in both Iran and Saudi Arabia, so converting is a guess, and reporting costs every row. One odd year in twenty is allowed, so that a typing error does not cost a column its type. |
+| What is `EST` in July? | RFC 822's -05:00. New York's time. | New York's, as in a mapping's `z` pattern, so that the product has one table of names. A note shows the reading. |
+| What is a notice? | An object at a list's end that shares no key. One with no id or title that is unlike its neighbours. | The second. Joined pages have notices in the middle, and a notice often has a `url` or a `date`, as listings do. |
+
+## Ids that outlast types and releases
+
+An id from content is a hash of the respelled row, so it changed with the mapping, and would change with each of the readings above.
+
+| Option | Against it |
+|---|---|
+| Hash the row as it is written | Every id changes once, and again whenever the file is saved in another spelling. |
+| Match rows with stored listings under any reading | A stored `null` may have been `NA` or `null`, so it [merges distinct rows](bugs/reload-doubles-after-a-type-changes.md). |
+| One more former id for each release | A respelling, a hash and a read more for each row, for ever. |
+| Freeze the respelling for ids, and record the types that it used (chosen) | The record needs the admin's credentials, and a user's `PUT _mapping` of `_meta` drops it. Then a reload asks, so nothing doubles unasked. |
+
+The three files of real listings were loaded by `7b49efde` with picked ids and with `--content-ids`, and then again by this code. All 5,052 rows replaced their own listings both times.

@@ -1,6 +1,6 @@
 # Pages with titles of their own were loaded as one listing each
 
-Status: partly fixed
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester of clients.
@@ -9,10 +9,9 @@ Kind: wrong answer
 
 **Cause.** A title in the first object ended the search for a page.
 
-**Fix.** The search goes on while each object has a list with the name or the titles of listings. If one is mostly such lists, `load` asks for `--rows`.
+**Fix.** The search goes on while each object has a list with the name or the titles of listings. If one is mostly such lists, or has a list with both signs, `load` asks for `--rows`.
+The second rule came later: pages with more text outside their lists than in them were still loaded as listings.
 
-**Test.** Two cases of `ListingFileTest.pagesAndGroupsAreNotTakenForListings` failed without it.
+**Test.** Two cases of `ListingFileTest.pagesAndGroupsAreNotTakenForListings`, and `norArePagesThatAreMostlyText`.
 
-**Cost.** Listings that all have such a list need `--rows` if it is most of any one of them.
-
-**Left.** If every page has a title and more text outside its list than in it, nothing tells it from a listing with related jobs, and it is loaded as one.
+**Cost.** Nothing tells such a page from a listing with related jobs, so a file of those needs `--rows .`.

@@ -1,6 +1,6 @@
 # A reload doubled a feed after a field's type had changed
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester of clients.
@@ -20,6 +20,10 @@ Kind: wrong answer
 Lost rows are worse than doubled ones, so it was taken out.
 
 **Other ways.** A hash of the row as written would double a file that is saved in another spelling. One that ignores all spelling would merge keywords such as `007` and `7`.
-The index could record the types of its first load. That is untried, and would not help feeds that are loaded already.
 
-**Test.** `RetypedFieldsIT` has two `@KnownBug` cases, and one that guards against the attempt's loss.
+**Fix.** The mapping's `_meta` records the types that first made ids, and rows are always hashed by those. A restore takes the record from its export. An index without one gains it at the next load.
+If its types had changed by then, the rows look new, and `load` [asks](load-doubles-an-edited-row.md).
+
+**Test.** `RetypedFieldsIT`. One of its cases guards against the attempt's loss.
+
+**Cost.** A row without an id is respelled a third time.

@@ -1,5 +1,6 @@
 package io.evenkeel.schema.value;
 
+import io.evenkeel.runtime.ZoneNames;
 import java.text.ParsePosition;
 import java.time.Duration;
 import java.time.Instant;

@@ -10,17 +10,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the number that an {@code EXTERNAL} or {@code EXPORTED} guard compares
  * @param source null for a delete
- * @param formerId see {@link FormerIds}; null if it is the same, or the id is not from the content
  */
 record BulkItem(
-    long line,
-    String id,
-    Guard guard,
-    long version,
-    byte @Nullable [] source,
-    @Nullable String formerId) {
+    long line, String id, Guard guard, long version, byte @Nullable [] source, IdSource idSource) {
   BulkItem(long line, String id, Guard guard, long version, byte @Nullable [] source) {
-    this(line, id, guard, version, source, null);
+    this(line, id, guard, version, source, new IdSource.Given());
   }
 
   /** What the write may replace. */
@@ -40,7 +34,7 @@ record BulkItem(
   }
 
   BulkItem as(String newId, Guard newGuard) {
-    return new BulkItem(line, newId, newGuard, version, source);
+    return new BulkItem(line, newId, newGuard, version, source, idSource);
   }
 
   /** Whether its version keeps a second copy from undoing a later write. */

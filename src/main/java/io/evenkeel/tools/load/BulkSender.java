@@ -26,7 +26,7 @@ record BulkSender(TargetIndex target, Purpose purpose, RowTally tally) {
   }
 
   void send(List<BulkItem> batch) {
-    for (List<BulkItem> round : rounds(FormerIds.settle(batch, target))) {
+    for (List<BulkItem> round : rounds(batch)) {
       var usual = new Delivery(false);
       usual.send(round);
       new Delivery(true).send(usual.misfits);

@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +20,21 @@ import org.jspecify.annotations.Nullable;
  * Respells text in number, date and boolean fields as the cluster expects it. A value that it
  * cannot read is left alone, for the cluster to accept or refuse, unless the cluster would misread
  * it.
- *
- * <p>Ids from content depend on the result, so a change here needs one in {@link FormerIds}.
- *
- * @param isFormer whether it respells as release ed300521 did
  */
-record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isFormer) {
+record Converter(Map<String, Field> fields, DateOrder dateOrder, Rules rules) {
+  /**
+   * An id from content is a hash of the respelled row, so what is respelled for ids never changes.
+   * A new way of reading values belongs to {@code STORED} alone.
+   */
+  enum Rules {
+    /** For the listing that is sent. */
+    STORED,
+    /** For ids: as releases 2e4dda70 to 7b49efde stored a row. */
+    IDS,
+    /** For {@link FormerIds}: as release ed300521 stored it. */
+    FORMER_IDS
+  }
+
   static final Set<String> WHOLE_NUMBERS = Set.of("long", "integer", "short", "byte");
   private static final Set<String> FRACTIONS =
       Set.of("double", "float", "half_float", "scaled_float");
@@ -70,7 +80,17 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isForme
           String type = field.type().equals(FieldSurvey.UNINDEXED) ? "object" : field.type();
           former.put(path, new Field(type, field.mark(), field.format(), false, true));
         });
-    return new Converter(former, dateOrder, true);
+    return new Converter(former, dateOrder, Rules.FORMER_IDS);
+  }
+
+  /** Respells the listing for its id, and returns it. */
+  ObjectNode forId(ObjectNode listing) {
+    try {
+      convert(listing);
+    } catch (Misread e) {
+      throw new IllegalStateException("only a stored value can be misread", e);
+    }
+    return listing;
   }
 
   void convert(ObjectNode listing) throws Misread {
@@ -81,7 +101,7 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isForme
 
   private void convertFields(String prefix, ObjectNode object) throws Misread {
     for (Map.Entry<String, JsonNode> field : object.properties()) {
-      String name = isFormer ? field.getKey() : FieldNames.of(field.getKey());
+      String name = rules == Rules.FORMER_IDS ? field.getKey() : FieldNames.of(field.getKey());
       field.setValue(convert(prefix + name, field.getValue()));
     }
   }
@@ -90,7 +110,7 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isForme
     Field field = fields.get(path);
     String type = field == null ? "" : field.type();
     if (value instanceof ObjectNode object) {
-      if (object.isEmpty() && !TAKE_OBJECTS.contains(type) && !isFormer) {
+      if (object.isEmpty() && !TAKE_OBJECTS.contains(type) && rules != Rules.FORMER_IDS) {
         return NullNode.instance;
       }
       convertFields(path + ".", object);
@@ -109,7 +129,8 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isForme
         return TextNode.valueOf(kind.toIso(value.decimalValue()));
       }
     } else if (value.isTextual() && field != null && converts(type)) {
-      if (value.textValue().length() <= Values.SHORT) {
+      if (value.textValue().length()
+          <= (rules == Rules.STORED && type.equals("date") ? DateOrder.LONGEST : Values.SHORT)) {
         return respell(path, field, value.textValue().strip());
       }
     }
@@ -152,9 +173,11 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isForme
   }
 
   private String date(String path, String text) throws Misread {
-    String iso = dateOrder.toIso(text);
+    BiFunction<DateOrder, String, @Nullable String> reader =
+        rules == Rules.STORED ? DateOrder::toIso : DateOrder::plainToIso;
+    String iso = reader.apply(dateOrder, text);
     if (iso == null) { // Only the other order can read it, so it is not ambiguous.
-      iso = (dateOrder == DateOrder.DMY ? DateOrder.MDY : DateOrder.DMY).toIso(text);
+      iso = reader.apply(dateOrder.other(), text);
     }
     if (iso != null) {
       return iso;
@@ -164,9 +187,9 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, boolean isForme
     return number == null || kind == null ? text : kind.toIso(number);
   }
 
-  private static @Nullable NumericDate kindOf(String path, BigDecimal number) throws Misread {
+  private @Nullable NumericDate kindOf(String path, BigDecimal number) throws Misread {
     NumericDate kind = NumericDate.of(number);
-    if (kind == null && !NumericDate.needsNoReading(number)) {
+    if (kind == null && rules == Rules.STORED && !NumericDate.needsNoReading(number)) {
       throw new Misread(
           "%s in %s is no likely date; write it in ISO 8601, or give the field a format with --definition"
               .formatted(Quote.of(number.toString()), Quote.of(path)));

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,17 +31,29 @@ final class CsvRows {
   /** How many rows the first is compared with, to tell whether it is the headings. */
   private static final int SAMPLE_ROWS = 50;
 
-  private record Line(long number, List<String> cells) {}
+  private record Line(long number, List<String> written) {
+    List<String> cells() {
+      return cells(UnaryOperator.identity());
+    }
+
+    List<String> cells(UnaryOperator<String> spelling) {
+      return written.stream()
+          .map(cell -> cell.strip().equals(NULL) ? "" : spelling.apply(cell).strip())
+          .toList();
+    }
+  }
 
   private final Shape shape;
   private final char separator;
+  private final boolean escapes;
   private final Consumer<FileRow> sink;
   private final List<Line> sample = new ArrayList<>();
   private List<String> names;
 
-  CsvRows(Shape shape, char separator, Consumer<FileRow> sink) {
+  CsvRows(Shape shape, char separator, boolean escapes, Consumer<FileRow> sink) {
     this.shape = shape;
     this.separator = separator;
+    this.escapes = escapes;
     this.sink = sink;
     names = Headings.fieldNames(shape.columns(), shape.mapped());
   }
@@ -50,7 +63,8 @@ final class CsvRows {
         CSVFormat.RFC4180
             .builder()
             .setDelimiter(separator)
-            .setIgnoreSurroundingSpaces(true)
+            .setIgnoreSurroundingSpaces(!escapes) // It would take a last \n for a space.
+            .setEscape(escapes ? Character.valueOf('\\') : null)
             .setQuote(
                 Boolean.FALSE.equals(shape.quotes()) ? null : CSVFormat.RFC4180.getQuoteCharacter())
             .get();
@@ -59,13 +73,16 @@ final class CsvRows {
     long line = skipped + 1;
     try (CSVParser parser = format.parse(text)) {
       for (CSVRecord record : parser) {
-        List<String> cells =
-            record.stream().map(cell -> cell.equals(NULL) ? "" : cell.strip()).toList();
-        if (!cells.stream().allMatch(String::isEmpty)) {
-          quoting.add(line, record.toList());
-          take(new Line(line, cells));
+        long next = skipped + parser.getCurrentLineNumber() + 1;
+        var row = new Line(line, record.toList());
+        if (!row.written().stream().allMatch(cell -> cell.isBlank() || cell.equals(NULL))) {
+          // An escaped line break has swallowed no row.
+          if (!escapes || next > line + 1) {
+            quoting.add(line, row.written());
+          }
+          take(row);
         }
-        line = skipped + parser.getCurrentLineNumber() + 1;
+        line = next;
       }
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CSVException) {
@@ -86,7 +103,7 @@ final class CsvRows {
 
   private void take(Line line) {
     if (!names.isEmpty()) {
-      sink.accept(row(line.number(), names, line.cells()));
+      sink.accept(row(line));
     } else if (sample.add(line) && sample.size() > SAMPLE_ROWS) {
       takeHeadings();
     }
@@ -99,6 +116,13 @@ final class CsvRows {
     }
     names = Headings.fieldNames(first.cells(), shape.mapped());
     sink.accept(new FileRow.Columns(first.cells(), names, separator));
+    List<List<String>> rows = sample.stream().map(Line::cells).toList();
+    if (rows.size() > 1 && Headings.areUnits(rows.getFirst(), rows.subList(1, rows.size()))) {
+      sink.accept(
+          new FileRow.Unreadable(
+              sample.removeFirst().number(),
+              "it looks like a row of units; remove it from the file"));
+    }
     sample.forEach(this::take);
     sample.clear();
   }
@@ -112,7 +136,9 @@ final class CsvRows {
         .orElseThrow();
   }
 
-  private static FileRow row(long line, List<String> names, List<String> cells) {
+  private FileRow row(Line row) {
+    long line = row.number();
+    List<String> cells = row.cells();
     if (cells.size() < names.size()
         || !cells.stream().skip(names.size()).allMatch(String::isEmpty)) {
       return new FileRow.Unreadable(
@@ -124,13 +150,18 @@ final class CsvRows {
     if (repeatsHeadings(names, cells)) {
       return new FileRow.Unreadable(line, "it repeats the headings; remove it from the file");
     }
+    ObjectNode escaped = escapes ? fields(row.cells(Backslashes::escape)) : null;
+    return new FileRow.Listing(line, fields(cells), null, null, null, "", escaped);
+  }
+
+  private ObjectNode fields(List<String> cells) {
     ObjectNode fields = ClientJson.object();
     for (int column = 0; column < names.size(); column++) {
       if (!cells.get(column).isEmpty()) {
         put(fields, names.get(column), cells.get(column), names);
       }
     }
-    return new FileRow.Listing(line, fields, null);
+    return fields;
   }
 
   /** Columns such as site.city and site.zip fill one object, unless site is a column too. */

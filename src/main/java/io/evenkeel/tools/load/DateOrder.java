@@ -1,5 +1,6 @@
 package io.evenkeel.tools.load;
 
+import com.github.benmanes.caffeine.cache.CacheLoader;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.text.ParsePosition;
@@ -27,6 +28,9 @@ enum DateOrder {
   DMY("d/M/uuuu", "d.M.uuuu", "d-M-uuuu"),
   MDY("M/d/uuuu", "M.d.uuuu", "M-d-uuuu");
 
+  /** No date is spelled longer, even with its zone's full name. */
+  static final int LONGEST = 100;
+
   private static final Pattern ISO =
       Pattern.compile(
           "\\d{4}-(?:0[1-9]|1[0-2])-\\d\\d(?:T(?:[01]\\d|2[0-3]):[0-5]\\d(?::[0-5]\\d(?:\\.\\d{1,9})?)?"
@@ -42,8 +46,11 @@ enum DateOrder {
 
   /** Trying the spellings is slow, and a file's dates repeat. */
   @SuppressWarnings("ImmutableEnumChecker") // It changes no result.
-  private final LoadingCache<String, Optional<String>> recent =
-      Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build(this::respell);
+  private final LoadingCache<String, Optional<String>> recent = cache(this::respell);
+
+  @SuppressWarnings("ImmutableEnumChecker") // It changes no result.
+  private final LoadingCache<String, Optional<String>> recentWordy =
+      cache(text -> WordyDates.toIso(text, bare -> Optional.ofNullable(plainToIso(bare))));
 
   DateOrder(String... numeric) {
     Stream<String> plain =
@@ -60,6 +67,16 @@ enum DateOrder {
 
   /** Returns the date in ISO 8601, unchanged if it already is, or null if it is not a date. */
   @Nullable String toIso(String text) {
+    String iso = plainToIso(text);
+    return iso == null && HAS_YEAR.matcher(text).find() ? recentWordy.get(text).orElse(null) : iso;
+  }
+
+  DateOrder other() {
+    return this == DMY ? MDY : DMY;
+  }
+
+  /** As {@link #toIso}, without {@link WordyDates}. Ids depend on it, so it must not change. */
+  @Nullable String plainToIso(String text) {
     if (text.length() < 8) {
       return null;
     }
@@ -68,6 +85,11 @@ enum DateOrder {
       return month.isValidDay(Integer.parseInt(text, 8, 10, 10)) ? text : null;
     }
     return HAS_YEAR.matcher(text).find() ? recent.get(text).orElse(null) : null;
+  }
+
+  private static LoadingCache<String, Optional<String>> cache(
+      CacheLoader<String, Optional<String>> reader) {
+    return Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build(reader);
   }
 
   private Optional<String> respell(String text) {

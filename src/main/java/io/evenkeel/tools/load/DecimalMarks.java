@@ -50,7 +50,7 @@ record DecimalMarks(FileSurvey survey, List<String> numbers, List<String> stated
         .filter(_ -> !field.mostlyNeedsThePoint())
         .map(
             value ->
-                " has %s, read as %s, not %s. If that is wrong, pass --decimal-mark %s."
+                "has %s, read as %s, not %s. If that is wrong, pass --decimal-mark %s."
                     .formatted(
                         value,
                         reading(mark, value),

@@ -76,6 +76,10 @@ final class Envelope {
     this.parser = parser;
   }
 
+  static boolean isTitle(String key) {
+    return NameWords.last(key).endsWith("title");
+  }
+
   static boolean isNamedLikeList(String path) {
     return LIST_NAMES.contains(NameWords.last(path));
   }
@@ -92,7 +96,10 @@ final class Envelope {
       boolean alone;
       try {
         boolean inArray = parser.nextToken() == JsonToken.START_ARRAY;
-        if ((inArray ? parser.nextToken() : parser.currentToken()) != JsonToken.START_OBJECT) {
+        while (parser.hasToken(JsonToken.START_ARRAY) || parser.hasToken(JsonToken.END_ARRAY)) {
+          parser.nextToken();
+        }
+        if (!parser.hasToken(JsonToken.START_OBJECT)) {
           return NONE;
         }
         envelope.readObject(List.of());
@@ -207,10 +214,16 @@ final class Envelope {
   }
 
   /**
-   * Counts these: a list has the name or the titles of listings, and lists are most of the text.
+   * Counts these: a list has the name or the titles of listings, and lists are most of the text. A
+   * list with both the name and the titles counts twice.
    */
   private int signsOfWrapping() {
-    return isFromCluster() ? 0 : (hasListLikeListings() ? 1 : 0) + (isMostlyLists() ? 1 : 0);
+    if (isFromCluster()) {
+      return 0;
+    }
+    return candidates.stream().anyMatch(list -> list.namedLikeList() && list.titled())
+        ? BOTH_SIGNS
+        : (hasListLikeListings() ? 1 : 0) + (isMostlyLists() ? 1 : 0);
   }
 
   private boolean hasListLikeListings() {
@@ -271,7 +284,7 @@ final class Envelope {
   }
 
   private void noteKey(List<String> path, String key) {
-    boolean title = NameWords.last(key).endsWith("title");
+    boolean title = isTitle(key);
     if (path.isEmpty()) {
       titled |= title;
       identified |= title || Ids.isUsualName(key);

@@ -87,7 +87,8 @@ final class ExportFormat {
               json.get("_id"),
               version,
               Verbatim.member(text.get(), "_source"),
-              origin(json));
+              origin(json),
+              null);
     }
     if (version != null
         && json.path(DELETED).booleanValue()

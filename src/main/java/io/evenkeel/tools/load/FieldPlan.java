@@ -7,7 +7,6 @@ import io.evenkeel.runtime.CommandException;
 import io.evenkeel.runtime.FieldNames;
 import io.evenkeel.tools.client.Terminal;
 import java.io.PrintStream;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -92,19 +91,46 @@ final class FieldPlan {
 
   Converter converter() {
     var fields = new LinkedHashMap<String, Converter.Field>();
-    surveyed
-        .keySet()
-        .forEach(
-            path ->
-                fields.put(
-                    path,
-                    new Converter.Field(
-                        typeToRespellAs(path),
-                        mark(path),
-                        formats.get(path),
-                        field(path).digitsAreCodes(),
-                        field(path).holdsGeohashes())));
-    return new Converter(fields, dateOrder(), false);
+    surveyed.forEach(
+        (path, field) ->
+            fields.put(
+                path,
+                new Converter.Field(
+                    typeToRespellAs(path),
+                    mark(path),
+                    formats.get(path),
+                    field.digitsAreCodes() || field.codes().code(mark(path)).isPresent(),
+                    field.holdsGeohashes())));
+    return new Converter(fields, dateOrder(types), Converter.Rules.STORED);
+  }
+
+  /** Each of the file's fields with its type in {@link IdTypes}, or else with its present one. */
+  Map<String, String> idTypes(Map<String, String> recorded) {
+    var idTypes = new LinkedHashMap<String, String>();
+    for (String path : surveyed.keySet()) {
+      idTypes.put(path, recorded.getOrDefault(path, typeToRespellAs(path)));
+    }
+    return idTypes;
+  }
+
+  /** Respells rows for their ids, as if the fields had the result of {@link #idTypes}. */
+  Converter idConverter(Map<String, String> idTypes) {
+    List<String> numbers =
+        idTypes.entrySet().stream()
+            .filter(field -> Converter.isNumber(field.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    var decided = new DecimalMarks(survey, numbers, numbers);
+    var fields = new LinkedHashMap<String, Converter.Field>();
+    idTypes.forEach(
+        (path, type) -> {
+          boolean undecided =
+              choices.mark() == null && Converter.isNumber(type) && !marks.containsKey(path);
+          DecimalMark mark = undecided ? decided.of(path) : mark(path);
+          fields.put(
+              path, new Converter.Field(type, mark, null, field(path).digitsAreCodes(), true));
+        });
+    return new Converter(fields, dateOrder(idTypes), Converter.Rules.IDS);
   }
 
   void show(PrintStream out) {
@@ -120,9 +146,21 @@ final class FieldPlan {
               + Quote.all(unmapped)
               + ".");
     }
+    DateOrder order = dateOrder(types);
     types.forEach(
-        (path, type) ->
-            notes(path, type).forEach(note -> out.println("Note: " + Quote.of(path) + note)));
+        (path, type) -> {
+          var notes = new FieldNotes(path, field(path), type, mark(path));
+          notes.addOfAnyField();
+          if (marks.containsKey(path)) {
+            notes.addOfDecidedMark();
+          } else if (type.equals("date")) {
+            notes.addOfDates(order, choices.dateOrder() != null);
+          }
+          if (isInferred(path)) {
+            notes.addOfInferredType();
+          }
+          notes.print(out);
+        });
   }
 
   private String typeToRespellAs(String path) {
@@ -137,6 +175,16 @@ final class FieldPlan {
       throw new CommandException(
           "The index has %s as %s, so it cannot be %s."
               .formatted(Quote.of(path), type, asked.get()));
+    }
+    Optional<FieldSurvey.Example> foreign = field(path).years().ofAnotherCalendar();
+    if (foreign.isPresent()
+        && type.equals("date")
+        && !mapping.has("format")
+        && !survey.hasHits()
+        && asked(path).isEmpty()) {
+      throw new CommandException(
+          "%s in %s may be of another calendar; write its dates in the Gregorian one, or pass --type %s=date if they are."
+              .formatted(foreign.get(), Quote.of(path), path));
     }
     // Dates in a format of the index's own are for the cluster to read.
     types.put(path, mapping.has("format") ? "" : type);
@@ -196,7 +244,7 @@ final class FieldPlan {
   private void decideMarks() {
     List<String> numbers =
         surveyed.keySet().stream()
-            .filter(path -> Converter.isNumber(typeToRespellAs(path)))
+            .filter(path -> Converter.isNumber(typeToRespellAs(path)) || hangsOnItsMark(path))
             .toList();
     List<String> stated = numbers.stream().filter(path -> !isInferred(path)).toList();
     var decided = new DecimalMarks(survey, numbers, stated);
@@ -208,6 +256,14 @@ final class FieldPlan {
     }
   }
 
+  /** Whether it was taken for codes only since 45.000 was read with a decimal point. */
+  private boolean hangsOnItsMark(String path) {
+    FieldSurvey field = field(path);
+    return isInferred(path)
+        && field.marks().ambiguous().isPresent()
+        && Converter.isNumber(String.valueOf(field.type(DecimalMark.COMMA)));
+  }
+
   private boolean isInferred(String path) {
     return additions.containsKey(path) && asked(path).isEmpty();
   }
@@ -217,13 +273,13 @@ final class FieldPlan {
   }
 
   /** The order given, or else the one that the file's other dates prove. */
-  private DateOrder dateOrder() {
+  private DateOrder dateOrder(Map<String, String> typed) {
     if (choices.dateOrder() != null) {
       return choices.dateOrder();
     }
     List<FieldSurvey> dates =
-        types.keySet().stream()
-            .filter(path -> "date".equals(types.get(path)))
+        typed.keySet().stream()
+            .filter(path -> "date".equals(typed.get(path)))
             .map(this::field)
             .toList();
     Set<DateOrder> proven = EnumSet.noneOf(DateOrder.class);
@@ -238,79 +294,6 @@ final class FieldPlan {
               + " could have the day or the month first; pass --date-order dmy or mdy.");
     }
     return proven.stream().findFirst().orElse(DateOrder.DMY);
-  }
-
-  private List<String> notes(String path, String type) {
-    FieldSurvey field = field(path);
-    var notes = new ArrayList<String>();
-    if (Converter.WHOLE_NUMBERS.contains(type) && field.hasFractions(mark(path))) {
-      notes.add(" is of type " + type + ", so searches will ignore its fractions.");
-    }
-    if (Converter.isNumber(type)) {
-      field
-          .leadingZero()
-          .ifPresent(
-              value ->
-                  notes.add(
-                      " is of type %s, so %s is stored as it is but searched as a number. Codes need a keyword."
-                          .formatted(type, value)));
-      field
-          .pastDouble()
-          .filter(_ -> !Converter.WHOLE_NUMBERS.contains(type))
-          .ifPresent(
-              value ->
-                  notes.add(" is of type %s, so searches will round %s.".formatted(type, value)));
-    }
-    if (type.equals(FieldSurvey.UNINDEXED)) {
-      field
-          .mixture()
-          .ifPresent(
-              both -> notes.add(" has " + both + ", so it is stored but cannot be searched."));
-    } else if (!type.equals("geo_point")) {
-      field.notPoint().ifPresent(value -> notes.add(" is not a place, because of " + value + "."));
-    }
-    field.numericDate().flatMap(value -> numericDateNote(type, value)).ifPresent(notes::add);
-    if (Converter.converts(type)) {
-      field.placeholder().ifPresent(value -> notes.add(" has " + value + ", read as no value."));
-      if (marks.containsKey(path)) {
-        DecimalMarks.note(field.marks(), mark(path)).ifPresent(notes::add);
-      } else if (type.equals("date")) {
-        orderNote(field).ifPresent(notes::add);
-      }
-    } else if (isInferred(path)) {
-      field
-          .notNumber()
-          .ifPresent(value -> notes.add(" is not a number, because of " + value + "."));
-      field.notDate().ifPresent(value -> notes.add(" is not a date, because of " + value + "."));
-      field
-          .shiftHours()
-          .ifPresent(
-              value ->
-                  notes.add(
-                      " is text, because %s may end in a shift's hours. If that is a time zone, pass --type %s=date."
-                          .formatted(value, path)));
-    }
-    return notes;
-  }
-
-  private Optional<String> orderNote(FieldSurvey field) {
-    return field
-        .ambiguousDate()
-        .filter(_ -> choices.dateOrder() == null)
-        .map(
-            value ->
-                " has %s, read as %s. If that is wrong, pass --date-order."
-                    .formatted(value, dateOrder().toIso(value.text())));
-  }
-
-  private static Optional<String> numericDateNote(String type, FieldSurvey.Example value) {
-    BigDecimal number = Objects.requireNonNull(DecimalMark.parseEither(value.text()));
-    String date = Objects.requireNonNull(NumericDate.of(number)).toIso(number);
-    if (type.equals("date")) {
-      return Optional.of(" has %s, read as the date %s.".formatted(value, date));
-    }
-    return Optional.of(" has %s, which --type would make the date %s.".formatted(value, date))
-        .filter(_ -> Converter.converts(type));
   }
 
   private FieldSurvey field(String path) {

@@ -31,6 +31,10 @@ final class FieldSurvey {
   /** Such dates are always read, since the field may be a date whatever its other values are. */
   private static final Pattern IN_EITHER_ORDER = Pattern.compile("\\d\\d?[-./]\\d\\d?[-./]\\d{4}");
 
+  private static final Pattern YEAR_AND_TIME =
+      Pattern.compile("\\d{4}\\D.*\\d:\\d\\d|\\d:\\d\\d.*\\d{4}");
+  private static final Pattern TWO_NUMBERS = Pattern.compile("\\p{Nd}\\P{Nd}+\\p{Nd}");
+
   private static final Pattern ONE_TOKEN = Pattern.compile("\\S+");
 
   /** A value, and where it stands. */
@@ -70,6 +74,13 @@ final class FieldSurvey {
   private final Set<DateOrder> onlyInOrder = EnumSet.noneOf(DateOrder.class);
   private final MarkEvidence marks = new MarkEvidence();
   private final ShiftHours shiftHours = new ShiftHours();
+  private final Years years = new Years();
+  private final NumberLikeCodes codes;
+  private @Nullable Example wordyDate;
+
+  /** How many values look like dates, though they cannot be read. */
+  private long nearDates;
+
   private @Nullable Example ambiguousDate;
   private @Nullable Example storedNumericDate;
   private long ambiguousDates;
@@ -102,6 +113,7 @@ final class FieldSurvey {
     namedLikeMoney =
         !namedLikeCode && NameWords.of(path).anyMatch(word -> MONEY_NAME.matcher(word).lookingAt());
     namedLikeDate = !namedLikeCode && !namedLikeMoney && NumericDate.isNamedLikeOne(path);
+    codes = new NumberLikeCodes(path, namedLikeMoney);
   }
 
   void addObject(long line) {
@@ -136,7 +148,7 @@ final class FieldSurvey {
               && !NumericDate.needsNoReading(number);
       storedNumericDate = misread ? example : null;
     }
-    amounts += isShort && Values.isAmount(text) ? 1 : 0;
+    amounts += isShort && isOddlySpelledNumber(text) ? 1 : 0;
     if (isShort && value.isTextual() && Values.readsAsGeohash(text)) {
       geohashLead += Values.isLikelyGeohash(text) ? 1 : -1;
     }
@@ -144,11 +156,18 @@ final class FieldSurvey {
         respelled ? isShort && Values.asBoolean(text) != null : value.isBoolean(), example);
     booleanSpelled = booleanSpelled || text.length() > 1 || text.equals("t");
     points.add(isShort && Values.isPoint(value), example);
-    dates.add(
-        isShort
-            && (stillLikely(dates) || IN_EITHER_ORDER.matcher(text).lookingAt())
-            && (respelled ? addDate(example) || isSerial(example) : addIsoDate(value, example)),
-        example);
+    boolean mayBeDate =
+        text.length() <= DateOrder.LONGEST
+            && (stillLikelyDates() || IN_EITHER_ORDER.matcher(text).lookingAt());
+    boolean isDate =
+        mayBeDate
+            && (respelled ? addDate(example) || isSerial(example) : addIsoDate(value, example));
+    dates.add(isDate, example);
+    if (mayBeDate
+        && !isDate
+        && (namedLikeDate ? TWO_NUMBERS : YEAR_AND_TIME).matcher(text).find()) {
+      nearDates++;
+    }
     if (value.isNumber()) {
       addNumber(value.decimalValue(), value.decimalValue(), example);
     } else if (isShort && respelled) {
@@ -160,6 +179,9 @@ final class FieldSurvey {
       BigDecimal byComma = DecimalMark.COMMA.parse(text);
       addNumber(byPoint, byComma, example);
       marks.add(byPoint, byComma, example);
+      if (byPoint != null || byComma != null) {
+        codes.add(example);
+      }
     } else {
       addNumber(null, null, example);
     }
@@ -173,12 +195,15 @@ final class FieldSurvey {
     if (values == 0) {
       return placeholder == null ? null : SHORT_TEXT;
     }
-    boolean dated = dates.all() && shiftHours().isEmpty();
+    boolean dated = dates.all() && shiftHours().isEmpty() && years.ofAnotherCalendar().isEmpty();
     if (serials && dated) {
       return "date";
     }
     boolean point = mark(given) == DecimalMark.POINT;
     if (!digitsAreCodes && (point ? pointNumbers : commaNumbers).all()) {
+      if (codes.code(mark(given)).isPresent()) {
+        return "keyword";
+      }
       if (pastDouble != null) {
         return hasFractions(given) ? "keyword" : "long";
       }
@@ -214,6 +239,19 @@ final class FieldSurvey {
 
   MarkEvidence marks() {
     return marks;
+  }
+
+  NumberLikeCodes codes() {
+    return codes;
+  }
+
+  Years years() {
+    return years;
+  }
+
+  /** The first date with a weekday, a zone's name or the like. */
+  Optional<Example> wordyDate() {
+    return Optional.ofNullable(wordyDate);
   }
 
   boolean isNamedLikeMoney() {
@@ -272,8 +310,12 @@ final class FieldSurvey {
     return Optional.ofNullable(2 * points.count > values ? points.misfit : null);
   }
 
+  boolean isAllDates() {
+    return dates.all();
+  }
+
   Optional<Example> notDate() {
-    return Optional.ofNullable(2 * dates.count > values ? dates.misfit : null);
+    return Optional.ofNullable(2 * (dates.count + nearDates) > values ? dates.misfit : null);
   }
 
   /** The value that kept a field of dates from being typed so, since its zone may be an hour. */
@@ -291,6 +333,16 @@ final class FieldSurvey {
     return Optional.ofNullable(storedNumericDate);
   }
 
+  /** Whether it has a unit, digits of another script, or any digit under a name like salary. */
+  private boolean isOddlySpelledNumber(String text) {
+    boolean foreign = !text.isEmpty() && text.charAt(0) > '9' && Character.isDigit(text.charAt(0));
+    return Values.isAmount(text)
+        || foreign
+        || (namedLikeMoney
+            && text.chars().anyMatch(Character::isDigit)
+            && DecimalMark.POINT.parse(text) == null);
+  }
+
   /** A serial means nothing as a number. Seconds and milliseconds do, so they stay numbers. */
   private boolean isSerial(Example value) {
     BigDecimal number = namedLikeDate ? DecimalMark.parseEither(value.text()) : null;
@@ -301,12 +353,12 @@ final class FieldSurvey {
   }
 
   /** Trying every spelling is slow, so a field that is plainly something else is left alone. */
-  private boolean stillLikely(Fit fit) {
-    return values < 100 || 2 * fit.count > values;
+  private boolean stillLikelyDates() {
+    return values < 100 || 2 * (dates.count + nearDates) > values;
   }
 
   private boolean addIsoDate(JsonNode value, Example example) {
-    return value.asText().equals(DateOrder.DMY.toIso(value.asText())) && addDate(example);
+    return value.asText().equals(DateOrder.DMY.plainToIso(value.asText())) && addDate(example);
   }
 
   private boolean addDate(Example value) {
@@ -318,8 +370,13 @@ final class FieldSurvey {
       return false;
     }
     shiftHours.add(value, either);
+    years.add(value, either);
+    DateOrder order = dayFirst == null ? DateOrder.MDY : DateOrder.DMY;
+    if (wordyDate == null && order.plainToIso(value.text()) == null) {
+      wordyDate = value;
+    }
     if (dayFirst == null || monthFirst == null) {
-      onlyInOrder.add(dayFirst == null ? DateOrder.MDY : DateOrder.DMY);
+      onlyInOrder.add(order);
       decidingDates++;
     } else if (!dayFirst.equals(monthFirst) && ambiguousDates++ == 0) {
       ambiguousDate = value;

@@ -12,6 +12,7 @@ sealed interface FileRow {
    *
    * @param stored the text of a listing that a cluster has stored, which is to be sent as it is
    * @param origin the index and routing of a hit, or empty
+   * @param escaped the fields of a dump's row with their escapes left in
    */
   record Listing(
       long line,
@@ -19,10 +20,16 @@ sealed interface FileRow {
       @Nullable JsonNode id,
       @Nullable Version version,
       @Nullable String stored,
-      String origin)
+      String origin,
+      @Nullable ObjectNode escaped)
       implements FileRow {
     Listing(long line, ObjectNode fields, @Nullable JsonNode id) {
-      this(line, fields, id, null, null, "");
+      this(line, fields, id, null, null, "", null);
+    }
+
+    /** A copy of the fields as the file spells them. Call it before they are respelled. */
+    ObjectNode written() {
+      return (escaped == null ? fields : escaped).deepCopy();
     }
   }
 

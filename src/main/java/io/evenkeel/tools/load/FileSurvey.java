@@ -92,6 +92,11 @@ final class FileSurvey implements Consumer<FileRow> {
     return hasHits;
   }
 
+  /** Whether any hit names its index or routing. */
+  boolean namesOrigins() {
+    return mixesOrigins || (origin != null && !origin.isEmpty());
+  }
+
   /** Whether its hits come from several indexes or routings. */
   boolean mixesOrigins() {
     return mixesOrigins;

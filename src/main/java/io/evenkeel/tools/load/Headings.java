@@ -23,6 +23,8 @@ final class Headings {
   private static final Pattern IDENTIFIER =
       Pattern.compile("\\p{L}+(_\\p{L}+)+|\\p{Ll}{2,}(\\p{Lu}\\p{L}+)+");
   private static final Pattern ADDRESS = Pattern.compile("https?://\\S+|\\S+@\\S+\\.\\S+");
+  private static final Pattern UNIT = Pattern.compile("\\D{1,20}");
+  private static final Pattern BRACKETED = Pattern.compile("[(\\[]\\D{1,20}[)\\]]");
   private static final Pattern NOT_IN_NAMES = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
   private static final Pattern OUTER_BARS = Pattern.compile("^_|_$");
 
@@ -111,6 +113,36 @@ final class Headings {
     }
   }
 
+  /**
+   * Whether the row under the headings gives their units: it has no digits, and words only above
+   * numbers or in brackets, though the table has a column of text.
+   */
+  static boolean areUnits(List<String> second, List<List<String>> below) {
+    List<List<String>> rows = below.stream().filter(row -> row.size() == second.size()).toList();
+    boolean aboveNumbers = false;
+    boolean lacksText = false;
+    for (int column = 0; column < second.size(); column++) {
+      int at = column;
+      List<String> values = values(rows.stream().map(row -> row.get(at)).toList());
+      boolean typed = !values.isEmpty() && values.stream().allMatch(Headings::isTyped);
+      String cell = second.get(at);
+      boolean blank = Values.isPlaceholder(cell);
+      if (!blank
+          && !(typed
+              ? !isTyped(cell) && UNIT.matcher(cell).matches()
+              : BRACKETED.matcher(cell).matches())) {
+        return false;
+      }
+      aboveNumbers |= typed && !blank;
+      lacksText |= !typed && !values.isEmpty();
+    }
+    return aboveNumbers && lacksText;
+  }
+
+  private static List<String> values(List<String> column) {
+    return column.stream().filter(value -> !Values.isPlaceholder(value)).toList();
+  }
+
   /** Returns 1 for a heading, -1 for a value and 0 for no sign of either. */
   private static int vote(String cell, List<String> column) {
     if (Values.isPlaceholder(cell)) {
@@ -119,7 +151,7 @@ final class Headings {
     if (isTyped(cell) || column.contains(cell)) {
       return -1;
     }
-    List<String> values = column.stream().filter(value -> !Values.isPlaceholder(value)).toList();
+    List<String> values = values(column);
     boolean unlikeItsColumn =
         (!values.isEmpty() && values.stream().allMatch(Headings::isTyped))
             || (isIdentifier(cell) && values.stream().noneMatch(Headings::isIdentifier));

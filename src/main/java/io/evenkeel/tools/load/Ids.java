@@ -1,7 +1,5 @@
 package io.evenkeel.tools.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
@@ -31,6 +29,8 @@ final class Ids {
 
   /** How pandas writes whole numbers once one is missing. */
   private static final Pattern WHOLE_FLOAT = Pattern.compile("(-?\\d+)\\.0");
+
+  private static final Pattern FROM_CONTENT = Pattern.compile("[0-9a-f]{12,16}(~\\d+)?");
 
   /** The names of fields that hold a listing's own id, the likeliest first. */
   private static final List<String> USUAL_NAMES =
@@ -101,6 +101,11 @@ final class Ids {
     return choice == Choice.GUESSED ? field : null;
   }
 
+  /** Whether {@link #fromContent} could have made it. One in a million of those is shorter. */
+  static boolean mayBeFromContent(String id) {
+    return FROM_CONTENT.matcher(id).matches();
+  }
+
   /** Where a row's id is looked for. */
   String source() {
     return choice == Choice.NAMED && field != null ? field : OWN;
@@ -131,12 +136,13 @@ final class Ids {
     return choice == Choice.NAMED || (choice == Choice.GUESSED && row.id() != null);
   }
 
-  /** Call it in the file's order, after the row's values are respelled. */
-  String fromContent(FileRow.Listing row) {
-    byte[] content =
-        row.stored() == null
-            ? ClientJson.bytes(byValue(row.fields()))
-            : row.stored().getBytes(UTF_8);
+  /** Call it in the file's order, with a row that is respelled for its id. */
+  String fromContent(ObjectNode fields) {
+    return fromContent(ClientJson.bytes(byValue(fields)));
+  }
+
+  /** Call it in the file's order. */
+  String fromContent(byte[] content) {
     return ofContent.takeFirst(Long.toHexString(Hashes.of(content, 0, content.length)));
   }
 

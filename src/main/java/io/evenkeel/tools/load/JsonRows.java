@@ -126,11 +126,11 @@ final class JsonRows {
     }
   }
 
-  /** Reads the value at which the parser stands, or each element if it is an array. */
+  /** Reads the value at which the parser stands, or each element of an array of any depth. */
   private void readValues(String prefix, List<List<String>> paths) throws IOException {
     if (parser.isExpectedStartArrayToken()) {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
-        readValue(prefix, paths);
+        readValues(prefix, paths);
       }
     } else {
       readValue(prefix, paths);

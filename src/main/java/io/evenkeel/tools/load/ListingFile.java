@@ -11,15 +11,17 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** A file of listings, gzipped or not. Its first line tells its format, unless that is given. */
-record ListingFile(Path path, Charset encoding, Shape shape) {
+final class ListingFile {
   /** {@code JSON} is an array, or objects that span lines. */
   enum Format {
     JSONL,
@@ -33,7 +35,34 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
   private static final int PEEK_CHARS = 3 << 20;
 
   private static final int ROWS_AHEAD = 128;
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+  /** How zip archives start, as .xlsx and .ods files do, and how .xls files do. */
+  private static final Set<String> WORKBOOKS = Set.of("504b0304", "d0cf11e0");
+
+  private interface Reading<T> {
+    T from(BufferedReader text, long skipped) throws IOException;
+  }
+
+  private final Path path;
+  private final Charset encoding;
+  private final Shape shape;
+
+  /** Those of a table, once it has been scanned. */
+  private @Nullable Backslashes backslashes;
+
+  ListingFile(Path path, Charset encoding, Shape shape) {
+    this.path = path;
+    this.encoding = encoding;
+    this.shape = shape;
+  }
+
+  Path path() {
+    return path;
+  }
+
+  Shape shape() {
+    return shape;
+  }
 
   /** As {@link #read}, but the sink runs on another thread, while the next rows are parsed. */
   void readAhead(String task, Consumer<FileRow> sink) throws IOException {
@@ -48,11 +77,21 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
     if (Files.exists(path) && !Files.isRegularFile(path)) {
       throw new CommandException(path + " is not a plain file; it must be read twice.");
     }
-    try (InputStream bytes = Progress.reading(task, path);
+    open(Progress.reading(task, path), (text, skipped) -> read(text, skipped, sink));
+  }
+
+  /** Closes the bytes. */
+  private <T> T open(InputStream bytes, Reading<T> reading) throws IOException {
+    try (bytes;
         var text =
             new BufferedReader(
-                new InputStreamReader(unzipped(bytes), encoding.newDecoder()), BUFFER_SIZE)) {
-      read(text, sink);
+                new JoinedFiles(new InputStreamReader(unzipped(bytes), encoding.newDecoder())),
+                BUFFER_SIZE)) {
+      long skipped = 0;
+      while (skipped < shape.skipLines() && text.readLine() != null) {
+        skipped++;
+      }
+      return reading.from(text, skipped);
     } catch (CharacterCodingException e) {
       throw new CommandException(
           "%s is not %s text; name its --encoding, such as windows-1252 or UTF-16."
@@ -61,22 +100,24 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
     }
   }
 
-  private void read(BufferedReader text, Consumer<FileRow> sink) throws IOException {
-    text.mark(1);
-    if (text.read() != BYTE_ORDER_MARK) {
-      text.reset();
-    }
-    long skipped = 0;
-    while (skipped < shape.skipLines() && text.readLine() != null) {
-      skipped++;
-    }
+  private Format read(BufferedReader text, long skipped, Consumer<FileRow> sink)
+      throws IOException {
     String start = peek(text);
     String first = start.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
     Format format = shape.format() == null ? formatOf(first) : shape.format();
     if (format == Format.CSV) {
       readTable(text, first, skipped, sink);
-      return;
+    } else {
+      var notices = new Notices(sink);
+      readJson(text, start, format, skipped, notices);
+      notices.finish();
     }
+    return format;
+  }
+
+  private void readJson(
+      BufferedReader text, String start, Format format, long skipped, Consumer<FileRow> sink)
+      throws IOException {
     boolean detected = shape.rows().isEmpty();
     List<String> rows =
         detected ? List.of(Envelope.find(start, start.length() < PEEK_CHARS)) : shape.rows();
@@ -100,8 +141,25 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
       text.readLine();
     }
     char found = declared ? first.charAt(4) : CsvRows.separatorOf(first);
-    new CsvRows(shape, Objects.requireNonNullElse(shape.separator(), found), sink)
-        .read(text, skipped + (declared ? 1 : 0));
+    char separator = Objects.requireNonNullElse(shape.separator(), found);
+    Boolean escapes = shape.escapes();
+    if (escapes == null) {
+      Backslashes scanned = backslashes(separator);
+      escapes = scanned.areEscapes();
+      scanned.note().ifPresent(sink);
+    }
+    new CsvRows(shape, separator, escapes, sink).read(text, skipped + (declared ? 1 : 0));
+  }
+
+  /** They decide where cells end, so the whole table is scanned before any is read. */
+  private Backslashes backslashes(char separator) throws IOException {
+    if (backslashes == null) {
+      backslashes =
+          open(
+              Files.newInputStream(path),
+              (text, skipped) -> Backslashes.scan(text, separator, skipped));
+    }
+    return backslashes;
   }
 
   private static Format formatOf(String firstLine) {
@@ -111,7 +169,7 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
           "The file starts with %s, which is not JSON or CSV; try --skip-lines or --format."
               .formatted(Quote.of(start)));
     }
-    if (start.matches("(?s)\\[\\s*(\\{.*|])?")
+    if (start.matches("(?s)\\[[\\s\\[]*+([{\\]].*)?|\\[\\s*\\[\\s*[\"\\d].*")
         || start.equals("{")
         || start.matches("\\{.*[\\[{]")) {
       return Format.JSON;
@@ -131,10 +189,14 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
 
   private InputStream unzipped(InputStream bytes) throws IOException {
     var buffered = new BufferedInputStream(bytes, BUFFER_SIZE);
-    buffered.mark(2);
-    int magic = buffered.read() | buffered.read() << 8;
+    buffered.mark(4);
+    byte[] magic = buffered.readNBytes(4);
     buffered.reset();
-    if (magic != GZIPInputStream.GZIP_MAGIC) {
+    if (WORKBOOKS.contains(HexFormat.of().formatHex(magic))) {
+      throw new CommandException(
+          path + " is a workbook or a zip archive; save the sheet as CSV, or unpack the file.");
+    }
+    if (!GzipCompressorInputStream.matches(magic, magic.length)) {
       return buffered;
     }
     // The JDK's reader takes a damaged header after the first member for the end of the file.

@@ -54,7 +54,9 @@ public final class LoadCommand implements Callable<Integer> {
               + "Default: one with a name such as id or job_id.")
   private @Nullable String idField;
 
-  @Option(names = "--content-ids", description = "Make ids from the rows' content, not a field.")
+  @Option(
+      names = "--content-ids",
+      description = "Make ids from the rows' content, not a field, and keep all other listings.")
   private boolean contentIds;
 
   @Option(
@@ -63,6 +65,11 @@ public final class LoadCommand implements Callable<Integer> {
           "The file is a later copy of one that was loaded, so an edited row replaces the listing "
               + "with its id. Rows with the same id are all kept.")
   private boolean sameFeed;
+
+  @Option(
+      names = "--append",
+      description = "Add new rows without ids, though they may be edits of listings in the index.")
+  private boolean append;
 
   @Option(
       names = "--external-versions",
@@ -122,6 +129,12 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Whether quotes enclose a table's cells, or are plain text.")
   private @Nullable Boolean quotes;
 
+  @Option(
+      names = "--escapes",
+      negatable = true,
+      description = "Whether a table's backslashes are escapes, as in a database's dump.")
+  private @Nullable Boolean escapes;
+
   @Option(names = "--encoding", description = "Default: UTF-8.")
   private Charset encoding = UTF_8;
 
@@ -168,16 +181,16 @@ public final class LoadCommand implements Callable<Integer> {
     return new ListingFile(
         path,
         encoding,
-        new Shape(format, separator, skipLines, columns, headings, quotes, rows, mapped));
+        new Shape(format, separator, skipLines, columns, headings, quotes, escapes, rows, mapped));
   }
 
   private void preview(RowTally tally) throws IOException {
     ListingFile file = file(givenDefinition());
     FileSurvey survey = survey(file);
     FieldPlan plan = plan(survey, definition(survey).path("mappings"));
-    Converter converter = plan.converter();
+    Loaders loaders = loaders(survey, plan, plan.idTypes(Map.of()));
     show(survey, plan);
-    pass("Checking", file, survey, loader(survey, converter, _ -> {}, tally));
+    pass("Checking", file, survey, loaders.to(_ -> {}, tally));
   }
 
   private void load(ClusterClient client, RowTally tally) throws IOException {
@@ -205,15 +218,17 @@ public final class LoadCommand implements Callable<Integer> {
       survey = survey.hasNamesFor(file.shape().mapped()) ? survey : survey(file);
     }
     FieldPlan plan = plan(survey, defined.path("mappings"));
-    Converter converter = plan.converter();
+    Map<String, String> idTypes = plan.idTypes(IdTypes.of(defined));
+    Loaders loaders = loaders(survey, plan, idTypes);
     show(survey, plan);
-    var namesakes = new Namesakes(sameFeed);
-    String guessed = guessedField(survey);
-    if (found != null && guessed != null) {
-      var reads = new Lanes(namesakes.new Matching(target, guessed)::match, 1);
+    var allowed = new Comparison.Allowed(sameFeed, append || contentIds);
+    var comparison = new Comparison(target, allowed, guessedField(survey));
+    if (found != null && needsComparison(survey)) {
+      var reads = new Lanes(comparison::compare, 1);
       var unheard = new RowTally(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
-      pass("Matching", file, survey, loader(survey, converter, reads::add, unheard));
+      pass("Matching", file, survey, loaders.to(reads::add, unheard));
       reads.finish();
+      comparison.finish();
     }
     ObjectNode additions = plan.addedMappings();
     if (filled == null) {
@@ -226,18 +241,23 @@ public final class LoadCommand implements Callable<Integer> {
     }
     var lanes = new Lanes(new BulkSender(target, purpose(survey), tally)::send, parallel);
     ExportFormat.Index exported = survey.exported();
+    Map<String, String> usedTypes;
     if (exported == null) {
-      Consumer<BulkItem> send = item -> lanes.add(namesakes.place(item));
-      pass("Loading ", file, survey, loader(survey, converter, send, tally));
+      Loader loader =
+          loaders.to(item -> comparison.place(item, tally).ifPresent(lanes::add), tally);
+      pass("Loading ", file, survey, loader);
+      usedTypes = loader.hashedFields() ? idTypes : Map.of();
     } else {
+      usedTypes = IdTypes.of(exported.definition());
       try (var mixer = new Mixer(path, survey.rows())) {
-        pass("Mixing  ", file, survey, loader(survey, converter, mixer::add, tally));
+        pass("Mixing  ", file, survey, loaders.to(mixer::add, tally));
         mixer.drainTo(lanes::add);
       }
     }
     lanes.finish();
     target.refresh();
     target.requireStill(filled);
+    IdTypes.record(target, usedTypes);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     System.out.printf(
         "Loaded %,d rows into %s in %.1f s: %s.%n",
@@ -314,13 +334,33 @@ public final class LoadCommand implements Callable<Integer> {
         : BulkSender.Purpose.RESTORE;
   }
 
-  private Loader loader(
-      FileSurvey survey, Converter converter, Consumer<BulkItem> sink, RowTally tally) {
+  private boolean needsComparison(FileSurvey survey) {
+    boolean foreignHits = survey.namesOrigins() && !sameFeed && !externalVersions;
+    return idField == null
+        && survey.exported() == null
+        && (contentIds || survey.lacksIds() || foreignHits);
+  }
+
+  /** Each pass needs a loader of its own. */
+  private interface Loaders {
+    Loader to(Consumer<BulkItem> sink, RowTally tally);
+  }
+
+  private Loaders loaders(FileSurvey survey, FieldPlan plan, Map<String, String> idTypes) {
+    Converter converter = plan.converter();
+    Converter idConverter = plan.idConverter(idTypes);
     Loader.Versions ofHits = externalVersions ? Loader.Versions.EXTERNAL : Loader.Versions.MARKED;
     Loader.Versions versions = survey.exported() == null ? ofHits : Loader.Versions.EXPORTED;
-    boolean keepsIds = idField == null || idField.equals(Ids.OWN);
-    Origins origins = keepsIds && survey.mixesOrigins() ? new Origins() : null;
-    return new Loader(converter, ids(survey), origins, versions, sink, tally);
+    boolean checksOrigins = (idField == null || idField.equals(Ids.OWN)) && survey.mixesOrigins();
+    return (sink, tally) ->
+        new Loader(
+            converter,
+            idConverter,
+            ids(survey),
+            checksOrigins ? new Origins() : null,
+            versions,
+            sink,
+            tally);
   }
 
   private Ids ids(FileSurvey survey) {

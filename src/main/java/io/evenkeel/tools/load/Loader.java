@@ -3,6 +3,7 @@ package io.evenkeel.tools.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.load.BulkItem.Guard;
 import java.util.function.Consumer;
@@ -21,6 +22,7 @@ final class Loader implements Consumer<FileRow> {
   }
 
   private final Converter converter;
+  private final Converter idConverter;
   private final Ids ids;
   private final FormerIds formerIds;
   private final @Nullable Origins origins;
@@ -28,6 +30,7 @@ final class Loader implements Consumer<FileRow> {
   private final Consumer<BulkItem> sink;
   private final RowTally tally;
   private long rows;
+  private boolean hashedFields;
 
   /**
    * A write whose id was guessed comes with the guard {@code EQUAL}. Without {@code origins}, any
@@ -35,15 +38,17 @@ final class Loader implements Consumer<FileRow> {
    */
   Loader(
       Converter converter,
+      Converter idConverter,
       Ids ids,
       @Nullable Origins origins,
       Versions versions,
       Consumer<BulkItem> sink,
       RowTally tally) {
     this.converter = converter;
+    this.idConverter = idConverter;
     this.ids = ids;
     this.origins = origins;
-    this.formerIds = new FormerIds(converter);
+    this.formerIds = new FormerIds(idConverter);
     this.versions = versions;
     this.sink = sink;
     this.tally = tally;
@@ -52,6 +57,11 @@ final class Loader implements Consumer<FileRow> {
   /** As {@link FileSurvey#rows}. */
   long rows() {
     return rows;
+  }
+
+  /** Whether the id of some row depended on the types of its fields. */
+  boolean hashedFields() {
+    return hashedFields;
   }
 
   @Override
@@ -80,7 +90,8 @@ final class Loader implements Consumer<FileRow> {
               .formatted(Quote.of(stated.text()), Quote.of(row.origin())));
       return;
     }
-    String former = stated == null ? formerIds.of(row) : null;
+    boolean needsWritten = row.stored() == null && (stated == null || stated.guessed());
+    ObjectNode written = needsWritten ? row.written() : null;
     byte[] source;
     try {
       source = sourceOf(row);
@@ -88,17 +99,30 @@ final class Loader implements Consumer<FileRow> {
       tally.refuse(row.line(), requireNonNull(e.getMessage()));
       return;
     }
-    String id = stated == null ? ids.fromContent(row) : stated.text();
     FileRow.Version version = row.version();
-    if (version != null) {
-      sink.accept(new BulkItem(row.line(), id, guard(version), version.number(), source));
-    } else if (versions == Versions.EXTERNAL) {
+    if (version == null && versions == Versions.EXTERNAL) {
       tally.refuse(row.line(), "it is not a hit with a _version");
-    } else {
-      Guard guard = stated != null && stated.guessed() ? Guard.EQUAL : Guard.NONE;
-      sink.accept(
-          new BulkItem(row.line(), id, guard, 0, source, id.equals(former) ? null : former));
+      return;
     }
+    Guard guard = version == null ? Guard.NONE : guard(version);
+    String id;
+    IdSource from = new IdSource.Given();
+    if (stated == null && written != null) {
+      hashedFields = true;
+      from = new IdSource.Content(formerIds.of(written.deepCopy()));
+      id = ids.fromContent(idConverter.forId(written));
+    } else if (stated == null) {
+      id = ids.fromContent(source);
+    } else if (written != null) {
+      id = stated.text();
+      guard = Guard.EQUAL;
+      from = new IdSource.Guessed(() -> idConverter.forId(written.deepCopy()));
+    } else {
+      id = stated.text();
+      from = guard == Guard.NONE && !row.origin().isEmpty() ? new IdSource.Hit() : from;
+    }
+    long number = version == null ? 0 : version.number();
+    sink.accept(new BulkItem(row.line(), id, guard, number, source, from));
   }
 
   private byte[] sourceOf(FileRow.Listing row) throws Converter.Misread {

@@ -97,6 +97,9 @@ final class Namesakes {
         fetch(free);
         List<Stored> old = free.stream().map(id -> requireNonNull(stored.get(id))).toList();
         int equal = old.stream().map(Stored::source).toList().indexOf(listing);
+        for (int i = 0; equal < 0 && i < old.size(); i++) {
+          equal = old.get(i).isRowOf(item) ? i : -1;
+        }
         if (equal >= 0) {
           return free.get(equal);
         }

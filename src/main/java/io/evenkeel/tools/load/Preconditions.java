@@ -72,7 +72,7 @@ final class Preconditions {
             "its reply was lost, and %s was %s meanwhile, so it was not sent again"
                 .formatted(Quote.of(item.id()), now.found() ? "changed" : "deleted"));
       }
-    } else if (item.guard() == Guard.EQUAL && now.found() && !now.holds(item)) {
+    } else if (item.guard() == Guard.EQUAL && now.found() && !now.isRowOf(item)) {
       tally.refuse(
           item.line(), "another listing took the id " + Quote.of(item.id()) + " meanwhile");
     } else if (conflict != null && !changed) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the names for a table that has no headings; empty if it has them
  * @param headings the table's first row is its headings, whatever it looks like
  * @param quotes whether a table's cells may be quoted, as in CSV
+ * @param escapes whether a table's backslashes escape, as in a database's dump
  * @param rows the dotted paths of the listings in each JSON object, or {@link Envelope#NONE}
  * @param mapped the index's fields, which a table's headings may name
  */
@@ -22,8 +23,9 @@ record Shape(
     List<String> columns,
     boolean headings,
     @Nullable Boolean quotes,
+    @Nullable Boolean escapes,
     List<String> rows,
     Map<String, JsonNode> mapped) {
   static final Shape DETECTED =
-      new Shape(null, null, 0, List.of(), false, null, List.of(), Map.of());
+      new Shape(null, null, 0, List.of(), false, null, null, List.of(), Map.of());
 }

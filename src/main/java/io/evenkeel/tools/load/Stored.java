@@ -3,6 +3,7 @@ package io.evenkeel.tools.load;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.tools.client.ClientJson;
 
 /**
  * What an index has under an id.
@@ -26,6 +27,14 @@ record Stored(boolean found, long version, long seqNo, long term, JsonNode sourc
         && version == earlier.version
         && seqNo == earlier.seqNo
         && term == earlier.term;
+  }
+
+  /** Whether it is the item's row, as this release or an earlier one stores it. */
+  boolean isRowOf(BulkItem item) {
+    return holds(item)
+        || (found
+            && item.idSource() instanceof IdSource.Guessed guessed
+            && JsonRows.parse(ClientJson.bytes(guessed.earlier().get())).equals(source));
   }
 
   boolean holds(BulkItem item) {

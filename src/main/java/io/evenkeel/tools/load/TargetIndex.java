@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +105,26 @@ record TargetIndex(ClusterClient client, String name) {
           .ifPresent(failed -> retry.pause(client, failed.at("/error/reason").asText()));
     }
     return found;
+  }
+
+  /** The first id of a listing that passes the test. It may read the whole index. */
+  Optional<String> findId(Predicate<String> test) {
+    String cursor = "";
+    while (true) {
+      JsonNode page =
+          JsonRows.parse(
+              new Retry().send(client, Request.get(path() + "/_export" + cursor)).orThrow().body());
+      Optional<String> id =
+          page.path("listings")
+              .valueStream()
+              .map(listing -> listing.path("_id").asText())
+              .filter(test)
+              .findFirst();
+      if (id.isPresent() || !page.path("next").isTextual()) {
+        return id;
+      }
+      cursor = "?cursor=" + Request.escape(page.get("next").asText());
+    }
   }
 
   /** Returns once every server has confirmed that it can search what was written. */

@@ -4,8 +4,8 @@
  * <p>A file is read twice. The <em>survey</em> looks at every <em>row</em> and chooses each field's
  * type, so a damaged or ambiguous file is refused before anything is written. The second pass
  * converts the rows and sends them down <em>lanes</em>, each a thread with one bulk request in
- * flight. A row is either loaded or reported with its line. If ids were guessed and the index
- * exists, a pass between the two <em>matches</em> each row with the listing that it may replace.
+ * flight. A row is either loaded or reported with its line. If the index exists and the user has
+ * not vouched for the ids, a pass between the two <em>compares</em> the rows with its listings.
  * Each write is conditional on what its id held just before, so that sending it again undoes
  * nothing.
  *

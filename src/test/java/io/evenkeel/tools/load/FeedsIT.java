@@ -179,6 +179,94 @@ class FeedsIT {
   }
 
   @Test
+  void aRowThatAnEarlierLoadDoubledIsReported() throws Exception {
+    String row = "{\"title\":\"Nurse\",\"Publ.\":\"31.01.2024\"}";
+    load(row);
+    cluster.send("PUT", "/jobs/_doc/c42659d641e9a5c5", "{}").orThrow();
+
+    assertThatThrownBy(() -> load(row)).hasMessageContaining("not loaded: 1;");
+  }
+
+  @Test
+  void aRowTakesNoFormerIdThatIsAnotherRowsOwn() throws Exception {
+    load("title,pay\nNurse,7\n");
+
+    load("title,pay\nNurse,007\nNurse,7\n");
+
+    assertThat(ids()).hasSize(2);
+  }
+
+  /** The listings are as 7b49efde stored these rows, under the ids that it gave them. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          text;pay/a\\nb;\\N/ | {'text':'a\\\\nb'} | 9da70fec50b9730f | a\\nb
+          id;text;pay/7;a\\nb;\\N/ | {'id':'7','text':'a\\\\nb'} | 7 | a\\nb
+          text;room/a;12E3/ | {'text':'a','room':1.2E+4} | 892d3d1a4f8adbca | 12E3
+          text;seen/a;5 Mar 2026 9:30 EST/ | {'text':'a','seen':'5 Mar 2026 9:30 EST'} | 53132a09dd4a16cf | 2026-03-05T
+          """)
+  void aRowThatIsNowReadOtherwiseReplacesItsListing(
+      String table, String stored, String id, String now) throws Exception {
+    String mappings =
+        "{'mappings':{'properties':{'room':{'type':'double'},'seen':{'type':'date','ignore_malformed':true}}}}";
+    cluster.send("PUT", "/jobs", mappings.replace('\'', '"')).orThrow();
+    cluster.send("PUT", "/jobs/_doc/" + id, stored.replace('\'', '"')).orThrow();
+
+    load(table.replace(';', '\t').replace('/', '\n'));
+    load(table.replace(';', '\t').replace('/', '\n'));
+
+    assertThat(ids()).containsExactly(id);
+    assertThat(source(id)).contains(now);
+  }
+
+  @Test
+  void aNewRowWithoutAnIdIsAskedAboutIfItMayBeAnEdit() throws Exception {
+    load(towns(1, 1_500, "Nurse"));
+    load("title,pay\nCook,1\n");
+    load("title,pay\nCook,1\nVet,2\n");
+    load("title,pay\nVet,2\n");
+
+    assertThatThrownBy(() -> load("title,pay\nCook,1\nVet,3\n"))
+        .hasMessageContainingAll("line 3", "--append");
+    assertThat(cluster.send("GET", "/jobs/_count", "").json().path("count").asInt())
+        .isEqualTo(1_502);
+
+    load("title,pay\nCook,1\nVet,3\n", "--append");
+    load("title,pay\nVet,4\n", "--content-ids");
+    assertThat(cluster.send("GET", "/jobs/_count", "").json().path("count").asInt())
+        .isEqualTo(1_504);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--same-feed", "--id-field=_id"})
+  void aHitReplacesAnotherListingOnlyIfTheUserSaysSo(String option) throws Exception {
+    String hit = "{\"_index\":\"%s\",\"_id\":\"%d\",\"_source\":{\"title\":\"%s\"}}\n";
+    String norway = hit.formatted("no", 1, "Cook") + hit.formatted("no", 1, "Chef");
+    String sweden = hit.formatted("se", 2, "Vet") + hit.formatted("se", 1, "Nurse");
+    load(norway);
+    load(norway);
+
+    assertThatThrownBy(() -> load(sweden)).hasMessageContainingAll("line 2", "--same-feed");
+    assertThat(ids()).containsExactly("1");
+    assertThat(source("1")).contains("Chef");
+
+    load(sweden, option);
+    assertThat(source("1")).contains("Nurse");
+  }
+
+  @Test
+  void anotherCalendarIsNotLoadedIntoADateField() throws Exception {
+    load("id,posted\n1,2026-03-15\n");
+
+    assertThatThrownBy(() -> load("id,posted\n2,15/03/2569\n"))
+        .hasMessageContainingAll("'15/03/2569' on line 2", "--type posted=date");
+    assertThat(ids()).containsExactly("1");
+  }
+
+  @Test
   void aNewIndexTakesItsTemplatesFields() throws Exception {
     String template =
         """

@@ -44,7 +44,7 @@ class IdsTest {
               var row = new FileRow.Listing(1, (ObjectNode) ClientJson.parse(source), null);
               Ids.Id id = ids.stated(row);
               return id == null
-                  ? ids.fromContent(row)
+                  ? ids.fromContent(row.fields())
                   : namesakes
                       .place(new BulkItem(1, id.text(), BulkItem.Guard.EQUAL, 0, source))
                       .id();

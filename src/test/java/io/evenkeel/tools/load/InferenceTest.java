@@ -72,6 +72,25 @@ class InferenceTest {
           1/31/2024 6:30:00 PM            | 2024-01-31T18:30:00
           January 31, 2024                | 2024-01-31
           31 Jan 2024                     | 2024-01-31
+          Thu, 05 Mar 2026 09:30:00 EST   | 2026-03-05T09:30:00-05:00
+          Fri, 03 Jul 2026 09:30:00 EDT   | 2026-07-03T09:30:00-04:00
+          Sun, 01 Nov 2026 01:30:00 EDT   | 2026-11-01T01:30:00-04:00
+          Sun, 01 Nov 2026 01:30:00 EST   | 2026-11-01T01:30:00-05:00
+          Fri, 03 Jul 2026 09:30 MST      | 2026-07-03T09:30:00-07:00
+          3 July 2026 09:30 BST           | 2026-07-03T09:30:00+01:00
+          31.07.2026 09:30 CEST           | 2026-07-31T09:30:00+02:00
+          2026-03-05 09:30:00 CET         | 2026-03-05T09:30:00+01:00
+          2026-03-05T09:30:00 Asia/Tokyo  | 2026-03-05T09:30:00+09:00
+          2026-03-05 09:30 UTC+5:30       | 2026-03-05T09:30:00+05:30
+          Thu Mar  5 09:30:00 PST 2026    | 2026-03-05T09:30:00-08:00
+          Thu Mar 05 09:30:00 +0100 2026  | 2026-03-05T09:30:00+01:00
+          Thursday, March 5th, 2026       | 2026-03-05
+          Sept. 5, 2026 at 9:30pm ET      | 2026-09-05T21:30:00-04:00
+          3/25/2026, 9:30:00 AM UTC       | 2026-03-25T09:30:00Z
+          2026-03-05T09:30:00+01:00[Europe/Paris] | 2026-03-05T09:30:00+01:00
+          Thu, 5 Mar 2026 09:30:00 -0800 (PST) | 2026-03-05T09:30:00-08:00
+          5 March 2026 09:30 Pacific Standard Time | 2026-03-05T09:30:00-08:00
+          Thu Mar 05 2026 09:30:00 GMT+0100 (Central European Standard Time) | 2026-03-05T09:30:00+01:00
           """)
   void datesAreRespelledAsIso(String spelled, String iso) throws IOException {
     var sample = Sample.read(folder, "{\"posted\":\"" + spelled + "\"}");
@@ -93,6 +112,9 @@ class InferenceTest {
         "2026-03-15 06:00:00-11:00",
         "15.03.2026 22:00:00-06:00",
         "2026-03-15 08:00:00-12:00",
+        "2026-03-15 06:00:00-11:00 (early)",
+        "Mon 16.03.2026 06:00:00-11:00 Uhr",
+        "Monday, March 16, 2026 08:00 -1600",
         "2026-03-15 08:00:00-16:00"
       })
   void aSpanOfHoursStaysText(String shift) throws IOException {
@@ -114,6 +136,77 @@ class InferenceTest {
     assertThat(Sample.read(folder, file + "d,2026-03-18 09:12:47-11:00\n").types())
         .containsEntry("closes", "date");
     assertThat(asDates(shift).getFirst()).contains("2026-03-15T06:00:00-11:00");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Thu, 05 Mar 2026 09:30:00 IST",
+        "5 March 2026 09:30 sharp",
+        "5. März 2026",
+        "05/03/26",
+        "15/03/2569",
+        "2569-12-31",
+        "1404/12/24",
+        "1447-09-26",
+        "2082-11-21",
+        "5786-06-26"
+      })
+  void aDateThatIsNotSurelyReadStaysTextWithANote(String date) throws IOException {
+    var sample = Sample.read(folder, ("{\"posted\":\"" + date + "\"}\n").repeat(300));
+
+    assertThat(sample.types()).containsExactly(entry("posted", "text+keyword"));
+    assertThat(sample.rows().getFirst()).contains(date);
+    assertThat(sample.shown()).contains("Note: 'posted'", date);
+  }
+
+  @Test
+  void neitherADateForNeverNorASlipOfThePenIsAnotherCalendar() throws IOException {
+    String never = "closes\n9999-12-31\n0001-01-01\n1753-01-01\n2099-12-31\n1900-01-01\n";
+    var slip = Sample.read(folder, never + "2026-03-05\n".repeat(20) + "2206-03-05\n");
+
+    assertThat(Sample.read(folder, never).types()).containsEntry("closes", "date");
+    assertThat(slip.types()).containsEntry("closes", "date");
+    assertThat(slip.shown()).contains("'2206-03-05' on line 27, whose year is unlikely");
+    assertThat(asDates("Cook,15/03/2569\n").getFirst()).contains("2569-03-15");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "grade, 5.10/5.11, keyword",
+    "grade, '5,10/5,11', keyword",
+    "pay_grade, 5.10/5.1, keyword",
+    "unit, 3.9/3.10, keyword",
+    "unit, 250.0/250.00, keyword",
+    "room, 12/12E3, keyword",
+    "tel, 612 345 678, keyword",
+    "ip, 192.168.100.200, keyword",
+    "grade, 5.1/5.0/7, double",
+    "unit, 12.50/13.75/14, double",
+    "unit, 12.0/13.75, double",
+    "unit, 1.5e-07/1e+20/1.0E10, double",
+    "salary, 12.50/12.5/9, double",
+    "salary_band, 12.50/14.00, double",
+    "hours_per_week, 37.50/37.5, double",
+    "lat, 52.5200/48.1, double",
+    "level, '45.000/38,5', double"
+  })
+  void whatWouldNotSurviveAsANumberStaysText(String name, String values, String type)
+      throws IOException {
+    var sample = Sample.read(folder, "title;" + name + ("/" + values).replace("/", "\nCook;"));
+
+    assertThat(sample.types()).containsEntry(name, type);
+    if (type.equals("keyword")) {
+      assertThat(sample.rows().toString()).contains(values.split("/", -1));
+      assertThat(sample.shown()).contains("--type " + name + "=double");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"staff, ３１２", "salary, EUR 45000", "salary, 45’000", "salary, 40k-50k"})
+  void aColumnOfNumbersThatCannotBeReadHasANote(String name, String value) throws IOException {
+    assertThat(Sample.read(folder, "title," + name + "\nCook," + value).shown())
+        .contains("is not a number, because of '" + value);
   }
 
   @Test
@@ -376,9 +469,8 @@ class InferenceTest {
   void anIdFromContentDoesNotDependOnTheSpellingOfADecimal() throws IOException {
     byte[] source = "{\"k\":[1e-07]}".getBytes(UTF_8);
     byte[] usual = "{\"k\":[1E-7]}".getBytes(UTF_8);
-    var row = new FileRow.Listing(1, JsonRows.object(source), null);
 
-    assertThat(Ids.ofContent().fromContent(row))
+    assertThat(Ids.ofContent().fromContent(JsonRows.object(source)))
         .isEqualTo(Long.toHexString(Hashes.of(usual, 0, usual.length)));
   }
 

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.evenkeel.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -44,6 +44,9 @@ class ListingFileTest {
         "[{\"count\": 1, \"jobs\": [{\"job_title\": \"Cook\", \"pay\": 12}]}]",
         "{\"took\": 1, \"hits\": {\"hits\": [{\"_id\": \"a\", \"_source\": {\"job_title\": \"Cook\", \"pay\": 12}}]}}",
         "{\"_id\": {\"$oid\": \"65\"}, \"job_title\": \"Cook\", \"pay\": {\"$numberInt\": \"12\"}}",
+        "[[], [{\"job_title\": \"Cook\", \"pay\": 12}]]",
+        "[\n[\n{\"job_title\": \"Cook\", \"pay\": 12}\n]\n]",
+        "[[{\"count\": 1, \"jobs\": [{\"job_title\": \"Cook\", \"pay\": 12}]}]]",
         "{\n  \"job_title\": \"Cook\",\n  \"pay\": 12\n}\n"
       })
   void everySpellingOfAFileGivesTheSameListing(String text) throws IOException {
@@ -101,7 +104,8 @@ class ListingFileTest {
         "a1\tNurse\t\\N\nb2\tCook\t12\n"
       })
   void aTableWithoutHeadingsLosesNoRow(String text) throws IOException {
-    var named = new Shape(null, null, 0, List.of("x", "y", "z"), false, null, List.of(), Map.of());
+    var named =
+        new Shape(null, null, 0, List.of("x", "y", "z"), false, null, null, List.of(), Map.of());
 
     assertRefused(text, "--columns");
     assertThat(Sample.read(folder, text, named).rows()).hasSize(2);
@@ -109,18 +113,18 @@ class ListingFileTest {
 
   @Test
   void headingsThatLookLikeValuesCanBeVouchedFor() throws IOException {
-    var vouched = new Shape(null, null, 0, List.of(), true, null, List.of(), Map.of());
+    var vouched = new Shape(null, null, 0, List.of(), true, null, null, List.of(), Map.of());
 
     assertThat(Sample.read(folder, "2023,2024\n5,6\n", vouched).rows())
         .containsExactly("2: {'2023':5,'2024':6}");
   }
 
   private static Shape rowsIn(String... paths) {
-    return new Shape(null, null, 0, List.of(), false, null, List.of(paths), Map.of());
+    return new Shape(null, null, 0, List.of(), false, null, null, List.of(paths), Map.of());
   }
 
   private static Shape quotes(boolean enclose) {
-    return new Shape(null, null, 0, List.of(), false, enclose, List.of(), Map.of());
+    return new Shape(null, null, 0, List.of(), false, enclose, null, List.of(), Map.of());
   }
 
   private static String json(String text) {
@@ -192,7 +196,6 @@ class ListingFileTest {
   }
 
   @Test
-  @KnownBug(value = "pages-with-titles-load-as-listings", failsAt = "wordy pages")
   void norArePagesThatAreMostlyText() {
     String page =
         "{'id':1,'title':'Jobs in Leeds','about':'%s','jobs':[{'title':'Cook'},{'title':'Vet'}]}\n"
@@ -248,6 +251,70 @@ class ListingFileTest {
             "4: {'firm':'Total','job':'Welder','pay':30}",
             "6: it looks like a row of totals; remove it from the file");
     assertThat(sample.types()).containsEntry("pay", "double");
+  }
+
+  @Test
+  void aRowOfUnitsIsReportedAndLeavesTheTypesAlone() throws IOException {
+    String table = "title,pay,hours\n%s\nCook,12,40\nVet,30,35\n";
+
+    for (String units : List.of(",$,-", "(text),EUR,h/week")) {
+      var sample = Sample.read(folder, table.formatted(units));
+      assertThat(sample.rows().getFirst()).startsWith("2: it looks like a row of units");
+      assertThat(sample.types()).containsEntry("pay", "double");
+    }
+    for (String listing : List.of("Porter,Negotiable,", ",12,", ",n/a,-")) {
+      assertThat(Sample.read(folder, table.formatted(listing)).rows().getFirst()).endsWith("}");
+    }
+  }
+
+  @Test
+  void joinedFilesMayEachHaveAByteOrderMark() throws IOException {
+    String table = "\uFEFF\"id\",title\n%d,Co\uFEFFok\n";
+
+    assertThat(Sample.read(folder, table.formatted(1) + table.formatted(2)).rows())
+        .containsExactly(
+            "2: {'id':'1','title':'Co\uFEFFok'}",
+            "3: it repeats the headings; remove it from the file",
+            "4: {'id':'2','title':'Co\uFEFFok'}");
+    assertThat(Sample.read(folder, "\uFEFF{\"id\":1}\n".repeat(2)).rows())
+        .containsExactly("1: {'id':1}", "2: {'id':1}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"504b03041400", "d0cf11e0a1b1"})
+  void aWorkbookIsNamedAsOne(String start) {
+    assertThatThrownBy(() -> Sample.read(folder, HexFormat.of().parseHex(start), Sample.NO_CHOICES))
+        .hasMessageContainingAll("workbook", "CSV");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[%1$s,%2$s,%2$s]",
+        "[%2$s,%1$s]",
+        "{'jobs':[%1$s,%2$s]}",
+        "%2$s\n%1$s\n%2$s",
+        "[%1$s,{'titel':'Koch'},{'titel':'Koch','ort':'Ulm'}]"
+      })
+  void aNoticeAmongListingsIsReportedAndGivesNoField(String list) throws IOException {
+    String notice = "{'updated':1,'legal':'Name this board','url':'a'}";
+    var sample = Sample.read(folder, json(list.formatted(notice, "{'title':'Cook','url':'b'}")));
+
+    assertThat(sample.rows()).filteredOn(row -> row.contains("looks like a notice")).hasSize(1);
+    assertThat(sample.types()).doesNotContainKeys("updated", "legal");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'a':1}\n{'b':2}",
+        "{'city':'York'}\n{'title':'Cook'}\n{'title':'Vet','city':'Ely'}",
+        "{'title':'Cook'}\n{'titel':'Koch'}\n{'titel':'Pfleger'}",
+        "{'title':'Cook'}\n{'title':'Vet'}\n{'job_id':7,'text':'Porter'}",
+        "{'title':'Cook'}\n{'title':'Vet'}\n{'_id':7,'text':'Porter'}"
+      })
+  void listingsMayHaveDifferentKeys(String lines) throws IOException {
+    assertThat(Sample.read(folder, json(lines)).rows()).allMatch(row -> row.endsWith("}"));
   }
 
   @Test

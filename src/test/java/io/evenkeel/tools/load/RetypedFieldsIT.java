@@ -2,14 +2,15 @@ package io.evenkeel.tools.load;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,7 +30,6 @@ class RetypedFieldsIT {
   @TempDir Path folder;
 
   @Test
-  @KnownBug(value = "reload-doubles-after-a-type-changes", failsAt = "after the change")
   void fieldsLoseTheirTypesOneAfterAnother() throws Exception {
     List<String> ids = load(FEED);
     assertThat(ids).hasSize(ROWS);
@@ -47,7 +47,6 @@ class RetypedFieldsIT {
   }
 
   @Test
-  @KnownBug(value = "reload-doubles-after-a-type-changes", failsAt = "after the change")
   void rowsOfBeforeAndAfterAFieldGainedItsTypeAreBothFound() throws Exception {
     cluster.send("PUT", "/jobs", "{\"mappings\":{\"dynamic\":false}}").orThrow();
     load(FEED);
@@ -70,7 +69,36 @@ class RetypedFieldsIT {
   void aDateWithItsDayAndMonthSwappedIsAnotherListing() throws Exception {
     load(FEED);
 
-    assertThat(load(FEED.replace("2/1/2024", "1/2/2024"))).hasSize(ROWS + 1);
+    assertThat(load(FEED.replace("2/1/2024", "1/2/2024"), "--append")).hasSize(ROWS + 1);
+  }
+
+  @Test
+  void aRedefinitionKeepsTheIdsAndHowTheirNumbersWereRead() throws Exception {
+    String feed = "title;staff;hours\nKoch;45.000;38,5\nPfleger;1.200;40\n";
+    List<String> ids = load(feed);
+    String fields = "{'mappings':{'properties':{'staff':{'type':'keyword'}}}}".replace('\'', '"');
+    cluster.send("POST", "/jobs/_redefine?wait_for_completion=true", fields).orThrow();
+
+    assertThat(load(feed)).containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  @Test
+  void withoutARecordOfTheTypesItAsks() throws Exception {
+    load(FEED);
+    cluster.send("PUT", "/jobs/_mapping", "{\"_meta\":{}}").orThrow();
+    retype("{'properties':{'grade':{'type':'keyword'}}}");
+
+    assertThatThrownBy(() -> load(FEED)).hasMessageContaining("--append");
+  }
+
+  @Test
+  void theRecordDisturbsNeitherTheUsersMetaNorADefinition() throws Exception {
+    String definition = "{\"mappings\":{\"_meta\":{\"owner\":\"Ann\"}}}";
+    String option = "--definition=" + Files.writeString(folder.resolve("definition"), definition);
+    load(FEED, option);
+
+    assertThat(load(FEED, option)).hasSize(ROWS);
+    assertThat(cluster.send("GET", "/jobs/_mapping", "").text()).contains("Ann", "id_types");
   }
 
   private static String repeat(int times, IntFunction<String> text) {
@@ -93,9 +121,10 @@ class RetypedFieldsIT {
   }
 
   /** Returns the index's ids. */
-  private List<String> load(String text) throws Exception {
+  private List<String> load(String text, String... options) throws Exception {
     Path file = Files.writeString(folder.resolve("feed"), text);
-    InProcess.run(new LoadCommand(), file, "--url=" + cluster.url(), "--index=jobs");
+    Stream<Object> usual = Stream.of(file, "--url=" + cluster.url(), "--index=jobs");
+    InProcess.run(new LoadCommand(), Stream.concat(usual, Stream.of(options)).toArray());
     return cluster
         .send("GET", "/jobs/_export?size=1000", "")
         .orThrow()

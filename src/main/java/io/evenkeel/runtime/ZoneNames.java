@@ -1,4 +1,4 @@
-package io.evenkeel.schema.value;
+package io.evenkeel.runtime;
 
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * akin to it, and then uses that region's clock. So it reads British Summer Time as Abidjan's, and
  * Arizona's MST as Denver's summer time. Here a name means its own offset.
  */
-final class ZoneNames {
+public final class ZoneNames {
   /** The names that OpenSearch takes, which mean a region there and so here too. */
   private static final Pattern REGIONS = Pattern.compile("EST|EDT|[CEW]ET|UTC|GMT.*");
 
@@ -41,7 +41,7 @@ final class ZoneNames {
   private ZoneNames() {}
 
   /** The text with an offset for its zone name, or null if that has several, as IST does. */
-  static @Nullable String asOffsets(String text) {
+  public static @Nullable String asOffsets(String text) {
     Matcher name = NAME.matcher(text);
     if (!name.find()) {
       return text;

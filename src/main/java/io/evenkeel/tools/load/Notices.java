@@ -1,0 +1,93 @@
+package io.evenkeel.tools.load;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Passes a JSON file's rows on, but reports an object that is about the feed, such as its terms of
+ * use. An object is surely a listing if it has an id or a title, or half of its keys are those of
+ * the one before or after it. Any other is a notice if such listings lack most of its keys.
+ */
+final class Notices implements Consumer<FileRow> {
+  /** How many later rows the first is compared with. */
+  private static final int ROWS_AHEAD = 32;
+
+  private final Consumer<FileRow> sink;
+  private final Deque<FileRow> waiting = new ArrayDeque<>();
+  private final Set<String> listingKeys = new HashSet<>();
+
+  /** Matching a name is slow, and keys repeat. */
+  private final Map<String, Boolean> identifies = new HashMap<>();
+
+  private Set<String> previous = Set.of();
+
+  Notices(Consumer<FileRow> sink) {
+    this.sink = sink;
+  }
+
+  @Override
+  public void accept(FileRow row) {
+    if (row instanceof FileRow.Listing listing && listing.stored() == null) {
+      Set<String> keys = keys(listing);
+      if (listing.id() != null || keys.stream().anyMatch(this::identifies)) {
+        listingKeys.addAll(keys);
+      }
+      learn(keys, previous);
+      previous = keys;
+    }
+    waiting.add(row);
+    if (waiting.size() > ROWS_AHEAD) {
+      passOn(waiting.remove());
+    }
+  }
+
+  /** Call it after the last row. */
+  void finish() {
+    while (!waiting.isEmpty()) {
+      passOn(waiting.remove());
+    }
+  }
+
+  private void learn(Set<String> keys, Set<String> neighbours) {
+    if (areMostlyIn(keys, neighbours)) {
+      listingKeys.addAll(keys);
+    }
+    if (areMostlyIn(neighbours, keys)) {
+      listingKeys.addAll(neighbours);
+    }
+  }
+
+  private void passOn(FileRow row) {
+    sink.accept(
+        row instanceof FileRow.Listing listing && isNotice(listing)
+            ? new FileRow.Unreadable(
+                listing.line(),
+                "it has no id or title, and keys unlike the listings' (%s), so it looks like a notice; remove it from the file"
+                    .formatted(Quote.all(keys(listing))))
+            : row);
+  }
+
+  private boolean isNotice(FileRow.Listing row) {
+    return row.id() == null && !listingKeys.isEmpty() && !areMostlyIn(keys(row), listingKeys);
+  }
+
+  private boolean identifies(String key) {
+    return identifies.computeIfAbsent(key, _ -> Envelope.isTitle(key) || Ids.isUsualName(key));
+  }
+
+  private static boolean areMostlyIn(Set<String> keys, Set<String> others) {
+    return !keys.isEmpty() && 2 * keys.stream().filter(others::contains).count() >= keys.size();
+  }
+
+  private static Set<String> keys(FileRow.Listing row) {
+    var keys = new LinkedHashSet<String>();
+    row.fields().fieldNames().forEachRemaining(keys::add);
+    return keys;
+  }
+}
